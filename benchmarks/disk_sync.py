@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from overfly.runtime.disk import SqliteDisk
+from overfly.runtime.node.disk import SqliteDisk
 
 
 def node(folder: Path, rate: float, start_s: float, end_s: float) -> list[float]:

@@ -25,10 +25,10 @@ from fault_verdict import ENDINGS, Exchange, judge
 
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
-from overfly.runtime.injector import Injector
+from overfly.runtime.host.injector import Injector
+from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.launch.local import deploy_locally
 from overfly.runtime.layout import Folders
-from overfly.runtime.local import deploy_locally
-from overfly.runtime.supervisor import Supervisor
 from overfly.runtime.vitals import Vital
 from overfly.traffic.events import EventLog, skim_file
 from overfly.traffic.faults import Fault, write_faults

@@ -19,8 +19,8 @@ import typer
 
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
-from overfly.runtime import kernels
 from overfly.runtime.cluster.kits import Kit
+from overfly.runtime.host import kernels
 from overfly.traffic.events import skim
 from overfly.traffic.faults import write_faults
 from overfly.traffic.generate import make_churn, make_workload

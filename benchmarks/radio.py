@@ -24,9 +24,9 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.plan import Hop
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.ether import Ether
 from overfly.runtime.layout import LOOPBACK, lay_out_locally
-from overfly.runtime.radio import Radio
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.radio import Radio
 from tests.dtn.samples import parcel
 
 FLEET = load_fleet(Path("examples/kestrel.toml"))

@@ -5,11 +5,11 @@ import time
 from pathlib import Path
 
 from overfly.model.fleet_file import load_fleet
-from overfly.runtime.identity import Identity
 from overfly.runtime.layout import LOOPBACK
-from overfly.runtime.radio_tls import Tls
-from overfly.runtime.rejections import Rejections
-from overfly.runtime.trust import issue_credentials
+from overfly.runtime.radio.tls import Tls
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.trust import issue_credentials
 
 CONTACTS = 1000
 

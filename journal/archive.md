@@ -21,7 +21,7 @@ These were weighed on paper. Only the last was built.
 
 The first sketch deleted a job's keys only after the sites had the segment, which needs two counts and leaves a job
 in two places. Putting the segment *into* etcd in the write that deletes the keys needs one count, and makes the
-later deletion a matter of durability alone. `ground/archivist.py` has the argument.
+later deletion a matter of durability alone. `ground/records/archivist.py` has the argument.
 
 Segments are cut in the order in which jobs ended, so the stream of changes can resume from any cursor, however old.
 

@@ -37,4 +37,4 @@ echo "Installing Overfly and its dependencies into .venv (a minute or so, the fi
     --requirement requirements.lock --editable .
 
 echo "Compiling the numeric kernels (under a minute, the first time)"
-.venv/bin/python -m overfly.runtime.kernels
+.venv/bin/python -m overfly.runtime.host.kernels

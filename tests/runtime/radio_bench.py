@@ -11,10 +11,10 @@ import uvloop
 
 from overfly.model.bundles import Bundle, Letter, Parcel
 from overfly.model.contact import Contact
-from overfly.runtime.ether import Ether
-from overfly.runtime.identity import Identity
-from overfly.runtime.radio import Radio
-from overfly.runtime.rejections import Rejections
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.radio import Radio
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
 from tests.dtn.samples import FLEET, A, B
 
 

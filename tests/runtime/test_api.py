@@ -12,10 +12,10 @@ from overfly.model.job import Answer, JobRecord
 from overfly.runtime.api import make_api, serve
 from overfly.runtime.api.replies import BODY_BYTES
 from overfly.runtime.bridge import awaited
-from overfly.runtime.clients import HttpTransport
+from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import lay_out_locally
-from overfly.runtime.rejections import Rejections
-from overfly.runtime.tokens import Tokens
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.tokens import Tokens
 from overfly.traffic.calls import Call
 from tests.fleets import small
 from tests.runtime.memory_records import MemoryRecords

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator
 
 import pytest
 
-from overfly.ground.calls import UNSURE
+from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
 from overfly.model.listing import Change, Changes

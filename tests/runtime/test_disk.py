@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.runtime.disk import LARGE_BYTES, SqliteDisk, corrupt, holds
+from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk, corrupt, holds
 
 SIZES = pytest.mark.parametrize("size", [100, LARGE_BYTES + 1])
 
@@ -41,7 +41,7 @@ def test_labels_come_in_order_of_key_whatever_the_keys_hold(tmp_path: Path) -> N
 def test_a_kill_keeps_exactly_what_was_synced(tmp_path: Path, size: int) -> None:
     script = f"""
 import os, pathlib
-from overfly.runtime.disk import SqliteDisk
+from overfly.runtime.node.disk import SqliteDisk
 disk = SqliteDisk(pathlib.Path({str(tmp_path)!r}))
 disk.put("a", "kept", b"old", b"1" * {size})
 disk.sync()

@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from overfly.runtime.ether import Ether
+from overfly.runtime.radio.ether import Ether
 from tests.dtn.samples import FLEET, STATION, A, B, C
 
 

@@ -2,7 +2,7 @@ import json
 import random
 from pathlib import Path
 
-from overfly.runtime.janitor import pieces_of, tidy
+from overfly.runtime.host.janitor import pieces_of, tidy
 from overfly.runtime.layout import Folders
 from overfly.traffic.events import ROLL_BYTES
 from overfly.traffic.lines import read_plain

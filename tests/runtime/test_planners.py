@@ -13,7 +13,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Progress, Refusal
 from overfly.runtime.bridge import awaited
-from overfly.runtime.planners import PlannerPool, fork_keeper
+from overfly.runtime.node.planners import PlannerPool, fork_keeper
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, b""), frozenset(), frozenset(), (), ())
 

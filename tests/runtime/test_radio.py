@@ -3,7 +3,7 @@ import asyncio
 from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.messages import END, START, Init, Segment
 from overfly.model.bundles import Bundle, CustodySignal
-from overfly.runtime.ether import Ether
+from overfly.runtime.radio.ether import Ether
 from tests.dtn.samples import FLEET, A, B, C, letter, parcel
 from tests.runtime.radio_bench import Bench, on_bench
 

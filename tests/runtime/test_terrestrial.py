@@ -4,7 +4,7 @@ from contextlib import ExitStack
 import uvloop
 
 from overfly.runtime.layout import lay_out_locally
-from overfly.runtime.terrestrial import Terrestrial
+from overfly.runtime.node.terrestrial import Terrestrial
 from tests.fleets import small
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.principal import FOUNDER, Principal
-from overfly.runtime.rejections import LINES_A_MINUTE, Rejections
-from overfly.runtime.tokens import FRESH_WALL_S, KEY, Tokens
+from overfly.runtime.security.rejections import LINES_A_MINUTE, Rejections
+from overfly.runtime.security.tokens import FRESH_WALL_S, KEY, Tokens
 from tests.runtime.memory_records import MemoryRecords
 
 ADA, BO = Principal("ada", "analyst"), Principal("bo", "operator")

@@ -11,11 +11,11 @@ import uvloop
 from overfly.model.bundles import CustodySignal
 from overfly.model.errors import InputError
 from overfly.runtime.frames import frame
-from overfly.runtime.identity import Identity
 from overfly.runtime.layout import LOOPBACK, Deployment, Folders, Layout, lay_out_locally
-from overfly.runtime.rejections import Rejections
-from overfly.runtime.terrestrial import Terrestrial
-from overfly.runtime.trust import issue_credentials, read_letter_key
+from overfly.runtime.node.terrestrial import Terrestrial
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.trust import issue_credentials, read_letter_key
 from tests.dtn.samples import FLEET, A, B, C, letter, parcel
 from tests.fleets import small
 from tests.runtime.radio_bench import Bench, Listener, on_bench

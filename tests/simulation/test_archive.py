@@ -5,9 +5,10 @@ from typing import Any
 
 import pytest
 
-from overfly.ground import archivist, catalogue, stocktaking
-from overfly.ground.books import JOB, SEGMENT
-from overfly.ground.vault import Vault
+from overfly.ground.delivery import stocktaking
+from overfly.ground.delivery.vault import Vault
+from overfly.ground.records import archivist, catalogue
+from overfly.ground.records.books import JOB, SEGMENT
 from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
 from overfly.model.ports import PRODUCTS
@@ -63,7 +64,7 @@ def test_a_site_that_cannot_complete_its_archive_is_not_sure(tmp_path: Path, kin
     struck_s = stage.now_s + 1500
     until_archived(stage)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("overfly.ground.archive.Archive.lend", lambda *_: None)
+        patch.setattr("overfly.ground.records.archive.Archive.lend", lambda *_: None)
         stage.run(struck_s + 600 - stage.now_s)
         assert stage.world.cluster.answers(site)
         assert stage.ask(site, "status", "a").code == 503

@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from overfly.ground.booking import MOST_QUOTING
+from overfly.ground.control.booking import MOST_QUOTING
 from overfly.model.job import Answer, Quote
 from tests.simulation.stage import STEP_S, Stage, chain
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.seals import LIFE_S, Seals, key_of
-from overfly.ground.notes import Downlinked
+from overfly.ground.network.notes import Downlinked
 from overfly.model.bundles import Letter
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Bulletin, Dispatch, Silence, encode

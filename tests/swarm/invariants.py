@@ -5,7 +5,17 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from overfly.ground.books import HEAD, JOB, LEADER, LIVE, SEGMENT, STORY, decode_live, decode_record, head_of
+from overfly.ground.records.books import (
+    HEAD,
+    JOB,
+    LEADER,
+    LIVE,
+    SEGMENT,
+    STORY,
+    decode_live,
+    decode_record,
+    head_of,
+)
 from overfly.ground.site import SiteCore
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.ports import PIECES

@@ -42,7 +42,7 @@ def demo(
 ) -> None:
     """Fly a few mission hours on real processes, check the promises and leave products to look at."""
     from overfly.model.fleet_file import load_fleet
-    from overfly.runtime.run import run
+    from overfly.runtime.launch.run import run
     from overfly.traffic.faults import write_faults
     from overfly.traffic.generate import make_churn, make_workload
     from overfly.traffic.scenario import Scenario

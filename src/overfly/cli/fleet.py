@@ -34,7 +34,7 @@ def run(
     as_json: AsJson = False,
 ) -> None:
     """Play a workload on real processes, sockets and disks."""
-    from overfly.runtime.run import run as drive
+    from overfly.runtime.launch.run import run as drive
     from overfly.traffic.scenario import Scenario
 
     scenario = Scenario(fleet, workload, faults, out, products)
@@ -88,8 +88,8 @@ def up(
 ) -> None:
     """Start a fleet that takes orders until Ctrl-C."""
     from overfly.cli.display import print_json
-    from overfly.runtime.up import Endpoints
-    from overfly.runtime.up import up as drive
+    from overfly.runtime.launch.up import Endpoints
+    from overfly.runtime.launch.up import up as drive
 
     def announce(endpoints: Endpoints) -> None:
         console = f"{endpoints.urls[-1]}/console/"  # the first site leads, and has enough to do

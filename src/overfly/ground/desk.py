@@ -12,13 +12,13 @@ from collections.abc import Awaitable, Callable
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from overfly.ground.calls import UNSURE, Calls
-from overfly.ground.catalogue import Catalogue
-from overfly.ground.leader import answer_cancel, answer_repeat
-from overfly.ground.notes import Admit, Cancel, DryRun, Note, Recall
-from overfly.ground.registry import Registry
-from overfly.ground.roll import Roll
-from overfly.ground.vault import Vault
+from overfly.ground.control.leader import answer_cancel, answer_repeat
+from overfly.ground.delivery.vault import Vault
+from overfly.ground.network.calls import UNSURE, Calls
+from overfly.ground.network.notes import Admit, Cancel, DryRun, Note, Recall
+from overfly.ground.network.roll import Roll
+from overfly.ground.records.catalogue import Catalogue
+from overfly.ground.records.registry import Registry
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn

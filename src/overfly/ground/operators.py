@@ -6,12 +6,12 @@ However many watch at a site, it asks the leader for one overview a second at mo
 import math
 from collections.abc import Callable
 
-from overfly.ground.calls import UNSURE, Calls
+from overfly.ground.control.outages import read_outages
+from overfly.ground.control.secretary import FRESH_WALL_S
 from overfly.ground.desk import LEADER_WALL_S
-from overfly.ground.notes import Announce, Note, Survey, Withdraw
-from overfly.ground.outages import read_outages
-from overfly.ground.roll import Roll
-from overfly.ground.secretary import FRESH_WALL_S
+from overfly.ground.network.calls import UNSURE, Calls
+from overfly.ground.network.notes import Announce, Note, Survey, Withdraw
+from overfly.ground.network.roll import Roll
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn

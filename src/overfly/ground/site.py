@@ -1,13 +1,11 @@
 """A control site: a station that also answers clients, and leads when no other site does."""
 
-from overfly.ground.archive import Archive
-from overfly.ground.archivist import Archivist
-from overfly.ground.books import LEADER, Deposed
-from overfly.ground.calls import UNSURE
-from overfly.ground.catalogue import Catalogue
+from overfly.ground.control.leader import Leader
+from overfly.ground.control.office import Office
+from overfly.ground.delivery.stocktaking import Stocktaking
 from overfly.ground.desk import Desk
-from overfly.ground.leader import Leader
-from overfly.ground.notes import (
+from overfly.ground.network.calls import UNSURE
+from overfly.ground.network.notes import (
     Admit,
     Cancel,
     DryRun,
@@ -19,12 +17,14 @@ from overfly.ground.notes import (
     Recall,
     Reply,
 )
-from overfly.ground.office import Office
+from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S
 from overfly.ground.operators import OperatorsDesk
-from overfly.ground.registry import Registry
-from overfly.ground.roll import BEAT_WALL_S, SILENT_WALL_S
+from overfly.ground.records.archive import Archive
+from overfly.ground.records.archivist import Archivist
+from overfly.ground.records.books import LEADER, Deposed
+from overfly.ground.records.catalogue import Catalogue
+from overfly.ground.records.registry import Registry
 from overfly.ground.station import StationCore
-from overfly.ground.stocktaking import Stocktaking
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn

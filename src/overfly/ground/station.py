@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
 from overfly.dtn.store import Held, is_intact
-from overfly.ground import notes
-from overfly.ground.calls import Calls
-from overfly.ground.depot import output_of
-from overfly.ground.freight import Freight
-from overfly.ground.notes import (
+from overfly.ground.delivery.depot import output_of
+from overfly.ground.delivery.freight import Freight
+from overfly.ground.delivery.vault import Vault
+from overfly.ground.network import notes
+from overfly.ground.network.calls import Calls
+from overfly.ground.network.notes import (
     Arrival,
     Downlinked,
     Ended,
@@ -30,8 +31,7 @@ from overfly.ground.notes import (
     Uplink,
     Want,
 )
-from overfly.ground.roll import BEAT_WALL_S, Roll
-from overfly.ground.vault import Vault
+from overfly.ground.network.roll import BEAT_WALL_S, Roll
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn

@@ -11,7 +11,7 @@ from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
-from overfly.ground.leader import Leader
+from overfly.ground.control.leader import Leader
 from overfly.ground.site import SiteCore
 
 LAG_PROBE_WALL_S = 0.1

@@ -1,6 +1,6 @@
 """Planner workers that take a fixed time, so that one seed gives one result on any computer."""
 
-from overfly.ground.booking import workers_wanted
+from overfly.ground.control.booking import workers_wanted
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.plan import Plan, PlanRequest, Refusal

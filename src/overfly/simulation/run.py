@@ -10,7 +10,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from overfly.ground.booking import workers_wanted
+from overfly.ground.control.booking import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan

@@ -11,7 +11,7 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp
 
 from overfly.ground.desk import Desk
-from overfly.runtime.access import guard, token_routes
+from overfly.runtime.api.access import guard, token_routes
 from overfly.runtime.api.changes import change_routes
 from overfly.runtime.api.description import described_app
 from overfly.runtime.api.jobs import job_routes, with_quick_status
@@ -19,8 +19,8 @@ from overfly.runtime.api.lists import list_routes
 from overfly.runtime.api.products import product_routes
 from overfly.runtime.api.replies import as_json
 from overfly.runtime.api.stapi import with_stapi
-from overfly.runtime.rejections import Rejections
-from overfly.runtime.tokens import Tokens
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.tokens import Tokens
 
 
 def make_api(desk: Desk, tokens: Tokens, reject: Rejections, *more: APIRouter) -> ASGIApp:

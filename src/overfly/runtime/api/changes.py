@@ -24,7 +24,7 @@ from overfly.ground.desk import Desk
 from overfly.model.job import Answer
 from overfly.model.listing import Change, Changes
 from overfly.model.principal import FOUNDER, Principal
-from overfly.runtime.access import holder_of
+from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.replies import respond
 from overfly.runtime.bridge import awaited
 

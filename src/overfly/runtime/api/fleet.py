@@ -11,7 +11,7 @@ from starlette.exceptions import HTTPException
 from overfly.ground.site import SiteCore
 from overfly.orbits.contacts import ContactPlan, ContactTable
 from overfly.orbits.ephemeris import KNOT_S, Propagator
-from overfly.runtime.access import holder_of, require_operator
+from overfly.runtime.api.access import holder_of, require_operator
 from overfly.runtime.api.replies import as_json, respond
 from overfly.runtime.bridge import awaited
 

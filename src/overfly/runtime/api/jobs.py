@@ -6,7 +6,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.ground.desk import Desk
 from overfly.model.future import spawn
-from overfly.runtime.access import holder_of
+from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.downloads import send_parts, send_whole
 from overfly.runtime.api.replies import json_body, key_in, respond
 from overfly.runtime.bridge import awaited

@@ -9,7 +9,7 @@ from fastapi import Query as Parameter
 from overfly.ground.desk import Desk
 from overfly.model.job import Status
 from overfly.model.listing import MOST_PER_PAGE, Query
-from overfly.runtime.access import holder_of
+from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.replies import respond
 from overfly.runtime.bridge import awaited
 

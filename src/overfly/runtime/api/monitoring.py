@@ -4,7 +4,7 @@ from fastapi import APIRouter, Request, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from overfly.ground.site import SiteCore
-from overfly.runtime.access import require_operator
+from overfly.runtime.api.access import require_operator
 from overfly.runtime.api.replies import as_json
 from overfly.runtime.metrics import Metrics
 

@@ -8,7 +8,7 @@ from starlette.exceptions import HTTPException
 
 from overfly.ground.operators import OperatorsDesk
 from overfly.model.outage import PlannedOutage
-from overfly.runtime.access import require_operator
+from overfly.runtime.api.access import require_operator
 from overfly.runtime.api.replies import as_json, json_body, respond
 from overfly.runtime.bridge import awaited
 

@@ -4,12 +4,12 @@ import asyncio
 
 from fastapi import APIRouter, Request, Response
 
-from overfly.ground.calls import UNSURE
 from overfly.ground.desk import Desk
+from overfly.ground.network.calls import UNSURE
 from overfly.imaging.product import HEAD_BYTES, quicklook
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
-from overfly.runtime.access import holder_of
+from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.replies import as_json, key_in, respond
 from overfly.runtime.bridge import awaited
 

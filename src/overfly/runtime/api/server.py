@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator
 import uvicorn
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.runtime.identity import Identity
 from overfly.runtime.layout import Address
+from overfly.runtime.security.identity import Identity
 
 
 class _Server(uvicorn.Server):

@@ -23,14 +23,14 @@ from overfly.model.fields import suggestion
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.cluster.kits import Kit
-from overfly.runtime.disk import write_durably
-from overfly.runtime.injector import Injector
-from overfly.runtime.janitor import tidy_for_ever
+from overfly.runtime.host.injector import Injector
+from overfly.runtime.host.janitor import tidy_for_ever
+from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.host.usage import Usage, live_cpu_s
+from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
+from overfly.runtime.launch.up import fleet_digest
 from overfly.runtime.layout import Deployment, Folders
-from overfly.runtime.local import claim, planner_workers, prepare_machine, until_signalled
-from overfly.runtime.supervisor import Supervisor
-from overfly.runtime.up import fleet_digest
-from overfly.runtime.usage import Usage, live_cpu_s
+from overfly.runtime.node.disk import write_durably
 from overfly.runtime.vitals import Vital
 from overfly.traffic.events import EventLog
 from overfly.traffic.faults import read_faults

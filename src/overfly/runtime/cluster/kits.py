@@ -23,10 +23,10 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
-from overfly.runtime.disk import write_durably
-from overfly.runtime.tokens import new_token
-from overfly.runtime.trust import AUTHORITY, issue_credentials
-from overfly.runtime.up import ENDPOINTS, Endpoints
+from overfly.runtime.launch.up import ENDPOINTS, Endpoints
+from overfly.runtime.node.disk import write_durably
+from overfly.runtime.security.tokens import new_token
+from overfly.runtime.security.trust import AUTHORITY, issue_credentials
 
 CLUSTER = "cluster.toml"
 FLEET = "fleet.toml"

@@ -19,7 +19,7 @@ from overfly.model.errors import InputError
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.kits import FLEET, Kit
 from overfly.runtime.cluster.mishaps import read_mishaps
-from overfly.runtime.janitor import pieces_of
+from overfly.runtime.host.janitor import pieces_of
 from overfly.traffic.events import skim
 from overfly.traffic.faults import Fault
 from overfly.traffic.history import Exchange

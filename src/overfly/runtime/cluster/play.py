@@ -10,13 +10,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from overfly.runtime.clients import Clients
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.host import follow_wall_clock
 from overfly.runtime.cluster.kits import FLEET, Kit
+from overfly.runtime.launch.clients import Clients
+from overfly.runtime.launch.local import raise_file_limit, until_signalled
+from overfly.runtime.launch.run import PATIENCE_S
 from overfly.runtime.layout import Deployment, Folders
-from overfly.runtime.local import raise_file_limit, until_signalled
-from overfly.runtime.run import PATIENCE_S
 from overfly.traffic.record import EVENTS_FOLDER, Record
 from overfly.traffic.scenario import Pulse, Tally
 from overfly.traffic.workload import read_workload

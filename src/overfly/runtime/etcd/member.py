@@ -23,7 +23,7 @@ from overfly.runtime.etcd.labels import founder_label, fresh_label
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.rules import Card, Cards, Phase, Position, Seat
-from overfly.runtime.identity import Identity
+from overfly.runtime.security.identity import Identity
 
 if TYPE_CHECKING:
     from overfly.runtime.etcd.client import Client

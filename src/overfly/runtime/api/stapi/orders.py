@@ -19,7 +19,7 @@ from overfly.model.story import Story
 from overfly.products.areas import Tile, footprint
 from overfly.products.recipes import recipe_of
 from overfly.products.stac import COG_TYPE
-from overfly.runtime.access import holder_of
+from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.replies import key_in
 from overfly.runtime.api.stapi.requests import (
     Parameters,

@@ -1,0 +1,265 @@
+"""The second and third rings of repair, for one job: a new plan for what is left of it.
+
+A repair never waits for a lost node. But most come back within minutes, with what they held, and by then the
+repair may have cost half an hour. So good news is a reason to plan again too, and that plan is taken only if it
+is clearly sooner.
+
+A planned outage is met the same way, but ahead of time: the job is repaired as if the node were sure to go down.
+"""
+
+import math
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.ground.control.belief import Belief
+from overfly.ground.control.booking import REPAIR
+from overfly.ground.control.news import News
+from overfly.ground.control.office import Office
+from overfly.ground.control.spares import Spares
+from overfly.ground.records.books import Live
+from overfly.model.errors import Unavailable
+from overfly.model.job import JobRecord
+from overfly.model.messages import Bulletin, Dispatch, Report
+from overfly.model.plan import Output, Plan, PlanRequest, Refusal, Task
+from overfly.model.story import Cause, Chapter
+
+MOST_RERUNS = 8
+MOST_REVISIONS = 60
+GRACE_S = 4 * 3600
+"""A late product is better than none, up to this long after the deadline."""
+KEEP_TRYING_S = 3600
+"""When no repair can be found, lost satellites may yet return: try until this long after the deadline."""
+RETRY_S = 300
+BETWEEN_REPAIRS_S = 45
+OVERDUE_S = 75
+WORTHWHILE_S = 150
+TOO_LATE_TO_IMPROVE_S = 480
+MOVE_MARGIN_S = 300
+SETTLE_WALL_S = 1.0
+"""A new leader listens for this long before it repairs anything."""
+
+
+class Revision(NamedTuple):
+    """A new plan, already booked in place of the old."""
+
+    live: Live
+    about: list[str]
+    setback: str | None
+
+
+class GivenUp(NamedTuple):
+    reason: str
+
+
+class Repairer:
+    def __init__(self, office: Office, news: News, first: Plan) -> None:
+        self._office = office
+        self._host = office.host
+        self._news = news
+        self._spares = Spares(news, office.health)
+        self._first_delivery_s = first.delivery_s
+        self._rest_until_s = office.since_s + office.wall(SETTLE_WALL_S)
+        self.about: list[str] = []
+        """The nodes to blame for the latest setback."""
+        self._former: Plan | None = None
+        """The last plan whose captures a repair gave up for lost."""
+        self._replaced: set[Output] = set()
+        self._superseded: set[Output] = set()
+        self._hopeful = False
+        self._in_doubt = False
+        self.look_ahead(first)
+
+    def inherited(self, record: JobRecord) -> None:
+        self._in_doubt = True
+        if record.setback:
+            self._spares.troubled(self._host.now())
+
+    def reported(self, bulletin: Bulletin, report: Report, plan: Plan) -> None:
+        # What an earlier leader replaced is known only from those who still hold it.
+        held = {holding.output for holding in report.held} - self._superseded
+        self._replaced |= held.difference(task.output for task in plan.tasks)
+        if spare := self._spares.wanted(bulletin.node, report, plan, self._host.now()):
+            self._office.courier.send(bulletin.node, Dispatch(spare=spare))
+        if not report.on_plan:
+            self._in_doubt = True
+            for run in report.runs:
+                if run.end_s >= bulletin.at_s:
+                    booked_s = next((task.end_s for task in plan.tasks if task.output == run.output), 0)
+                    self._hopeful |= run.end_s < booked_s - WORTHWHILE_S
+
+    def node_changed(self, node: str) -> None:
+        self._in_doubt = True
+        self._hopeful |= node not in self._office.health.down
+
+    def look_ahead(self, plan: Plan) -> None:
+        """The plan is new, or an outage has just been announced."""
+        self._look_ahead_s = 0.0 if self._office.outages.crossing(plan, self._host.now()) else math.inf
+
+    def due_s(self, plan: Plan) -> float:
+        """When the job should next be reviewed."""
+        return max(
+            self._rest_until_s, 0 if self._in_doubt else min(self._look_ahead_s, plan.delivery_s + OVERDUE_S)
+        )
+
+    async def review(self, record: JobRecord, live: Live) -> Revision | GivenUp | None:
+        self._in_doubt = False
+        belief = self._believe(live, live.plan)
+        try:
+            if belief.is_delayed or belief.lacks_second_copy:
+                self._look_ahead_s = math.inf  # a repair keeps clear of planned outages too
+                return await self._mend(record, live, belief)
+            if self._host.now() >= self._look_ahead_s and (moved := await self._move(record, live)):
+                return moved
+            if self._host.now() >= live.plan.delivery_s + OVERDUE_S:
+                self._rest(BETWEEN_REPAIRS_S)
+            return await self._improve(record, live) if self._hopeful else None
+        except Unavailable:
+            self._rest(BETWEEN_REPAIRS_S, then_review=True)
+            return None
+
+    def log_superseded(self, plan: Plan) -> None:
+        """The ground cannot be sure that an attempt was never saved, so it waits for the new one to be."""
+        if self._replaced:
+            chosen = {task.output for task in plan.tasks}
+            saved = {output.step for output in chosen if output in self._news.saved}
+            for output in sorted(output for output in self._replaced - chosen if output.step in saved):
+                self._replaced.remove(output)
+                self._superseded.add(output)
+                self._host.log("superseded", job=output.job, step=output.step, attempt=output.attempt)
+                if self._former and any(task.output == output for task in self._former.tasks):
+                    self._former = None
+
+    def troubled(self, record: JobRecord, live: Live) -> set[str]:
+        """The nodes that the job has relied on, and that something is known to have gone wrong with."""
+        return self._office.troubled_since(
+            live.relied_on, record.start_s - live.job.not_before_s - live.unseen_s
+        )
+
+    def log_failure(self, kind: str, about: list[str], key: str) -> str:
+        """Gives the words by which the job's record points to this entry."""
+        self._office.logbook.conclude(kind, about, [key])
+        nodes = ", ".join(about) or "no known node"
+        return f"{kind} about {nodes}, logged by {self._host.name} at {self._host.now():.0f} s"
+
+    async def _mend(self, record: JobRecord, live: Live, belief: Belief) -> Revision | GivenUp | None:
+        self._spares.troubled(self._host.now())
+        delayed, troubled = belief.is_delayed, self.troubled(record, live)
+        self.about = sorted(belief.blamed | (belief.suspects & troubled) or troubled or belief.suspects)
+        cause: Cause = "plan_broken" if delayed else "copy_lost"
+        setback = self.log_failure(cause, self.about, record.key)
+        if live.reruns >= MOST_RERUNS or live.plan.revision >= MOST_REVISIONS:
+            self._rest(RETRY_S)
+            return GivenUp(f"given up after {live.plan.revision - 1} repairs") if delayed else None
+        request = partial(self._request, record, live, live.plan, afresh=False)
+        plan = await self._office.booker.obtain(REPAIR, request)
+        self._spares.unplanned = isinstance(plan, Refusal)
+        if not isinstance(plan, Refusal):
+            self._rest(BETWEEN_REPAIRS_S)
+            return self._revise(live, plan, cause, setback)
+        if delayed and self._host.now() > record.due_s + KEEP_TRYING_S:
+            return GivenUp(f"no new plan could be found ({plan.reason})")
+        self._rest(RETRY_S, then_review=True)
+        return None
+
+    async def _move(self, record: JobRecord, live: Live) -> Revision | None:
+        """Off the nodes that will be out. Nothing has failed yet, so the job may not be made late for it."""
+        self._look_ahead_s = math.inf
+        leaving = self._office.outages.crossing(live.plan, self._host.now())
+        foreseen = self._believe(live, live.plan, leaving)
+        if not foreseen.is_delayed and not foreseen.lacks_second_copy:
+            return None
+        if live.reruns + 1 >= MOST_RERUNS or 2 * live.plan.revision > MOST_REVISIONS:
+            return None
+        self._look_ahead_s = self._host.now() + RETRY_S
+        request = partial(self._request, record, live, live.plan, afresh=False)
+        by_s = max(record.due_s - live.unseen_s - MOVE_MARGIN_S, live.plan.delivery_s)
+        plan = await self._office.booker.obtain(REPAIR, request, by_s)
+        if isinstance(plan, Refusal):
+            return None
+        self.about = sorted(leaving)
+        self._rest(BETWEEN_REPAIRS_S)
+        return self._revise(live, plan, "outage", record.setback)
+
+    async def _improve(self, record: JobRecord, live: Live) -> Revision | None:
+        self._hopeful = False
+        delivery_s = live.plan.delivery_s
+        least_s = max(self._first_delivery_s + WORTHWHILE_S, self._host.now() + TOO_LATE_TO_IMPROVE_S)
+        if delivery_s < least_s or 2 * live.plan.revision > MOST_REVISIONS or 2 * live.reruns > MOST_RERUNS:
+            return None
+        for basis in (self._with_former_attempts(live.plan), live.plan):
+            if basis is not None:
+                request = partial(self._request, record, live, basis, afresh=True)
+                plan = await self._office.booker.obtain(REPAIR, request, by_s=delivery_s - WORTHWHILE_S)
+                if not isinstance(plan, Refusal):
+                    return self._revise(live, plan, "improved", record.setback)
+        return None
+
+    def _with_former_attempts(self, plan: Plan) -> Plan | None:
+        """The plan as if it had kept the attempts that it gave up, if any of those has turned up again."""
+        if self._former is None:
+            return None
+        chosen = {task.output: task for task in plan.tasks}
+        tasks = tuple(chosen.get(task.output, task) for task in self._former.tasks)
+        outputs = {task.output for task in tasks}
+        down = self._office.health.down
+        found = {
+            output for node, heard in self._news.heard.items() if node not in down for output in heard.held
+        }
+        if not found.intersection(outputs - chosen.keys()):
+            return None
+        self._news.dropped |= outputs - chosen.keys()
+        shipments = tuple(shipment for shipment in plan.shipments if shipment.output in outputs)
+        return replace(
+            plan, tasks=tasks, shipments=shipments, protected=tuple(outputs.intersection(plan.protected))
+        )
+
+    def _revise(self, live: Live, plan: Plan, cause: Cause, setback: str | None) -> Revision:
+        chosen = {task.output for task in plan.tasks}
+        replaced = [task for task in live.plan.tasks if task.output not in chosen]
+        self._replaced = self._replaced.union(task.output for task in replaced) - chosen
+        if any(task.target and task.start_s < self._host.now() for task in replaced):
+            self._former = live.plan
+        relied_on = live.relied_on | plan.nodes()
+        reruns = live.reruns + any(map(self._may_have_run, replaced))
+        chapter = Chapter(plan.revision, self._host.now(), plan.delivery_s, cause, tuple(self.about))
+        runs = {run.output: run for run in live.runs + self._news.runs() if run.output in chosen}
+        live = replace(live, chapters=(*live.chapters, chapter), runs=tuple(runs.values()))
+        return Revision(replace(live, plan=plan, relied_on=relied_on, reruns=reruns), self.about, setback)
+
+    def _may_have_run(self, task: Task) -> bool:
+        """Only these count against the budget. A look missed on a slow host must cost time and nothing else."""
+        if task.output in self._news.ends_s or (task.target is None and task.output in self._news.dropped):
+            return True
+        return task.start_s < self._host.now() and self._office.health.was_out(
+            task.node, task.start_s, task.end_s
+        )
+
+    def _rest(self, seconds: float, *, then_review: bool = False) -> None:
+        self._rest_until_s = self._host.now() + seconds
+        self._in_doubt |= then_review
+
+    def _believe(self, live: Live, plan: Plan, leaving: dict[str, float] | None = None) -> Belief:
+        office = self._office
+        return Belief(
+            office.fleet,
+            plan,
+            self._news,
+            office.health.supposing(leaving) if leaving else office.health,
+            product=live.job.product,
+            now_s=self._host.now(),
+            on_ground=self._news.on_ground(office.landed_since_s()),
+            cut_off=office.cut_off(),
+        )
+
+    def _request(
+        self, record: JobRecord, live: Live, basis: Plan, from_s: float, *, afresh: bool
+    ) -> PlanRequest:
+        leaving = self._office.outages.crossing(basis, self._host.now())
+        progress = self._believe(live, basis, leaving).progress()
+        # One witness is reason enough to plan round a node, but not to give up what it has.
+        in_use = {copy.node for copy in progress.copies}
+        in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}
+        avoid = (self._office.avoid() - in_use).union(leaving)
+        return PlanRequest(live.job, from_s, record.start_s, record.due_s + GRACE_S, avoid, progress, afresh)

@@ -1,0 +1,107 @@
+"""A control site's care for its share of the products.
+
+A product belongs at the first two keepers that are up, in its job's own order of them. Each control site sees to
+its own share, and fetches what it lacks. So a lost copy is made again with no list of copies to keep right. A lone
+control site also sees to the share of the plain stations, which cannot read the records.
+
+The work of a routine round does not grow with history: it reads the products of the jobs that are still in the
+records, and those of the next few thousand in the archive, in turn. Only when a keeper comes or goes, and every
+share changes, is the whole archive gone through; and that reads no product that is in its place.
+"""
+
+import math
+from collections.abc import Iterable
+
+from overfly.ground.delivery.vault import Vault
+from overfly.ground.network.roll import SILENT_WALL_S, Roll
+from overfly.ground.records.archive import Archive
+from overfly.ground.records.books import HEAD, JOB, decode_record, head_of, read_all
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.job import JobRecord
+from overfly.model.ports import SiteHost, sleep
+
+ROUND_S = 2 * 3600
+LEAST_GAP_WALL_S = 10
+ARCHIVED_JOBS_READ = 4096
+"""In each routine round, give or take a segment."""
+BREATH_WALL_S = 0.005
+"""Between two segments, so that ground control has the loop."""
+
+
+class Stocktaking:
+    def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, vault: Vault, archive: Archive) -> None:
+        self._host = host
+        self._fleet = fleet
+        self._roll = roll
+        self._vault = vault
+        self._archive = archive
+        self._counted = 0
+        """This many segments have been gone through since a keeper last came or went."""
+        self._lacking: set[int] = set()
+        """Those of them in which something could not be put right."""
+        self._read = 0
+        """The last segment whose products were read."""
+
+    async def work(self) -> None:
+        host = self._host
+        checked: dict[str, float] = {}
+        due_s = 0.0
+        while True:
+            await sleep(host, SILENT_WALL_S * host.speed)
+            roster = self._roll.roster()
+            if roster != checked or self._vault.has_lost_one:
+                self._counted, self._vault.has_lost_one, due_s = 0, False, -math.inf
+            if host.now() >= due_s:
+                # A product that was being delivered as a site went is not in the records yet, so look again soon.
+                settled = await self._round() and roster == checked
+                gap_s = LEAST_GAP_WALL_S * host.speed
+                due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
+                checked = roster
+
+    async def _round(self) -> bool:
+        """False if something is left to do. The records come first, since jobs move from there to the archive."""
+        complete = True
+        try:
+            async for entry in read_all(self._host.records, JOB):
+                complete &= await self._secure([decode_record(entry.value)], reading=True)
+            await self._archive.catch_up(head_of(await self._host.records.get(HEAD)).count)
+            count = self._archive.count
+            self._lacking.update(range(self._counted + 1, count + 1))
+            self._counted = count
+            for number in sorted(self._lacking, reverse=True):
+                await self._go_through(number, reading=False)
+            if not self._lacking:
+                await self._read_on(count)
+        except Unavailable:
+            return False
+        return complete and not self._lacking
+
+    async def _read_on(self, count: int) -> None:
+        jobs = 0
+        for _ in range(count):
+            self._read = self._read % count + 1
+            await self._go_through(self._read, reading=True)
+            jobs += len(self._archive.keys(self._read))
+            if jobs >= ARCHIVED_JOBS_READ:
+                break
+
+    async def _go_through(self, number: int, *, reading: bool) -> None:
+        self._lacking.add(number)
+        segment = await self._archive.segment(number)
+        if await self._secure((filed.record for filed in segment.jobs), reading=reading):
+            self._lacking.remove(number)
+        await sleep(self._host, BREATH_WALL_S * self._host.speed)
+
+    async def _secure(self, records: Iterable[JobRecord], *, reading: bool) -> bool:
+        complete = True
+        for record in records:
+            if record.delivery is None:
+                continue
+            for keeper in self._roll.keepers(record.key)[:2]:
+                is_here = keeper == self._host.name
+                if keeper not in self._fleet.sites or (
+                    is_here and (reading or not self._vault.has(record.key))
+                ):
+                    complete &= await self._vault.secure_at(keeper, record.key, record.delivery)
+        return complete

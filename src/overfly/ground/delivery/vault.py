@@ -1,0 +1,118 @@
+"""Delivered products at one station. They stay for good: nothing here deletes one that is intact."""
+
+import hashlib
+
+from msgspec import msgpack
+
+from overfly.dtn.store import Store, log_span
+from overfly.ground.delivery.depot import Depot, output_of
+from overfly.ground.network.calls import Calls
+from overfly.ground.network.notes import Fetch, Keep
+from overfly.ground.network.roll import Roll
+from overfly.model.fleet import Fleet
+from overfly.model.job import Delivery
+from overfly.model.ports import PRODUCTS, Host
+
+FETCH_WALL_S = 2.0
+
+_decode = msgpack.Decoder(Delivery).decode
+
+
+def _matches(data: bytes, delivery: Delivery) -> bool:
+    return hashlib.sha256(data).hexdigest() == delivery.sha256
+
+
+class Vault:
+    def __init__(self, host: Host, fleet: Fleet, store: Store, roll: Roll, calls: Calls) -> None:
+        self._host = host
+        self._fleet = fleet
+        self._store = store
+        self._roll = roll
+        self._calls = calls
+        self._depot = Depot(host, store, roll, calls, self._lost_one)
+        self.has_lost_one = False
+
+    def load(self) -> None:
+        for key, label in self._host.disk.labels(PRODUCTS):
+            self._log("kept", key, _decode(label))
+
+    def accept(self, key: str, delivery: Delivery) -> None:
+        """Move the accepted product, if it is whole here, from the pieces to the shelf where it stays."""
+        output = output_of(key, delivery)
+        if delivery.parts is not None:
+            self._depot.shelve(key, delivery)
+            if not self.has(key):
+                return
+        elif not self.has(key):
+            data = self._store.read_whole(output)
+            if data is None:
+                return
+            self._keep(key, delivery, data)
+        self._store.remove(list(self._store.pieces(output).values()))
+
+    def has(self, key: str) -> bool:
+        return self._host.disk.label(PRODUCTS, key) is not None
+
+    def read(self, key: str, delivery: Delivery, part: int = 0) -> bytes | None:
+        """The product, or if it is bulky one part of it. So for `fetch`."""
+        if delivery.parts is not None:
+            return self._depot.read(key, delivery, part)
+        data = self._host.disk.get(PRODUCTS, key)
+        if data is None:
+            return self._store.read_whole(output_of(key, delivery))
+        if _matches(data, delivery):
+            return data
+        self._log("released", key, delivery, why="corrupt")
+        self._host.disk.delete(PRODUCTS, key)
+        self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
+        self._lost_one()
+        return None
+
+    def _lost_one(self) -> None:
+        self.has_lost_one = True
+
+    async def fetch(self, key: str, delivery: Delivery, part: int = 0) -> tuple[str, bytes] | None:
+        """The product from another site, and that site's name."""
+        if delivery.parts is not None:
+            return await self._depot.fetch(key, delivery, part)
+        for site in self._roll.keepers(key):
+            if site != self._host.name:
+                answer = await self._calls.ask(
+                    site, lambda ticket: Fetch(self._host.name, ticket, key, delivery), FETCH_WALL_S
+                )
+                if answer.product is not None and _matches(answer.product, delivery):
+                    return site, answer.product
+        return None
+
+    async def secure(self, key: str, delivery: Delivery) -> bool:
+        """Whether the product is intact here, after fetching it if need be."""
+        if delivery.parts is not None:
+            return await self._depot.secure(key, delivery)
+        if self.read(key, delivery) is not None:
+            return True
+        fetched = await self.fetch(key, delivery)
+        if fetched is not None:
+            self._keep(key, delivery, fetched[1])
+            self._log("stored", key, delivery, **{"from": fetched[0]})
+        return fetched is not None
+
+    async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
+        """Ask the product's two keepers to make sure of it."""
+        keepers = self._roll.keepers(key)[:2]
+        kept = [await self.secure_at(keeper, key, delivery) for keeper in keepers]
+        return sum(kept) >= min(2, len(self._fleet.keepers))
+
+    async def secure_at(self, keeper: str, key: str, delivery: Delivery) -> bool:
+        if keeper == self._host.name:
+            return await self.secure(key, delivery)
+        answer = await self._calls.ask(
+            keeper, lambda ticket: Keep(self._host.name, ticket, key, delivery), FETCH_WALL_S
+        )
+        return answer.code == 200
+
+    def _keep(self, key: str, delivery: Delivery, data: bytes) -> None:
+        self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        self._host.disk.sync()
+
+    def _log(self, event: str, key: str, delivery: Delivery, **more: object) -> None:
+        log_span(self._host, event, output_of(key, delivery), 0.0, delivery.size_mb, **more)

@@ -1,0 +1,1 @@
+"""How stations talk to each other: the notes, questions with a time limit, and who can be heard."""

@@ -1,0 +1,172 @@
+"""One site's copy of the archive: the records of jobs that ended long ago, on its own disk.
+
+The archive is a row of numbered *segments*, each of which never changes. A site holds the first `count` of them,
+with no gap, so one number says all that it has. `archivist.py` makes them, and argues why that is safe.
+"""
+
+import hashlib
+from collections.abc import Iterator
+
+from msgspec import Struct, msgpack
+
+from overfly.ground.network.calls import Calls
+from overfly.ground.network.notes import Lend
+from overfly.ground.network.roll import Roll
+from overfly.ground.records.books import SEGMENT, decode_record, encode
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.job import JobRecord
+from overfly.model.listing import Change, place_of
+from overfly.model.ports import SiteHost
+
+LEND_WALL_S = 2.0
+
+_SEGMENTS = "segments"
+_BY_KEY = "archived by key"
+_BY_PLACE = "archived by place"
+_DIGEST_BYTES = 32
+
+
+class Filed(Struct, frozen=True, array_like=True):
+    """One job in a segment."""
+
+    revision: int
+    """Of the write that ended it."""
+    record: JobRecord
+    story: bytes
+
+
+class Segment(Struct, frozen=True, array_like=True):
+    number: int
+    """From 1."""
+    jobs: tuple[Filed, ...]
+    """In the order in which they ended, within a segment and from one to the next."""
+
+    def sealed(self) -> bytes:
+        body = encode(self)
+        return hashlib.sha256(body).digest() + body
+
+
+class _Card(Struct, frozen=True, array_like=True):
+    segment: int
+    record: JobRecord
+
+
+class _Spine(Struct, frozen=True, array_like=True):
+    last_revision: int
+    keys: tuple[str, ...]
+
+
+_decode_segment = msgpack.Decoder(Segment).decode
+_decode_card = msgpack.Decoder(_Card).decode
+_decode_spine = msgpack.Decoder(_Spine).decode
+
+
+class Archive:
+    def __init__(self, host: SiteHost, roll: Roll, calls: Calls) -> None:
+        self._host = host
+        self._disk = host.disk
+        self._roll = roll
+        self._calls = calls
+        self._fetching: Future[None] | None = None
+        self.count = sum(1 for _ in host.disk.labels(_SEGMENTS))
+
+    async def catch_up(self, count: int) -> None:
+        """Return once the first `count` segments are durable here. Raises `Unavailable` if one cannot be had."""
+        while self.count < count:
+            if self._fetching is not None:
+                await self._fetching
+                continue
+            fetching = self._fetching = Future()
+            try:
+                self._shelve(await self._fetch(self.count + 1))
+                self.count += 1
+            except Unavailable as error:
+                self._fetching = None
+                fetching.fail(error)
+                raise
+            self._fetching = None
+            fetching.resolve(None)
+
+    def record(self, key: str) -> JobRecord | None:
+        label = self._disk.label(_BY_KEY, key)
+        return _decode_card(label).record if label else None
+
+    async def story(self, key: str) -> bytes:
+        label = self._disk.label(_BY_KEY, key)
+        assert label is not None, "only for a job that is archived here"
+        segment = await self.segment(_decode_card(label).segment)
+        return next(filed.story for filed in segment.jobs if filed.record.key == key)
+
+    async def segment(self, number: int) -> Segment:
+        """One that is here. If its bytes have gone bad, they are replaced first."""
+        segment = _opened(self.lend(number), number)
+        if segment is None:
+            segment = await self._fetch(number)
+            self._shelve(segment)
+        return segment
+
+    def lend(self, number: int) -> bytes | None:
+        return self._disk.get(_SEGMENTS, _name(number))
+
+    def keys(self, number: int) -> tuple[str, ...]:
+        return self._spine(number).keys
+
+    def newest_first(self, owner: str | None, after: str) -> Iterator[tuple[str, JobRecord]]:
+        """Each with its place."""
+        for place, label in self._disk.labels(_shelf_of(owner), after):
+            yield place, decode_record(label)
+
+    async def ended_after(self, revision: int, count: int) -> list[Change]:
+        """The next endings in the first `count` segments: those of one segment, or none if there are no more."""
+        low, high = 1, count + 1
+        while low < high:
+            middle = (low + high) // 2
+            low, high = (low, middle) if self._spine(middle).last_revision > revision else (middle + 1, high)
+        jobs = (await self.segment(low)).jobs if low <= count else ()
+        return [Change(filed.revision, filed.record) for filed in jobs if filed.revision > revision]
+
+    def _spine(self, number: int) -> _Spine:
+        label = self._disk.label(_SEGMENTS, _name(number))
+        assert label is not None, "only for a segment that is here"
+        return _decode_spine(label)
+
+    async def _fetch(self, number: int) -> Segment:
+        """From the records while it is still there, and after that from any site that has it."""
+        entry = await self._host.records.get(SEGMENT + str(number))
+        segment = _opened(entry.value if entry else None, number)
+        for site in self._roll.sites_by_leisure():
+            if segment is None and site != self._host.name:
+                answer = await self._calls.ask(
+                    site, lambda ticket: Lend(self._host.name, ticket, number), LEND_WALL_S
+                )
+                segment = _opened(answer.product, number)
+        if segment is None:
+            raise Unavailable(f"no site that holds segment {number} of the archive can be reached")
+        return segment
+
+    def _shelve(self, segment: Segment) -> None:
+        """One sync covers it all, so a crash or a rollback leaves a segment and its indexes, or neither."""
+        for filed in segment.jobs:
+            record = filed.record
+            self._disk.put(_BY_KEY, record.key, encode(_Card(segment.number, record)), b"")
+            for shelf in (_shelf_of(None), _shelf_of(record.owner)):
+                self._disk.put(shelf, place_of(record), encode(record), b"")
+        spine = _Spine(segment.jobs[-1].revision, tuple(filed.record.key for filed in segment.jobs))
+        self._disk.put(_SEGMENTS, _name(segment.number), encode(spine), segment.sealed())
+        self._disk.sync()
+
+
+def _opened(sealed: bytes | None, number: int) -> Segment | None:
+    if sealed is None or hashlib.sha256(sealed[_DIGEST_BYTES:]).digest() != sealed[:_DIGEST_BYTES]:
+        return None
+    segment = _decode_segment(sealed[_DIGEST_BYTES:])
+    return segment if segment.number == number else None
+
+
+def _name(number: int) -> str:
+    return f"{number:010d}"
+
+
+def _shelf_of(owner: str | None) -> str:
+    return _BY_PLACE if owner is None else f"{_BY_PLACE} for {owner}"

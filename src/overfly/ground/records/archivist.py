@@ -1,0 +1,120 @@
+"""Moves jobs that ended long ago out of the replicated records, so that those stay the same size for ever.
+
+A job moves in two writes, and either may be repeated, or made by any site:
+
+1. *Seal.* One compare-and-swap on the head takes the oldest ended jobs out of their own keys, puts them back as
+   `segment/N` with a checksum, and raises the head's count to N. Ended jobs never change, so what was read is
+   what is removed, and the swap lets only one segment N ever exist.
+2. *Prune.* `segment/N` is deleted once most sites, and all that can be heard, have just said that the first N
+   segments are synced to their disks.
+
+Why promise 1 holds:
+
+- **Nothing is lost.** Until it is pruned a segment is as safe as any record. From then on it is on most disks,
+  three of five at least, so two erased or rolled-back disks leave one. A site that starts compares its count with
+  the head's and copies what it lacks, which is its repair.
+- **No site forgets.** The count is in the records, and not on the disk that may be old. A site that has fewer
+  segments than a linearizable read has just shown it says 503 and not 404 (`registry.py`).
+- **No key is used twice.** Admission asks the same way. Between its read and its fenced write only the same leader
+  could admit that key, and it takes one submission of a key at a time.
+
+Only one segment is in the records at a time. If too few sites can take it, sealing waits, and nothing else does.
+"""
+
+from overfly.ground.network.calls import Calls
+from overfly.ground.network.notes import Hold
+from overfly.ground.network.roll import Roll
+from overfly.ground.records.archive import Archive, Filed, Segment
+from overfly.ground.records.books import HEAD, JOB, LIVE, SEGMENT, STORY, Head, decode_record, encode, head_of
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.ports import Entry, SiteHost, sleep
+
+ROUND_WALL_S = 1.0
+HOLD_WALL_S = 2.0
+LOOKS = 6
+"""In the time for which an ended job stays in the records."""
+LEAST_LOOK_GAP_WALL_S = 5.0
+SEGMENT_JOBS = 64
+"""Shelving a segment holds up a site's loop for about ten milliseconds."""
+SEGMENT_BYTES = 1_000_000
+
+
+class Archivist:
+    def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls, archive: Archive) -> None:
+        self._host = host
+        self._fleet = fleet
+        self._roll = roll
+        self._calls = calls
+        self._archive = archive
+        self._after_s = fleet.settings.archive_after_h * 3600
+        self._look_s = 0.0
+
+    async def work(self) -> None:
+        """Every site keeps its own copy whole. The one with the most leisure also seals and prunes."""
+        host = self._host
+        while True:
+            try:
+                await self._archive.catch_up(head_of(await host.records.get(HEAD)).count)
+                if host.now() >= self._look_s and self._roll.sites_by_leisure()[:1] == [host.name]:
+                    await self._move_old_jobs()
+                    self._look_s = host.now() + max(self._after_s / LOOKS, LEAST_LOOK_GAP_WALL_S * host.speed)
+            except Unavailable:
+                pass  # the next round starts from what the records say then
+            await sleep(host, ROUND_WALL_S * host.speed)
+
+    async def _move_old_jobs(self) -> None:
+        head = await self._host.records.get(HEAD)
+        await self._prune(head_of(head).count)
+        old = await self._old_jobs()
+        while old:
+            head, sealed = await self._seal(head, old[:SEGMENT_JOBS])
+            await self._prune(head_of(head).count)
+            old = old[sealed:]
+
+    async def _old_jobs(self) -> list[Entry]:
+        """The jobs that ended first, up to one that is too recent. No job can end before them any more."""
+        entries = await self._host.records.changed(JOB, 0)
+        before_s = self._host.now() - self._after_s
+        old = []
+        for entry in sorted(entries, key=lambda entry: entry.revision):
+            if (ended_s := decode_record(entry.value).ended_s) is not None:
+                if ended_s > before_s:
+                    break
+                old.append(entry)
+        return old
+
+    async def _seal(self, head: Entry | None, entries: list[Entry]) -> tuple[Entry, int]:
+        """The new head, and how many of these jobs went."""
+        keys = [entry.key.removeprefix(JOB) for entry in entries]
+        found = await self._host.records.get_many([kind + key for key in keys for kind in (STORY, LIVE)])
+        jobs: list[Filed] = []
+        size = 0
+        for entry, story, live in zip(entries, found[::2], found[1::2], strict=True):
+            if story is None or live is not None or size > SEGMENT_BYTES:
+                break
+            jobs.append(Filed(entry.revision, decode_record(entry.value), story.value))
+            size += len(story.value)
+        if not jobs:
+            raise Unavailable("the oldest job is still being wound up, or another site has sealed it")
+        segment = Segment(head_of(head).count + 1, tuple(jobs))
+        put = {HEAD: encode(Head(segment.number)), SEGMENT + str(segment.number): segment.sealed()}
+        delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, STORY)]
+        revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)
+        if revision is None:
+            raise Unavailable("another site has sealed this segment")
+        self._host.log("archived", segment=segment.number, jobs=len(jobs))
+        return Entry(HEAD, put[HEAD], revision), len(jobs)
+
+    async def _prune(self, count: int) -> None:
+        name = self._host.name
+        if await self._host.records.get(SEGMENT + str(count)) is None:
+            return
+        sites = self._roll.sites_by_leisure()
+        asked = [
+            self._calls.ask(site, lambda ticket: Hold(name, ticket, count), HOLD_WALL_S) for site in sites
+        ]
+        holders = [answer for answer in asked if (await answer).code == 200]
+        if len(holders) < len(sites) or 2 * len(holders) <= len(self._fleet.sites):
+            raise Unavailable(f"too few sites have segment {count} yet")
+        await self._host.records.commit({}, {}, [SEGMENT + str(count)])

@@ -1,0 +1,114 @@
+"""Lists of jobs, and the stream of changes, from one site's mirror of the records and its archive.
+
+- Before any answer the mirror reads all that has changed, in one linearizable call that began after the
+  question was asked. So a list is as fresh as a status. When nobody asks, nothing is read.
+- A change's *cursor* is the revision of its write. Revisions rise over the whole store and are the same at every
+  site, so a watcher can go on at any of them, and never sees a job move backward.
+- No answer looks at more than a bounded number of jobs, since it shares a loop with ground control.
+"""
+
+import heapq
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Iterator
+from itertools import islice, takewhile
+
+from overfly.ground.records.archive import Archive
+from overfly.ground.records.books import HEAD, JOBS_AND_HEAD, decode_record, head_of
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future, spawn
+from overfly.model.job import UNDER_WAY, JobRecord
+from overfly.model.listing import Change, Changes, Page, Query, place_at, place_of
+from overfly.model.ports import Entry, Records
+
+MOST_LOOKED_AT = 2000
+
+
+class Catalogue:
+    def __init__(self, records: Records, archive: Archive) -> None:
+        self._records = records
+        self._archive = archive
+        self._latest: dict[str, Change] = {}
+        """Of each job in the records, in the order of their cursors."""
+        self._places: list[tuple[str, str]] = []
+        """Their places and keys, in order."""
+        self._cursor = 0
+        self._segments = 0
+        """How many the archive had at that cursor."""
+        self._reading = False
+        self._next: Future[None] | None = None
+
+    async def page(self, query: Query) -> Page:
+        await self._refreshed()
+        jobs: list[JobRecord] = []
+        after, oldest = max(query.after, place_at(query.until_s)), place_at(query.since_s) + "/"
+        for looked_at, (place, record) in enumerate(self._newest_first(query, after)):
+            if place > oldest:
+                break
+            if place != after:  # a job that has only just been archived is in both
+                if len(jobs) == query.limit or looked_at >= MOST_LOOKED_AT:
+                    return Page(tuple(jobs), after, self._cursor)
+                after = place
+                if query.admits(record):
+                    jobs.append(record)
+        return Page(tuple(jobs), None, self._cursor)
+
+    async def changes(self, after: int | None) -> Changes:
+        """Without `after`, just where the stream is now."""
+        await self._refreshed()
+        if after is None:
+            return Changes((), self._cursor, more=False)
+        cursor = self._cursor
+        recent = list(takewhile(lambda change: change.cursor > after, reversed(self._latest.values())))
+        old = await self._archive.ended_after(after, self._segments)
+        changes = heapq.merge(old, reversed(recent), key=lambda change: change.cursor)
+        until = old[-1].cursor if old else cursor
+        some = tuple(islice(takewhile(lambda change: change.cursor <= until, changes), MOST_LOOKED_AT))
+        until = some[-1].cursor if len(some) == MOST_LOOKED_AT else until
+        return Changes(some, max(after, until), more=until < cursor)
+
+    def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
+        first = bisect_right(self._places, after, key=lambda pair: pair[0])
+        recent = ((place, self._latest[key].job) for place, key in islice(self._places, first, None))
+        if query.statuses and query.statuses.issubset(UNDER_WAY):
+            return recent
+        return heapq.merge(self._archive.newest_first(query.owner, after), recent, key=lambda pair: pair[0])
+
+    def _refreshed(self) -> Future[None]:
+        """One read at a time. Whoever asks while it is under way shares the next."""
+        refreshed = self._next = self._next or Future()
+        if not self._reading:
+            spawn(self._refresh())
+        return refreshed
+
+    async def _refresh(self) -> None:
+        self._reading = True
+        while (refreshed := self._next) is not None:
+            self._next = None
+            try:
+                entries = await self._records.changed(JOBS_AND_HEAD, self._cursor)
+                head = next((entry for entry in entries if entry.key == HEAD), None)
+                segments = head_of(head).count if head else self._segments
+                await self._archive.catch_up(segments)
+            except Unavailable as error:
+                refreshed.fail(error)
+            else:
+                self._forget_archived(segments)
+                self._take(entries)
+                refreshed.resolve(None)
+        self._reading = False
+
+    def _forget_archived(self, segments: int) -> None:
+        for number in range(self._segments + 1, segments + 1):
+            for key in self._archive.keys(number) if self._latest else ():
+                if change := self._latest.pop(key, None):
+                    del self._places[bisect_left(self._places, (place_of(change.job), key))]
+        self._segments = segments
+
+    def _take(self, entries: list[Entry]) -> None:
+        for entry in sorted(entries, key=lambda entry: entry.revision):
+            self._cursor = entry.revision
+            if entry.key != HEAD:
+                record = decode_record(entry.value)
+                if self._latest.pop(record.key, None) is None:
+                    insort(self._places, (place_of(record), record.key))
+                self._latest[record.key] = Change(entry.revision, record)

@@ -1,0 +1,1 @@
+"""One machine's share of a fleet: starting, watching and striking its nodes."""

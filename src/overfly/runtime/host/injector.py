@@ -1,0 +1,223 @@
+"""Plays a fault file on the nodes of one host, with real kills, stops, erased folders and flipped bytes.
+
+- `begin` is logged once a fault holds, and `end` just before it is lifted.
+- A miss or a corruption begins at its time, and ends when it strikes, if it ever does.
+- A rollback needs the disk as it was. That is copied at the time, while the node is stopped for a moment, so
+  the copy is what a crash then would have left.
+- Every host of a fleet is given the whole file. It plays the faults of its own nodes, and every isolation.
+"""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
+from overfly.runtime.bridge import awaited
+from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.node.disk import corrupt, holds
+from overfly.traffic.events import EventLog, skim_file
+from overfly.traffic.faults import Fault
+
+_STRIKE_POLL_WALL_S = 0.01
+
+
+class Injector:
+    def __init__(self, supervisor: Supervisor, faults: Sequence[Fault], events: EventLog) -> None:
+        self._supervisor = supervisor
+        self._folders = supervisor.deployment.folders
+        self._ether = supervisor.ether
+        self._own = set(supervisor.names)
+        self._faults = {n: f for n, f in enumerate(faults) if f.node in self._own or f.kind == "isolate"}
+        self._begun: set[Fault] = set()
+        self._events = events
+        self._turn: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._at_disk: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._gone_for_good: set[str] = set()
+        self._rolled_back: set[str] = set()
+        self._paused: set[str] = set()
+        self._isolated: list[tuple[str, ...]] = []
+        self._strikes: list[tuple[Callable[[], bool], Callable[[], None]]] = []
+        self._chance = random.Random(0)
+
+    async def resume(self) -> None:
+        """For a host that starts late, or again: drop the faults that are over, and keep down who should be."""
+        phases = {
+            (event["at"], event["kind"], event["node"]): event["phase"]
+            for event in skim_file(self._events.path, ("fault",))
+        }
+        now_s = self._supervisor.clock.now()
+        for number, fault in list(self._faults.items()):
+            node = fault.node or fault.nodes[0]
+            phase = phases.get((fault.at, fault.kind, node))
+            over = fault.for_s is not None and fault.at + fault.for_s <= now_s
+            if phase == "end" or over:
+                del self._faults[number]
+                if phase == "begin":
+                    self._log(fault, "end")
+            elif phase == "begin":
+                self._begun.add(fault)
+                if fault.kind in ("reboot", "dropout", "rollback"):
+                    await self._supervisor.kill(node)
+
+    async def play(self) -> None:
+        """Until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_strikes())
+            for number, fault in self._faults.items():
+                tasks.create_task(self._play(fault, self._folders.snapshots / str(number)))
+
+    def may_hold_pieces(self, node: str) -> bool:
+        """Those gone for good aside. What a node that was rolled back holds is known once it has started."""
+        if node in self._gone_for_good:
+            return False
+        unknown = node in self._rolled_back or self._at_disk[node].locked()
+        return unknown or holds(self._folders.node(node), PIECES)
+
+    async def _play(self, fault: Fault, snapshot: Path) -> None:
+        node = fault.node or fault.nodes[0]
+        if fault.age_s is not None and fault not in self._begun:
+            await self._until(fault.at - fault.age_s)
+            await self._copy_disk(node, snapshot)
+        await self._until(fault.at)
+        if fault.kind == "isolate":
+            await self._isolate(fault)
+        elif fault.kind == "miss":
+            self._log(fault, "begin")
+            async with self._turn[f"miss {node}"]:
+                self._ether.arm_miss(node)
+                await self._strike(fault, partial(self._ether.struck, node))
+        elif fault.kind == "corrupt":
+            self._log(fault, "begin")
+            await self._strike(fault, partial(self._corrupt, node))
+        else:
+            # One fault may begin at the very time that the one before it ends.
+            async with self._turn[node]:
+                if fault.kind == "pause":
+                    await self._pause(fault, node)
+                elif fault.kind == "blackout":
+                    await self._black_out(fault, node)
+                else:
+                    await self._kill(fault, node, snapshot)
+
+    async def _kill(self, fault: Fault, node: str, snapshot: Path) -> None:
+        folder = self._folders.node(node)
+        async with self._at_disk[node]:
+            await self._supervisor.kill(node)
+            self._log(fault, "begin")
+            await self._supervisor.gone(node)
+            if fault.kind != "reboot" and folder.exists() and fault not in self._begun:
+                await asyncio.to_thread(shutil.rmtree, folder)
+            if fault.kind == "rollback":
+                self._rolled_back.add(node)
+                if snapshot.exists():
+                    snapshot.rename(folder)
+        await self._last(fault)
+        async with self._at_disk[node]:
+            await self._supervisor.revive(node)
+        self._rolled_back.discard(node)
+
+    async def _pause(self, fault: Fault, node: str) -> None:
+        self._paused.add(node)
+        self._supervisor.signal(node, signal.SIGSTOP)
+        self._log(fault, "begin")
+        await self._last(fault)
+        async with self._at_disk[node]:
+            self._paused.discard(node)
+            self._supervisor.signal(node, signal.SIGCONT)
+
+    async def _black_out(self, fault: Fault, node: str) -> None:
+        self._ether.set_blackout(node, True)
+        self._log(fault, "begin")
+        await self._last(fault)
+        self._ether.set_blackout(node, False)
+
+    async def _isolate(self, fault: Fault) -> None:
+        self._isolated.append(fault.nodes)
+        self._ether.set_isolated(*self._isolated)
+        self._log(fault, "begin")
+        await self._last(fault)
+        self._isolated.remove(fault.nodes)
+        self._ether.set_isolated(*self._isolated)
+
+    async def _last(self, fault: Fault) -> None:
+        """Return when it is time to lift the fault, if ever."""
+        if fault.for_s is None:
+            self._gone_for_good.update([fault.node] if fault.node else [])
+            await asyncio.Event().wait()
+        else:
+            await self._until(fault.at + fault.for_s)
+            self._log(fault, "end")
+
+    async def _strike(self, fault: Fault, strikes: Callable[[], bool]) -> None:
+        struck = asyncio.Event()
+
+        def end() -> None:
+            self._log(fault, "end")
+            struck.set()
+
+        self._strikes.append((strikes, end))
+        await struck.wait()
+
+    async def _watch_strikes(self) -> None:
+        while True:
+            await asyncio.sleep(_STRIKE_POLL_WALL_S)
+            for strikes, end in list(self._strikes):
+                if strikes():
+                    self._strikes.remove((strikes, end))
+                    end()
+
+    def _corrupt(self, node: str) -> bool:
+        if self._at_disk[node].locked():
+            return False
+        return corrupt(self._folders.node(node), (PIECES, PRODUCTS, PARTS), self._chance)
+
+    async def _copy_disk(self, node: str, snapshot: Path) -> None:
+        folder = self._folders.node(node)
+        async with self._at_disk[node], self._stopped(node):
+            if folder.exists():
+                await asyncio.to_thread(shutil.copytree, folder, snapshot, dirs_exist_ok=True)
+
+    @contextlib.asynccontextmanager
+    async def _stopped(self, node: str) -> AsyncIterator[None]:
+        # This is no fault, so it must set nothing back. A satellite's disk is copied well within the guards.
+        large = self._supervisor.deployment.fleet.is_station(node)
+        async with self._supervisor.clock_held() if large else contextlib.nullcontext():
+            self._supervisor.signal(node, signal.SIGSTOP)
+            try:
+                while _still_runs(self._supervisor.pid(node), children=large):
+                    await asyncio.sleep(0.001)
+                    self._supervisor.signal(node, signal.SIGSTOP)
+                yield
+            finally:
+                if node not in self._paused:
+                    self._supervisor.signal(node, signal.SIGCONT)
+
+    async def _until(self, time_s: float) -> None:
+        clock = self._supervisor.clock
+        await awaited(sleep(clock, time_s - clock.now()))
+
+    def _log(self, fault: Fault, phase: str) -> None:
+        node = fault.node or fault.nodes[0]
+        if node in self._own and not (phase == "begin" and fault in self._begun):
+            self._events.write(self._supervisor.clock.now(), node, "fault", fault.line() | {"phase": phase})
+
+
+def _still_runs(pid: int | None, *, children: bool) -> bool:
+    """A thread stops only once it is out of its write. Finding children, such as etcd, is slow."""
+    if pid is None:
+        return False
+    try:
+        node = psutil.Process(pid)
+        family = [node, *node.children(recursive=True)] if children else [node]
+        threads = [thread for process in family for thread in process.threads()]
+        return any(psutil.Process(thread.id).status() not in ("stopped", "zombie") for thread in threads)
+    except psutil.NoSuchProcess:
+        return True

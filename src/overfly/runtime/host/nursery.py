@@ -1,0 +1,116 @@
+"""The fork server: imports and warms everything once, and forks each node of a host from that.
+
+- It is a process of its own with no threads, so forking is safe, and nodes share its memory.
+- Each child leads its own process group. A child is `Gone` only when its whole group is, so its folder is
+  then safe to erase.
+- When the supervisor's line closes it ends every child, and if it is killed itself the kernel does.
+"""
+
+import contextlib
+import gc
+import os
+import signal
+import socket
+import sys
+from functools import partial
+from multiprocessing.connection import Connection, wait
+
+from overfly.orbits.contacts import ContactPlan
+from overfly.planning.planner import Planner
+from overfly.runtime.clock import MissionClock
+from overfly.runtime.forks import ALMANAC, Born, Gone, adopt_orphans, die_with, fork, signal_group
+from overfly.runtime.host import kernels
+from overfly.runtime.host.almanac import FIRST_AHEAD_S, keep_almanac
+from overfly.runtime.layout import Deployment
+from overfly.runtime.node.process import NodeProcess
+
+
+class Nursery:
+    def __init__(self, line: Connection, deployment: Deployment) -> None:
+        self._line = line
+        self._deployment = deployment
+        self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
+        self._planner = Planner(deployment.fleet, self._contacts)
+        self._warm_up()
+        self._children: dict[int, str] = {}
+        self._bell, self._ringer = socket.socketpair()
+        self._ringer.setblocking(False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(self._ringer.fileno(), warn_on_full_buffer=False)
+        gc.collect()
+        gc.freeze()
+
+    def _warm_up(self) -> None:
+        now_s = MissionClock.open(self._deployment.folders.clock).now()
+        kernels.warm_up(meanwhile=lambda: self._contacts.prepare(now_s, now_s + FIRST_AHEAD_S))
+
+    def serve(self) -> None:
+        try:
+            while True:
+                ready = wait([self._line, self._bell])
+                if self._bell in ready:
+                    self._bell.recv(4096)
+                    self._reap()
+                if self._line in ready:
+                    self._bear(*self._line.recv())
+        except (EOFError, ConnectionError):
+            pass
+        finally:
+            # All are stopped before any is killed, or the last would report the first as failures.
+            for ending in (signal.SIGSTOP, signal.SIGKILL):
+                for pid in self._children:
+                    signal_group(pid, ending)
+            _wait_for_all(-1)
+
+    def _bear(self, name: str, founding: bool) -> None:
+        ours, cord = socket.socketpair()
+        with ours:
+            with cord:
+                pid = fork(name, partial(self._become, name, founding, cord))
+            self._children[pid] = name
+            ours.recv(1)  # Until the child has a group to be signalled by.
+        self._line.send(Born(name, pid))
+
+    def _become(self, name: str, founding: bool, cord: socket.socket) -> None:
+        # A session, not just a group: where Linux shares processors out by session, a fleet in one would
+        # together weigh no more than any other busy program.
+        os.setsid()
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        for inherited in (cord, self._line, self._bell, self._ringer):
+            inherited.close()
+        with self._deployment.folders.log(name).open("ab") as log:
+            os.dup2(log.fileno(), 1)
+            os.dup2(log.fileno(), 2)
+        # Little of a node's garbage is cyclic, and a full collection stalls it for mission seconds.
+        gc.set_threshold(20_000, 20, 100)
+        if name == ALMANAC:
+            keep_almanac(self._contacts, MissionClock.open(self._deployment.folders.clock))
+        else:
+            NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)
+
+    def _reap(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                pid, status = ended
+                if pid in self._children:
+                    signal_group(pid, signal.SIGKILL)
+                    _wait_for_all(-pid)
+                    self._line.send(Gone(self._children.pop(pid), os.waitstatus_to_exitcode(status)))
+
+
+def _wait_for_all(which: int) -> None:
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.waitpid(which, 0)
+
+
+def main(descriptor: int, supervisor: int) -> None:
+    die_with(supervisor)
+    adopt_orphans()
+    line = Connection(descriptor)
+    Nursery(line, line.recv()).serve()
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]), int(sys.argv[2]))

@@ -1,0 +1,227 @@
+"""Starts and keeps the nodes of one host, and that host's clock.
+
+- A node that dies unbidden is started again, more slowly each time that it does not last.
+- The clock stands until every node is ready, and is slowed while the host cannot keep up.
+- Nothing that the supervisor started is left when it closes, or when its process is killed.
+"""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import AsyncIterator, Sequence
+from multiprocessing import Pipe
+
+from overfly.model.errors import OverflyError
+from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
+from overfly.runtime.forks import ALMANAC, Born, Gone, signal_group
+from overfly.runtime.layout import Deployment
+from overfly.runtime.overrun import ROUND_WALL_S, Governor
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.vitals import Vital, Vitals
+
+READY_WALL_S = 180
+FIRST_RESTART_WALL_S = 0.05
+LAST_RESTART_WALL_S = 10.0
+
+_NURSERY = "_nursery"
+_ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
+_NO_HUGE_PAGES = {"NUMPY_MADVISE_HUGEPAGE": "0"}
+"""A process that touches a fresh huge page may wait for the kernel to compact memory."""
+
+
+class _Child:
+    def __init__(self) -> None:
+        self.pid: int | None = None
+        self.wanted = True
+        self.gone = asyncio.Event()
+        self.born_wall_s = 0.0
+        self.restart_wall_s = FIRST_RESTART_WALL_S
+
+
+class Supervisor:
+    def __init__(self, deployment: Deployment, names: Sequence[str], speed: float, start_s: float) -> None:
+        fleet, folders = deployment.fleet, deployment.folders
+        for folder in (folders.work, folders.logs, folders.events, folders.meters, folders.contacts):
+            folder.mkdir(parents=True, exist_ok=True)
+        folders.ether.unlink(missing_ok=True)
+        folders.vitals.unlink(missing_ok=True)
+        self.deployment = deployment
+        self.clock = MissionClock.create(folders.clock, speed, start_s)
+        self.ether = Ether(folders.ether, fleet)
+        self.vitals = Vitals(folders.vitals, fleet)
+        self.names = names
+        self._children = {name: _Child() for name in (*names, ALMANAC)}
+        self._governor = Governor(speed, len(fleet.names))
+        self._crashes = 0
+        self._holds = 0
+        self._forking = asyncio.Lock()
+        self._news: asyncio.Queue[Born | Gone | None] = asyncio.Queue()
+        self._births: asyncio.Queue[Born] = asyncio.Queue()
+        self._launched = False
+
+    @contextlib.asynccontextmanager
+    async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
+        """Inside, every node is ready and the clock still stands. Tasks of the group end with the fleet."""
+        self._open_nursery()
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                self._tasks.create_task(self._follow_nursery())
+                # Sites first: etcd takes longest.
+                for name in reversed(self._children):
+                    await self._fork(name, founding)
+                await self._await_ready()
+                yield self._tasks
+                raise _Over
+        except ExceptionGroup as group:
+            for error in group.exceptions:
+                if not isinstance(error, _Over):
+                    raise error from error.__cause__
+        finally:
+            self._close_nursery()
+
+    def run_clock(self) -> None:
+        self.clock.run()
+        self._tasks.create_task(self._govern())
+
+    @contextlib.asynccontextmanager
+    async def clock_held(self) -> AsyncIterator[None]:
+        """Only a whole fleet's clock can be held: other hosts would not wait."""
+        if len(self.names) < len(self.deployment.fleet.names):
+            yield
+            return
+        self._holds += 1
+        self.clock.run(0)
+        try:
+            await asyncio.sleep(NOTICE_WALL_S)
+            yield
+        finally:
+            self._holds -= 1
+            if not self._holds:
+                self.clock.run(self._governor.speed)
+
+    @property
+    def crashes(self) -> int:
+        """Processes that died unbidden."""
+        return self._crashes + int(sum(self.vitals.of_all(Vital.WORKER_CRASHES)))
+
+    def pid(self, name: str) -> int | None:
+        """Of the node and of its process group, while it lives."""
+        return self._children[name].pid
+
+    def signal(self, name: str, number: signal.Signals) -> None:
+        if (pid := self.pid(name)) is not None:
+            signal_group(pid, number)
+
+    async def kill(self, name: str) -> None:
+        """On return the node does nothing more, and it stays down until it is revived."""
+        self._children[name].wanted = False
+        if self.pid(name) is None:
+            async with self._forking:  # It may be being born just now.
+                pass
+        self.signal(name, signal.SIGKILL)
+
+    async def gone(self, name: str) -> None:
+        """Wait until the last process of a killed node has let go of its disk."""
+        if self.pid(name) is not None:
+            await self._children[name].gone.wait()
+
+    async def revive(self, name: str) -> None:
+        await self.gone(name)
+        self._children[name].wanted = True
+        await self._fork(name, founding=False)
+
+    def _open_nursery(self) -> None:
+        self._line, theirs = Pipe()
+        with theirs, self.deployment.folders.log(_NURSERY).open("ab") as log:
+            self._nursery = subprocess.Popen(
+                [
+                    sys.executable,
+                    "-m",
+                    "overfly.runtime.host.nursery",
+                    str(theirs.fileno()),
+                    str(os.getpid()),
+                ],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                pass_fds=[theirs.fileno()],
+                env=os.environ | _ONE_THREAD | _NO_HUGE_PAGES,
+                start_new_session=True,
+            )
+        self._line.send(self.deployment)
+        asyncio.get_running_loop().add_reader(self._line.fileno(), self._read_news)
+
+    def _close_nursery(self) -> None:
+        asyncio.get_running_loop().remove_reader(self._line.fileno())
+        self._line.close()
+        try:
+            self._nursery.wait(20 if any(child.born_wall_s for child in self._children.values()) else 0)
+        except subprocess.TimeoutExpired:  # Still warming up, or stopped.
+            signal_group(self._nursery.pid, signal.SIGKILL)
+            self._nursery.wait()
+
+    def _read_news(self) -> None:
+        try:
+            self._news.put_nowait(self._line.recv())
+        except (EOFError, OSError):
+            asyncio.get_running_loop().remove_reader(self._line.fileno())
+            self._news.put_nowait(None)
+
+    async def _follow_nursery(self) -> None:
+        while news := await self._news.get():
+            child = self._children[news.name]
+            if isinstance(news, Born):
+                child.pid, child.born_wall_s = news.pid, time.monotonic()
+                child.gone.clear()
+                self._births.put_nowait(news)
+                continue
+            child.pid = None
+            child.gone.set()
+            if child.wanted and not self._launched:
+                raise self._failure(news.name, "ended while starting")
+            if child.wanted:
+                self._crashes += 1
+                self._tasks.create_task(self._restart(news.name))
+        raise self._failure(_NURSERY, "ended")
+
+    async def _fork(self, name: str, founding: bool) -> None:
+        async with self._forking:
+            if self._children[name].wanted and self.pid(name) is None:
+                self._line.send((name, founding))
+                await self._births.get()
+
+    async def _restart(self, name: str) -> None:
+        child = self._children[name]
+        lasted = time.monotonic() - child.born_wall_s > LAST_RESTART_WALL_S
+        child.restart_wall_s = FIRST_RESTART_WALL_S if lasted else 2 * child.restart_wall_s
+        await asyncio.sleep(min(child.restart_wall_s, LAST_RESTART_WALL_S))
+        await self._fork(name, founding=False)
+
+    async def _await_ready(self) -> None:
+        give_up = time.monotonic() + READY_WALL_S
+        for name in self.names:
+            while self._children[name].wanted and not self.vitals[name, Vital.READY]:
+                if time.monotonic() > give_up:
+                    raise self._failure(name, f"was not ready within {READY_WALL_S} s")
+                await asyncio.sleep(0.02)
+        self._launched = True
+
+    async def _govern(self) -> None:
+        while True:
+            await asyncio.sleep(ROUND_WALL_S)
+            speed = self._governor.round(self.vitals.of_all(Vital.LAGS))
+            if not self._holds:
+                self.clock.run(speed)
+
+    def _failure(self, name: str, what: str) -> OverflyError:
+        log = self.deployment.folders.log(name)
+        lines = log.read_text(errors="replace").splitlines() if log.exists() else []
+        return OverflyError(f"{name} {what}; see {log}" + (f", which ends: {lines[-1]}" if lines else ""))
+
+
+class _Over(Exception):
+    """Ends the tasks of a group whose body is done."""

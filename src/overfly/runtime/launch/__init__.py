@@ -1,0 +1,1 @@
+"""A whole fleet on this machine: `overfly run` and `overfly up`."""

@@ -1,0 +1,93 @@
+"""What `run` and `up` share: a whole fleet on this machine, until it is done or a signal says stop."""
+
+import asyncio
+import fcntl
+import os
+import resource
+import signal
+import sys
+import threading
+from collections.abc import Coroutine
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import uvloop
+from msgspec.structs import replace
+
+from overfly.ground.control.booking import workers_wanted
+from overfly.imaging.imager import check_ops
+from overfly.model.errors import OverflyError
+from overfly.model.fleet import Fleet
+from overfly.runtime.etcd.binary import find_etcd
+from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.security.tokens import new_token
+from overfly.runtime.security.trust import issue_credentials
+
+
+def deploy_locally(
+    fleet: Fleet, folders: Folders, held: ExitStack, layout: Layout | None = None, token: str | None = None
+) -> Deployment:
+    """With the layout and the token of an earlier start, if there was one. Ports are ours while `held` is."""
+    etcd, workers = prepare_machine(fleet), planner_workers(fleet)
+    layout = lay_out_locally(fleet, held, layout)
+    return Deployment(fleet, layout, folders, token or new_token(), etcd, workers)
+
+
+def prepare_machine(fleet: Fleet) -> Path:
+    """Make sure that this machine can run the fleet's nodes, and give its etcd."""
+    if sys.platform != "linux":
+        raise OverflyError("Real processes need Linux. `overfly simulate` runs anywhere.")
+    check_ops(fleet)
+    raise_file_limit()
+    return find_etcd()
+
+
+def raise_file_limit() -> None:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 1 << 16), most_files))
+
+
+def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
+    """Satellites are left half of the cores. Without any, one is left to the site and one to its etcd."""
+    cores = len(os.sched_getaffinity(0))
+    return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
+
+
+def with_credentials(deployment: Deployment) -> Deployment:
+    """Issue them, under the authority of an earlier start if there was one."""
+    folder = deployment.folders.work / "credentials"
+    issue_credentials(deployment.fleet, deployment.layout.hosts, folder)
+    return replace(deployment, credentials=folder)
+
+
+def claim(folder: Path, held: ExitStack) -> None:
+    """Keep any other fleet out of the folder while `held` is open."""
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        descriptor = os.open(folder, os.O_RDONLY)
+    except OSError as error:
+        raise OverflyError(f"{folder}: cannot be used ({error.strerror}); name another folder") from None
+    held.callback(os.close, descriptor)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise OverflyError(f"{folder}: a fleet is running there; stop it, or name another folder") from None
+
+
+def until_signalled(work: Coroutine[Any, Any, None]) -> bool:
+    """Run it on a new loop, and cancel it on SIGINT, SIGTERM or SIGHUP. Whether it ran to its end."""
+
+    async def main() -> bool:
+        task = asyncio.create_task(work)
+        if threading.current_thread() is threading.main_thread():
+            for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+                if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
+                    asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        try:
+            await task
+        except asyncio.CancelledError:
+            return False
+        return True
+
+    return uvloop.run(main())

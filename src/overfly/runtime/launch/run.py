@@ -1,0 +1,145 @@
+"""`overfly run`: a workload and its faults, played on real processes, leaving a record.
+
+A run ends once every admitted job has and the satellites' stores are empty, or 12 mission hours after the
+last submission. The stores are looked at from outside, on their disks. Those lie in a folder beside the
+record, which goes when the run is over. The nodes' logs stay, if they have anything to say. Until then
+the folder also has an endpoints.json, for whoever wants to look on.
+"""
+
+import asyncio
+import csv
+import shutil
+import time
+from collections import Counter
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+from overfly.model.fleet_file import load_fleet
+from overfly.orbits.contacts import ContactPlan
+from overfly.runtime.host.injector import Injector
+from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.host.usage import Usage
+from overfly.runtime.launch.clients import Clients
+from overfly.runtime.launch.local import claim, deploy_locally, until_signalled, with_credentials
+from overfly.runtime.launch.up import write_endpoints
+from overfly.runtime.layout import Folders
+from overfly.traffic.faults import read_faults
+from overfly.traffic.record import EVENTS_FOLDER, Record
+from overfly.traffic.scenario import Pulse, Scenario
+from overfly.traffic.summary import Summary
+from overfly.traffic.workload import read_workload
+
+PATIENCE_S = 12 * 3600
+_PULSE_WALL_S = 0.25
+
+
+def run(scenario: Scenario, speed: float, on_pulse: Callable[[Pulse], None], *, tls: bool = False) -> Summary:
+    """Raises KeyboardInterrupt if a signal stops it."""
+    with ExitStack() as held:
+        return _Run(scenario, speed, on_pulse, held, tls).play()
+
+
+class _Run:
+    def __init__(
+        self, scenario: Scenario, speed: float, on_pulse: Callable[[Pulse], None], held: ExitStack, tls: bool
+    ):
+        self._usage = Usage()
+        self._on_pulse = on_pulse
+        self._fleet = fleet = load_fleet(scenario.fleet_path)
+        workload = read_workload(scenario.workload_path)
+        faults = read_faults(scenario.faults_path, fleet)
+        self._limit_s = max((line.at_s for line in workload), default=0) + PATIENCE_S
+
+        out = scenario.out.absolute()
+        self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
+        deployment = deploy_locally(fleet, folders, held)
+        claim(out, held)
+        self._record = Record.create(out, scenario.fleet_path, scenario.workload_path, scenario.faults_path)
+        for stale in (folders.work, folders.logs):
+            shutil.rmtree(stale, ignore_errors=True)
+        held.callback(self._tidy)
+        if tls:
+            deployment = with_credentials(deployment)
+
+        self._supervisor = Supervisor(deployment, fleet.names, speed, 0.0)
+        self._injector = Injector(self._supervisor, faults, self._record.events("_injector"))
+        self._clients = Clients(deployment, workload, self._record, scenario.products)
+        self._note = "starting the fleet"
+        self._startup_s = self._end_s = self._speed = 0.0
+
+    def play(self) -> Summary:
+        if not until_signalled(self._play_with_pulses()):
+            raise KeyboardInterrupt
+        self._on_pulse(Pulse(self._end_s, self._clients.tally, "writing the record"))
+        contacts = ContactPlan(self._fleet, self._folders.contacts)
+        self._record.write_contacts(contacts.rows(0, self._end_s), _read_meters(self._folders.meters))
+        return self._record.finish(
+            speed=self._speed,
+            wall_s=self._usage.wall_s,
+            cpu_s=self._usage.cpu_s,
+            peak_memory_mb=self._usage.peak_memory_mb,
+            startup_s=round(self._startup_s, 1),
+            crashes=self._supervisor.crashes,
+        )
+
+    async def _play_with_pulses(self) -> None:
+        pulses = asyncio.create_task(self._pulse())
+        try:
+            await self._play()
+        finally:
+            pulses.cancel()
+            self._usage.stop_sampling()
+
+    async def _play(self) -> None:
+        clock = self._supervisor.clock
+        async with self._supervisor.started(founding=True) as tasks:
+            self._startup_s, self._note = self._usage.wall_s, ""
+            write_endpoints(self._supervisor.deployment, self._folders.work)
+            self._usage.start_sampling()
+            tasks.create_task(self._injector.play())
+            clients = tasks.create_task(self._clients.play())
+            self._supervisor.run_clock()
+            began_wall_s = time.monotonic()
+            await self._await_end()
+            self._note = "asking once more for every job"
+            self._clients.begin_last_round()
+            await clients
+            self._speed = clock.now() / (time.monotonic() - began_wall_s)
+        self._end_s = clock.now()
+
+    async def _await_end(self) -> None:
+        # Twice in a row, because a piece could slip from a store not yet looked at to one that has been.
+        empty = 0
+        while empty < 2 and self._supervisor.clock.now() < self._limit_s:
+            await asyncio.sleep(_PULSE_WALL_S)
+            if self._clients.settled:
+                self._note = "waiting for the stores to empty"
+                empty = empty + 1 if await self._stores_are_empty() else 0
+
+    async def _stores_are_empty(self) -> bool:
+        for satellite in self._fleet.satellites:
+            await asyncio.sleep(0)
+            if self._injector.may_hold_pieces(satellite.name):
+                return False
+        return True
+
+    async def _pulse(self) -> None:
+        while True:
+            self._on_pulse(Pulse(self._supervisor.clock.now(), self._clients.tally, self._note))
+            await asyncio.sleep(_PULSE_WALL_S)
+
+    def _tidy(self) -> None:
+        shutil.rmtree(self._folders.work, ignore_errors=True)
+        for log in self._folders.logs.glob("*.log"):
+            if not log.stat().st_size:
+                log.unlink()
+
+
+def _read_meters(folder: Path) -> Counter[tuple[str, str, float]]:
+    """What both ends of each contact sent besides job data."""
+    control_bytes: Counter[tuple[str, str, float]] = Counter()
+    for meter in folder.iterdir():
+        for a, b, start_s, sent in csv.reader(meter.read_text().split("\n")[:-1]):
+            control_bytes[a, b, float(start_s)] += int(sent)
+    return control_bytes

@@ -1,0 +1,143 @@
+"""`overfly up`: a fleet that stays up, and carries on where it stopped when started on the same folder.
+
+- Mission time never goes back. The folder always holds a time a little ahead of the clock, and the next start
+  is from there.
+- The fleet is founded once. If a first start is cut short nothing was promised yet, and the next founds anew.
+"""
+
+import asyncio
+import hashlib
+import shutil
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.runtime.host.janitor import tidy_for_ever
+from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.launch.local import claim, deploy_locally, until_signalled, with_credentials
+from overfly.runtime.layout import Deployment, Folders, Layout
+from overfly.runtime.node.disk import write_durably
+from overfly.runtime.vitals import Vital, Vitals
+
+ENDPOINTS = "endpoints.json"
+
+_STATE = "state.json"
+_RESUME = "resume_s"
+_RENEW_WALL_S = 0.5
+_LEAD_WALL_S = 1.5
+
+
+class Endpoints(Struct, frozen=True, omit_defaults=True):
+    urls: list[str]
+    token: str
+    ca: str | None = None
+    """With https: the certificate to trust. A relative path starts at this file's folder."""
+
+
+class _State(Struct, frozen=True):
+    """Written once the fleet is founded."""
+
+    fleet_sha256: str
+    layout: Layout
+    token: str
+
+
+def up(
+    fleet_path: Path, data: Path, speed: float, on_ready: Callable[[Endpoints], None], *, tls: bool = False
+) -> None:
+    """Until SIGINT or SIGTERM."""
+    fleet = load_fleet(fleet_path)
+    data = data.absolute()
+    folders = Folders(data / "disks", data / "events", data / "logs", data)
+    with ExitStack() as held:
+        claim(data, held)
+        state = _earlier_state(data, fleet, fleet_path)
+        (data / ENDPOINTS).unlink(missing_ok=True)
+        held.callback((data / ENDPOINTS).unlink, missing_ok=True)
+        if state is None:
+            deployment, start_s = deploy_locally(fleet, folders, held), 0.0
+            _clear(data, folders)
+            copy_fleet(fleet_path, data)
+        else:
+            deployment = deploy_locally(fleet, folders, held, state.layout, state.token)
+            start_s = _resume_s(data, folders, fleet)
+        supervisor = Supervisor(
+            with_credentials(deployment) if tls else deployment, fleet.names, speed, start_s
+        )
+        until_signalled(_stay_up(supervisor, data, speed, on_ready, founding=state is None))
+
+
+async def _stay_up(
+    supervisor: Supervisor, data: Path, speed: float, on_ready: Callable[[Endpoints], None], *, founding: bool
+) -> None:
+    deployment, clock = supervisor.deployment, supervisor.clock
+
+    def resume_from(time_s: float) -> None:
+        write_durably(data / _RESUME, repr(time_s).encode())
+
+    resume_from(clock.now())
+    try:
+        async with supervisor.started(founding=founding) as tasks:
+            tasks.create_task(tidy_for_ever(deployment.folders))
+            state = _State(fleet_digest(deployment.fleet), deployment.layout, deployment.token)
+            write_durably(data / _STATE, msgspec.json.encode(state))
+            resume_from(clock.now() + _LEAD_WALL_S * speed)
+            supervisor.run_clock()
+            announced = False
+            while True:
+                await asyncio.sleep(_RENEW_WALL_S)
+                resume_from(clock.now() + _LEAD_WALL_S * speed)
+                if not announced and all(supervisor.vitals[s, Vital.SERVING] for s in deployment.fleet.sites):
+                    on_ready(write_endpoints(deployment, data))
+                    announced = True
+    finally:
+        resume_from(clock.now())
+        deployment.folders.vitals.unlink()
+
+
+def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
+    ca = str(deployment.authority) if deployment.authority else None
+    endpoints = Endpoints(list(deployment.urls().values()), deployment.token, ca)
+    write_durably(folder / ENDPOINTS, msgspec.json.encode(endpoints) + b"\n")
+    return endpoints
+
+
+def _earlier_state(data: Path, fleet: Fleet, fleet_path: Path) -> _State | None:
+    if not (data / _STATE).exists():
+        return None
+    try:
+        state = msgspec.json.decode((data / _STATE).read_bytes(), type=_State)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{data / _STATE}: is damaged ({error}); restore it, or name a new folder") from None
+    if state.fleet_sha256 != fleet_digest(fleet):
+        raise InputError(
+            f"{fleet_path}: is not the fleet that {data} was started with; "
+            f"give --fleet {data / 'fleet.toml'}, or --data a new folder"
+        )
+    return state
+
+
+def _clear(data: Path, folders: Folders) -> None:
+    """Remove what an unfinished first start left, and nothing that is somebody else's."""
+    for folder in (folders.work, folders.events):
+        if folder.exists():
+            if not (data / _RESUME).exists():
+                raise InputError(f"{folder}: was not made by `overfly up`; give --data a new or empty folder")
+            shutil.rmtree(folder)
+    write_durably(data / _RESUME, b"0")
+
+
+def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
+    # The nodes run on while their launcher is stopped, so they may have seen a later time than it wrote.
+    seen_s = max(Vitals(folders.vitals, fleet).of_all(Vital.BEFORE_S))
+    return max(float((data / _RESUME).read_text()), seen_s)
+
+
+def fleet_digest(fleet: Fleet) -> str:
+    return hashlib.sha256(msgspec.json.encode(fleet, order="sorted")).hexdigest()

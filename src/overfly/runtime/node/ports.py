@@ -1,0 +1,102 @@
+"""The ports of `model/ports.py`, as a real process supplies them."""
+
+import asyncio
+import os
+import sys
+import traceback
+from collections.abc import Callable, Mapping
+from typing import Any, NoReturn
+
+from overfly.model.bundles import Bundle
+from overfly.model.ports import Planners, Records
+from overfly.orbits.contacts import ContactPlan
+from overfly.runtime.clock import MissionClock
+from overfly.runtime.layout import Deployment
+from overfly.runtime.node.disk import SqliteDisk
+from overfly.runtime.node.notable import NOTABLE, NotableLog
+from overfly.runtime.node.terrestrial import Terrestrial
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.radio import Radio
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
+
+
+class ProcessHost:
+    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
+        fleet, folders = deployment.fleet, deployment.folders
+        self.name = name
+        self.clock = MissionClock.open(folders.clock)
+        self.ether = Ether(folders.ether, fleet)
+        self.disk = SqliteDisk(folders.node(name))
+        self._events = folders.open_events(name)
+        self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
+        """Each is told of every event."""
+        if folders.record is not None:
+            self.listeners.append(NotableLog(folders.record / NOTABLE, name, self.clock.now).note)
+        self.reject = Rejections(self.log)
+        self.identity = Identity(keys, name, self.reject) if (keys := deployment.credentials) else None
+        self.letter_key = self.identity.letter_key if self.identity else None
+        addresses = deployment.layout.addresses("radio")
+        self.radio = Radio(
+            fleet,
+            name,
+            contacts,
+            self.clock,
+            self.ether,
+            addresses,
+            self.log,
+            folders.meters / name,
+            self.identity,
+        )
+
+    @property
+    def speed(self) -> float:
+        return self.clock.speed
+
+    def now(self) -> float:
+        return self.clock.now()
+
+    def at(self, time_s: float, callback: Callable[[], None]) -> None:
+        self.clock.at(time_s, callback)
+
+    def log(self, event: str, **fields: object) -> None:
+        self._events.write(self.clock.now(), self.name, event, fields)
+        for listener in self.listeners:
+            listener(event, fields)
+
+    def transmit(self, peer: str, bundle: Bundle) -> None:
+        self.radio.transmit(peer, bundle)
+
+    def crash(self, error: BaseException) -> NoReturn:
+        """After a bug, what is in memory cannot be trusted. A restart from the disk can."""
+        try:
+            print(f"{self.name} crashed at {self.now():.1f} s:", file=sys.stderr)
+            traceback.print_exception(error)
+            sys.stderr.flush()
+            self.log("failure", kind="crash", about=[self.name], jobs=[], error=repr(error))
+        finally:
+            os._exit(1)
+
+    def on_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        if error is None or isinstance(error, ConnectionError):
+            loop.default_exception_handler(context)
+        else:
+            self.crash(error)
+
+
+class StationProcessHost(ProcessHost):
+    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
+        super().__init__(deployment, name, contacts)
+        self.network = Terrestrial(
+            name, deployment.layout.addresses("terrestrial"), self.ether.cut, self.identity
+        )
+
+    def tell(self, station: str, note: bytes) -> None:
+        self.network.tell(station, note)
+
+
+class SiteProcessHost(StationProcessHost):
+    records: Records
+    planners: Planners
+    """Both are set before the core is made. They log through this host, so they cannot come before it."""

@@ -1,0 +1,113 @@
+"""The network between stations: notes over TCP, one connection each way, made when there is something to say.
+
+- `tell` never blocks. A note is lost if its peer is down, is cut off, or has too much waiting for it.
+- A connection opens with the sender's name, or with mutual TLS, and then the name is the certificate's.
+- Both ends drop it as soon as they find the two cut apart.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable, Mapping
+
+from overfly.runtime.frames import frame, read_frame
+from overfly.runtime.layout import Address
+from overfly.runtime.security.identity import Identity, Streams
+
+BACKLOG_BYTES = 64 * 1024 * 1024
+"""Notes are dropped while a peer has more than this waiting."""
+
+_CONNECT_WALL_S = 2.0
+_UNHEARD_WALL_MS = 3000
+"""TCP tries ever more rarely during a partition, so a connection that outlived one would stay silent long after."""
+_RETRY_WALL_S = 0.02
+_NAME_BYTES = 1024
+_DOOR = "terrestrial"
+
+
+class _Line:
+    """The way to one peer: a connection, or the notes that wait for one."""
+
+    def __init__(self) -> None:
+        self.writer: asyncio.StreamWriter | None = None
+        self.waiting = bytearray()
+        self.task: asyncio.Task[None] | None = None
+
+
+class Terrestrial:
+    def __init__(
+        self,
+        name: str,
+        addresses: Mapping[str, Address],
+        cut: Callable[[str, str], bool],
+        identity: Identity | None = None,
+    ) -> None:
+        self._identity = identity
+        self._name = name
+        self._addresses = addresses
+        self._cut = cut
+        self._lines = {station: _Line() for station in addresses}
+
+    def start(self, hear: Callable[[bytes], None]) -> None:
+        """Listens at once, and is first heard from on the loop's next turn."""
+        self._hear = hear
+        listener = socket.create_server(self._addresses[self._name])
+        self._server = asyncio.create_task(
+            asyncio.start_server(self._ask_name, sock=listener, limit=2**20)
+            if self._identity is None
+            else self._identity.answer(_DOOR, listener, self._addresses, self._listen)
+        )
+
+    def tell(self, station: str, note: bytes) -> None:
+        line = self._lines[station]
+        if station == self._name:
+            asyncio.get_running_loop().call_soon(self._hear, note)
+        elif self._cut(self._name, station):
+            line.waiting.clear()
+            if line.writer is not None:
+                line.writer.transport.abort()
+        elif line.writer is not None and not line.writer.is_closing():
+            if line.writer.transport.get_write_buffer_size() <= BACKLOG_BYTES:
+                line.writer.write(frame(note))
+        elif len(line.waiting) <= BACKLOG_BYTES:
+            line.waiting += frame(note)
+            if line.task is None:
+                line.task = asyncio.create_task(self._keep(line, station))
+
+    async def _keep(self, line: _Line, station: str) -> None:
+        while line.waiting:
+            try:
+                async with asyncio.timeout(_CONNECT_WALL_S):
+                    reader, line.writer = await self._call(station)
+            except OSError:
+                line.waiting.clear()
+                await asyncio.sleep(_RETRY_WALL_S)
+                continue
+            if not line.writer.is_closing():
+                connection = line.writer.get_extra_info("socket")
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNHEARD_WALL_MS)
+                line.writer.write(bytes(line.waiting))
+            line.waiting.clear()
+            await read_frame(reader, 0)  # The peer never speaks, so this returns when the connection ends.
+            line.writer.transport.abort()
+            line.writer = None
+        line.task = None
+
+    async def _call(self, station: str) -> Streams:
+        if self._identity is not None:
+            return await self._identity.call(_DOOR, station, self._addresses[station])
+        reader, writer = await asyncio.open_connection(*self._addresses[station])
+        if not writer.is_closing():
+            writer.write(frame(self._name.encode()))
+        return reader, writer
+
+    async def _ask_name(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await self._listen(
+            (await read_frame(reader, _NAME_BYTES) or b"").decode(errors="replace"), reader, writer
+        )
+
+    async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if sender in self._addresses:
+            while (note := await read_frame(reader)) is not None and not self._cut(sender, self._name):
+                # Through the loop, so that a failure in the core ends the node and not just this task.
+                asyncio.get_running_loop().call_soon(self._hear, note)
+        writer.transport.abort()

@@ -1,0 +1,134 @@
+"""A TCPCL session on a socket. It knows nothing of contacts: its owner says when bytes may pass.
+
+With an identity the session runs in TLS, and a greeting reaches the owner only if the certificate bears it out.
+"""
+
+import asyncio
+import socket
+import struct
+from contextlib import suppress
+from typing import Protocol, cast
+
+from overfly.dtn.wire.bundles import node_id
+from overfly.dtn.wire.errors import Untrusted, WireError
+from overfly.dtn.wire.messages import Reason
+from overfly.dtn.wire.tcpcl import Acknowledged, Event, Greeted, Received, Session, State
+from overfly.runtime.radio.tls import Tls
+from overfly.runtime.security.identity import Identity
+
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class Owner(Protocol):
+    def may_write(self) -> bool: ...
+
+    def on_event(self, line: "Line", event: Greeted | Received | Acknowledged) -> None: ...
+
+    def on_room(self) -> None:
+        """The socket was full, and no longer is."""
+
+    def on_lost(self, line: "Line", error: WireError | None) -> None:
+        """The peer or the network ended it. Never called after `cut` or `hang_up`."""
+
+
+class Line(asyncio.Protocol):
+    """Both asyncio and uvloop turn Nagle's algorithm off on every TCP transport."""
+
+    def __init__(self, session: Session, owner: Owner, identity: Identity | None) -> None:
+        self.caller = "?"
+        self._identity = identity
+        self._tls: Tls | None = None
+        self.session = session
+        self.owner = owner
+        self.full = False
+        self.sent_bytes = 0
+        self._transport: asyncio.Transport | None = None
+        self._over = False
+
+    def flush(self) -> None:
+        while self._transport is not None and not self.full and self.owner.may_write():
+            data = self.session.data_to_send()
+            if self._tls is not None:
+                data = self._tls.wrap(data)
+            if not data:
+                return
+            self.sent_bytes += len(data)
+            self._transport.write(data)
+
+    def hang_up(self, reason: Reason) -> None:
+        """End the session with a word to the peer, if one can get through."""
+        self.session.terminate(reason)
+        self.flush()
+        if self._transport is not None and not self.full:
+            self._transport.close()
+            self._transport = None
+        self.cut()
+
+    def cut(self) -> None:
+        """Drop the carrier. A reset sends nothing that is still queued, and leaves no port in TIME_WAIT."""
+        transport, self._transport, self._over = self._transport, None, True
+        if transport is not None and not transport.is_closing():
+            with suppress(OSError):
+                transport.get_extra_info("socket").setsockopt(
+                    socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE
+                )
+            transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.caller = (transport.get_extra_info("peername") or ("?",))[0]
+        if self._over:
+            self.cut()
+        self.flush()
+
+    def data_received(self, data: bytes) -> None:
+        while not self._over:
+            try:
+                event, data = self._next_event(data), b""
+            except WireError as error:
+                self._end(error)
+                return
+            if event is None:
+                self.flush()
+                return
+            if isinstance(event, Greeted | Received | Acknowledged):
+                self.owner.on_event(self, event)
+            else:
+                self._end(None)
+
+    def _next_event(self, data: bytes) -> Event | None:
+        session = self.session
+        if self._tls is None:
+            session.receive_data(data)
+            event = session.next_event()
+            if self._identity is None or session.state is not State.SECURING:
+                return event
+            self.flush()  # The contact header goes in the clear.
+            self._tls, data = Tls(self._identity, active=session.active), session.take_unread()
+        plain = self._tls.unwrap(data)
+        if self._tls.peer is None:
+            return None
+        if session.state is State.SECURING:
+            session.secured()
+        session.receive_data(plain)
+        event = session.next_event()
+        if isinstance(event, Greeted) and event.node_id != node_id(self._tls.peer):
+            raise Untrusted(f"SESS_INIT: {self._tls.peer} calls itself {event.node_id[:80]!r}")
+        return event
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        if not self._over:
+            self._end(None)
+
+    def pause_writing(self) -> None:
+        self.full = True
+
+    def resume_writing(self) -> None:
+        self.full = False
+        self.flush()
+        self.owner.on_room()
+
+    def _end(self, error: WireError | None) -> None:
+        self.hang_up(Reason.UNKNOWN)
+        self.owner.on_lost(self, error)

@@ -1,0 +1,252 @@
+"""One contact, at one of its ends.
+
+    WAITING --session open, window open--> UP --lost, dark, missed or silent--> CUT --told--> OVER
+    WAITING or UP --the window ends--> OVER
+
+- Only UP carries bundles. The window and the ether are looked at before every write and every hand-over.
+- A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
+- CUT is told to the core on a later turn, because the cut may come from inside `transmit`.
+"""
+
+import asyncio
+import math
+from collections import deque
+from enum import Enum, auto
+
+from overfly.dtn.pacing import Pacer
+from overfly.dtn.wire.bundles import node_id
+from overfly.dtn.wire.errors import Untrusted, WireError
+from overfly.dtn.wire.messages import Reason
+from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
+from overfly.model.bundles import Bundle, CustodySignal, Letter, Parcel
+from overfly.model.contact import Contact
+from overfly.runtime.radio.line import Line
+from overfly.runtime.radio.rig import SKEW_S, Rig, tell
+
+
+class Phase(Enum):
+    WAITING = auto()
+    UP = auto()
+    CUT = auto()
+    OVER = auto()
+
+
+class Link:
+    def __init__(self, rig: Rig, contact: Contact, address: tuple[str, int]) -> None:
+        self.contact = contact
+        self.phase = Phase.WAITING
+        self._rig, self._clock, self._vigil = rig, rig.clock, rig.vigil
+        self._address = address
+        # The satellite dials in a pass, so a station never has to reach into orbit first.
+        self.dials = rig.fleet.index[rig.name] < rig.fleet.index[contact.peer]
+        self._line: Line | None = None
+        self._dialling: asyncio.Task[None] | None = None
+        self._opened = self._reported = self._broken = False
+        self._pacer = Pacer(rig.fleet, rig.name, contact)
+        self._alarm_s = math.inf
+        self._encoded: deque[bytes] = deque()
+        """The pacer's letters and signals, in its order. They are encoded early to learn their size."""
+        self._due: deque[Bundle] = deque()
+        self._in_flight: dict[int, Bundle] = {}
+        self._early: list[bytes] = []
+        self._silent_since_s = contact.start_s
+        self._control_bytes = 0
+
+    @property
+    def control_bytes(self) -> int:
+        """All that this end has sent besides job data."""
+        return max(0, self._control_bytes + (self._line.sent_bytes if self._line else 0))
+
+    def dial(self) -> None:
+        wanted = self.dials and self.phase is Phase.WAITING and self._line is None
+        ahead_s = self._vigil.dial_ahead_s
+        # A call at the very end of a window could be taken for one at the start of the next.
+        timely = self.contact.start_s - ahead_s <= self._clock.now() < self.contact.end_s - ahead_s - SKEW_S
+        if wanted and timely and self.may_write():
+            self._line = self._rig.line(self, active=True)
+            self._dialling = asyncio.create_task(self._connect(self._line))
+
+    def expects_call(self) -> bool:
+        begun = self._clock.now() >= self.contact.start_s - self._vigil.dial_ahead_s - SKEW_S
+        return begun and not self.dials and self.phase is Phase.WAITING and self.may_write()
+
+    def answer(self, line: Line) -> None:
+        self._drop_line()
+        self._line, line.owner = line, self
+        line.session.admit()
+        line.flush()
+        self._come_up()
+
+    def open(self) -> None:
+        """The window has begun."""
+        self._opened = True
+        self._come_up()
+
+    def watch(self) -> None:
+        """Once a round: notice a blackout or a silent peer, and dial again."""
+        if self._line is not None and self._dark():
+            self._lose(broken=True)
+        self.dial()
+        if (patience_s := self._patience_s()) < self._vigil.round_s:
+            # The answer may be lying in a socket: let the loop read before blaming the peer.
+            self._clock.at(self._clock.now() + max(0, patience_s) + self._vigil.second_look_s, self._blame)
+
+    def transmit(self, bundle: Bundle) -> None:
+        now_s, peer = self._clock.now(), self.contact.peer
+        if isinstance(bundle, Parcel):
+            self._pacer.offer_parcel(bundle, now_s)
+            if self.phase is Phase.UP and self.may_write() and self._rig.ether.strike(self._rig.name, peer):
+                self._lose(broken=True)
+        else:
+            self._encoded.append(self._rig.codec.encode(bundle, peer, now_s))
+            self._pacer.offer_control(bundle, len(self._encoded[-1]), now_s)
+        self._send()
+
+    def finish(self) -> None:
+        """End the contact, and tell the core unless it has heard already."""
+        if self.phase is Phase.OVER:
+            return
+        self.phase = Phase.OVER
+        self._drop_line()
+        if not self._reported:
+            taken = (*self._in_flight.values(), *self._due)
+            unsent: list[Letter | Parcel] = [b for b in taken if not isinstance(b, CustodySignal)]
+            tell(self._rig.core.link_down, self.contact, unsent + self._pacer.unsent(), broken=self._broken)
+
+    def close(self) -> None:
+        """The node is shutting down: the peer is told, the core is not."""
+        self.phase = Phase.OVER
+        if self._line is not None:
+            self._line.hang_up(Reason.UNKNOWN)
+        self._drop_line()
+
+    def may_write(self) -> bool:
+        return self._clock.now() < self.contact.end_s and not self._dark()
+
+    def on_event(self, line: Line, event: Greeted | Received | Acknowledged) -> None:
+        if self._dark():
+            self._lose(broken=True)
+        elif isinstance(event, Acknowledged):
+            self._silent_since_s = self._clock.now()
+            if event.whole:
+                del self._in_flight[event.transfer]
+        elif isinstance(event, Received):
+            line.flush()  # Acknowledge first: the core may wait for its disk.
+            self._hand_over(event.bundle)
+        elif event.node_id == node_id(self.contact.peer):
+            self._come_up()
+        else:
+            self.on_lost(line, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} answered"))
+
+    def on_room(self) -> None:
+        self._send()
+
+    def on_lost(self, line: Line, error: WireError | None) -> None:
+        if error is not None:
+            self._rig.turn_away(line, self.contact.peer, error)
+        # A peer that hung up while this process was frozen was right to.
+        excused = self._clock.now() >= self.contact.end_s or self._vigil.just_woke()
+        self._lose(broken=error is not None or not excused)
+
+    async def _connect(self, line: Line) -> None:
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: line, *self._address)
+        except OSError:
+            if line is self._line:
+                self._line = None
+
+    def _come_up(self) -> None:
+        ready = self._line is not None and self._line.session.state is State.OPEN
+        if ready and self._opened and self.phase is Phase.WAITING:
+            if not self.may_write():
+                self._drop_line()
+                return
+            self.phase, self._reported = Phase.UP, False
+            tell(self._rig.core.link_up, self.contact)
+            while self._early:
+                self._hand_over(self._early.pop(0))
+
+    def _hand_over(self, data: bytes) -> None:
+        if self.phase is Phase.WAITING:
+            self._early.append(data)  # The peer's timer for the window's start fired before ours.
+        elif self.phase is Phase.UP and self._clock.now() <= self.contact.end_s + SKEW_S and not self._dark():
+            try:
+                bundle = self._rig.codec.decode(data)
+            except WireError as error:
+                self._rig.complain(self.contact.peer, str(error))
+            else:
+                # A sender on another host cannot see that this end is to miss a contact.
+                if isinstance(bundle, Parcel) and self._rig.ether.strike(self._rig.name, self.contact.peer):
+                    self._lose(broken=True)
+                else:
+                    tell(self._rig.core.receive, self.contact.peer, bundle)
+
+    def _send(self) -> None:
+        line, now_s = self._line, self._clock.now()
+        if line is None or self.phase is not Phase.UP or now_s >= self.contact.end_s:
+            return
+        if self._dark():
+            self._lose(broken=True)
+            return
+        self._due += self._pacer.take(now_s, self._vigil.burst_s)
+        while self._due and not line.full and self.may_write():
+            bundle = self._due[0]
+            if isinstance(bundle, Parcel):
+                bundle = bundle.loaded()
+                data = self._rig.codec.encode(bundle, self.contact.peer, now_s)
+            else:
+                data = self._encoded.popleft()
+            try:
+                transfer = line.session.send_bundle(data)
+            except WireError as error:
+                self.on_lost(line, error)
+                return
+            if not self._in_flight:
+                self._silent_since_s = now_s
+            self._in_flight[transfer] = self._due.popleft()
+            self._control_bytes -= len(bundle.data) if isinstance(bundle, Parcel) else 0
+            line.flush()
+        if (next_s := self._pacer.next_s()) < self._alarm_s:
+            self._alarm_s = next_s
+            self._clock.at(next_s, self._ring)
+
+    def _ring(self) -> None:
+        if self._clock.now() >= self._alarm_s:
+            self._alarm_s = math.inf
+            self._send()
+
+    def _patience_s(self) -> float:
+        """How much longer the peer may stay silent."""
+        if self.phase is Phase.UP and self._in_flight:
+            return self._vigil.ack_within_s - self._vigil.waited_s(self._silent_since_s)
+        if self.phase is Phase.WAITING and not self._reported:
+            return self._vigil.up_within_s - self._vigil.waited_s(self.contact.start_s)
+        return math.inf
+
+    def _blame(self) -> None:
+        if self._patience_s() > 0 or self._clock.now() >= self.contact.end_s:
+            return
+        if self.phase is Phase.UP:
+            self._lose(broken=True)
+        else:
+            self._reported = True
+            tell(self._rig.core.link_down, self.contact, [], broken=True)
+
+    def _lose(self, *, broken: bool) -> None:
+        self._drop_line()
+        if self.phase is Phase.UP:
+            self.phase, self._broken = Phase.CUT, broken
+            self._clock.at(self._clock.now(), self.finish)
+
+    def _drop_line(self) -> None:
+        if self._line is not None:
+            self._control_bytes += self._line.sent_bytes
+            self._line.cut()
+            self._line = None
+        if self._dialling is not None:
+            self._dialling.cancel()
+            self._dialling = None
+        self._early.clear()
+
+    def _dark(self) -> bool:
+        return self._rig.ether.dark(self._rig.name, self.contact.peer)

@@ -1,0 +1,181 @@
+"""A node's only way to reach its neighbours: one paced TCPCL session for each contact in the standing plan.
+
+The radio points for every contact, for as long as it runs. It admits a caller only if the two have a contact
+now. What happens within one contact is in `link`.
+"""
+
+import asyncio
+import csv
+from collections.abc import Callable, Mapping
+from functools import partial
+from pathlib import Path
+from typing import Protocol
+from urllib.parse import unquote
+
+from overfly.dtn.wire.bundles import Codec, node_id
+from overfly.dtn.wire.errors import Untrusted, WireError
+from overfly.dtn.wire.messages import Reason
+from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received
+from overfly.model.bundles import Bundle
+from overfly.model.contact import Contact
+from overfly.model.errors import OverflyError
+from overfly.model.fleet import Fleet
+from overfly.model.ports import Clock, Node
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.line import Line
+from overfly.runtime.radio.link import Link, Phase
+from overfly.runtime.radio.rig import SKEW_S, Rig, Vigil
+from overfly.runtime.security.identity import Identity
+
+_READ_AHEAD_S = 300
+
+
+class Contacts(Protocol):
+    def of(self, node: str, start_s: float, end_s: float) -> list[Contact]: ...
+
+
+class Radio:
+    def __init__(
+        self,
+        fleet: Fleet,
+        name: str,
+        contacts: Contacts,
+        clock: Clock,
+        ether: Ether,
+        addresses: Mapping[str, tuple[str, int]],
+        log: Callable[..., None],
+        meter: Path,
+        identity: Identity | None = None,
+    ) -> None:
+        self._identity = identity
+        self._fleet, self._name, self._contacts, self._clock = fleet, name, contacts, clock
+        self._ether, self._addresses, self._log, self._meter_path = ether, addresses, log, meter
+        self._links: list[Link] = []
+        """Those that have not ended, in order of start."""
+        self._current: dict[str, Link] = {}
+        """By peer, the link whose window is open."""
+        self._callers: dict[Line, float] = {}
+        """Those that have yet to say who they are, and when they called."""
+        self._server: asyncio.Server | None = None
+
+    async def start(self, core: Node) -> None:
+        """Listen, and point for contacts, those under way too. The core hears nothing until this returns."""
+        codec, vigil = Codec(self._fleet, self._name), Vigil(self._clock)
+        self._rig = Rig(
+            self._fleet, self._name, core, self._clock, vigil, self._ether, codec, self._log, self._identity
+        )
+        self._read_to_s = self._clock.now()
+        host, port = self._addresses[self._name]
+        try:
+            self._server = await asyncio.get_running_loop().create_server(self._pick_up, host, port)
+        except OSError as error:
+            raise OverflyError(f"{self._name}: the radio cannot listen on {host}:{port}: {error}") from error
+        self._meter = self._meter_path.open("a", buffering=1, newline="")
+        self._read_plan(under_way=True)
+        self._clock.at(self._clock.now(), self._round)
+
+    def transmit(self, peer: str, bundle: Bundle) -> None:
+        if self._server is not None:
+            link = self._current.get(peer)
+            assert link and link.phase in (Phase.UP, Phase.CUT), f"{self._name} has no link up to {peer}"
+            link.transmit(bundle)
+
+    def close(self) -> None:
+        if self._server is None:
+            return
+        self._server.close()
+        self._server = None
+        for line in self._callers:
+            line.cut()
+        for link in self._links:
+            link.close()
+            if link.contact.start_s <= self._clock.now():
+                self._write_meter(link)
+        self._links.clear()
+        self._meter.close()
+
+    def _round(self) -> None:
+        if self._server is None:
+            return
+        vigil = self._rig.vigil
+        now_s = vigil.check_in()
+        self._clock.at(now_s + vigil.round_s, self._round)
+        if self._read_to_s < now_s + 3 * vigil.round_s:
+            self._read_plan()
+        for link in self._links:
+            if link.contact.start_s > now_s:
+                break
+            link.watch()
+        for line in [
+            line for line, at_s in self._callers.items() if vigil.waited_s(at_s) > vigil.ack_within_s
+        ]:
+            line.cut()
+            del self._callers[line]
+
+    def _read_plan(self, *, under_way: bool = False) -> None:
+        """From where it left off, so that contacts slept through still end in their `link_down`."""
+        clock, vigil = self._clock, self._rig.vigil
+        from_s, self._read_to_s = self._read_to_s, clock.now() + 3 * vigil.round_s + _READ_AHEAD_S
+        for contact in self._contacts.of(self._name, from_s, self._read_to_s):
+            new = contact.end_s > from_s if under_way else contact.start_s >= from_s
+            if new and contact.start_s < self._read_to_s:
+                link = Link(self._rig, contact, self._addresses[contact.peer])
+                self._links.append(link)
+                if link.dials:
+                    clock.at(contact.start_s - vigil.dial_ahead_s, link.dial)
+                clock.at(contact.start_s, partial(self._open, link))
+                clock.at(contact.end_s + SKEW_S, partial(self._end, link))
+
+    def _open(self, link: Link) -> None:
+        # The core knows a link by its peer, so the last contact with this one must be down first.
+        if (last := self._current.get(link.contact.peer)) is not None:
+            self._end(last)
+        self._current[link.contact.peer] = link
+        link.open()
+
+    def _end(self, link: Link) -> None:
+        if link in self._links:
+            self._links.remove(link)
+            self._write_meter(link)
+            del self._current[link.contact.peer]
+            link.finish()
+
+    def _write_meter(self, link: Link) -> None:
+        a, b = sorted((self._name, link.contact.peer), key=self._fleet.index.__getitem__)
+        csv.writer(self._meter, lineterminator="\n").writerow(
+            (a, b, link.contact.start_s, link.control_bytes)
+        )
+
+    # Until a caller has said who it is, the radio itself owns the line.
+
+    def _pick_up(self) -> Line:
+        line = self._rig.line(self, active=False)
+        self._callers[line] = self._clock.now()
+        return line
+
+    def may_write(self) -> bool:
+        return not self._ether.dark(self._name, self._name)
+
+    def on_event(self, line: Line, event: Greeted | Received | Acknowledged) -> None:
+        assert isinstance(event, Greeted)
+        del self._callers[line]
+        peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
+        if peer not in self._fleet.index or event.node_id != node_id(peer):
+            self._rig.turn_away(
+                line, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")
+            )
+            line.hang_up(Reason.CONTACT_FAILURE)
+        elif self._ether.dark(self._name, peer):
+            line.cut()
+        elif links := [link for link in self._links if link.contact.peer == peer and link.expects_call()]:
+            links[-1].answer(line)
+        else:
+            line.hang_up(Reason.BUSY)
+
+    def on_room(self) -> None:
+        """A greeting never fills a socket."""
+
+    def on_lost(self, line: Line, error: WireError | None) -> None:
+        del self._callers[line]
+        if error is not None:
+            self._rig.turn_away(line, None, error)

@@ -1,0 +1,100 @@
+"""What the links of one radio share: its node, its sense of time, and its ways of telling others."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import ParamSpec
+
+from overfly.dtn.wire.bundles import Codec, node_id
+from overfly.dtn.wire.errors import Untrusted, WireError
+from overfly.dtn.wire.tcpcl import Session
+from overfly.model.fleet import Fleet
+from overfly.model.ports import Clock, Node
+from overfly.runtime.clock import TICK_WALL_S
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.line import Line, Owner
+from overfly.runtime.security.identity import Identity
+
+P = ParamSpec("P")
+
+SKEW_S = 2.0
+"""How far two nodes' clocks may differ, and so how long after a window its last bundle may still arrive."""
+
+
+class Vigil:
+    """How long to wait for a peer, and whether it was this process that was away.
+
+    Each span is so many mission seconds, or at speed so much wall time: computers do not speed up with the
+    clock. The radio checks in every `round_s`, so a much longer gap means that it was stalled or frozen.
+    """
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._seen_s = self._awake_s = clock.now()
+        self._stalled = False
+        self._fit(clock.speed)
+
+    def _fit(self, speed: float) -> None:
+        self._speed = speed
+        self.round_s = max(5.0, 0.05 * speed)
+        self.dial_ahead_s = max(1.0, 0.025 * speed)
+        self.up_within_s = max(15.0, 0.12 * speed)
+        self.ack_within_s = max(20.0, 0.25 * speed)
+        self.second_look_s = 5 * TICK_WALL_S * speed
+        self.burst_s = TICK_WALL_S * speed
+
+    def check_in(self) -> float:
+        if self._clock.speed > self._speed:  # The radio was started while the clock was slowed.
+            self._fit(self._clock.speed)
+        now_s = self._clock.now()
+        if now_s - self._seen_s > 2 * self.round_s:
+            self._awake_s, self._stalled = now_s, True
+        self._seen_s = now_s
+        return now_s
+
+    def waited_s(self, since_s: float) -> float:
+        """The time since then, or since the last stall: only that much can be held against a peer."""
+        now_s = self.check_in()
+        return now_s - max(since_s, self._awake_s)
+
+    def just_woke(self) -> bool:
+        now_s = self.check_in()
+        return self._stalled and now_s - self._awake_s < self.round_s
+
+
+@dataclass(frozen=True, slots=True)
+class Rig:
+    fleet: Fleet
+    name: str
+    core: Node
+    clock: Clock
+    vigil: Vigil
+    ether: Ether
+    codec: Codec
+    log: Callable[..., None]
+    identity: Identity | None
+
+    def line(self, owner: Owner, *, active: bool) -> Line:
+        settings = self.fleet.settings
+        # Rasters have a smallest size and products a header, so real pieces may be well over their scale.
+        transfer_mru = int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
+        session = Session(node_id(self.name), transfer_mru, active=active, tls=self.identity is not None)
+        return Line(session, owner, self.identity)
+
+    def turn_away(self, line: Line, peer: str | None, error: WireError) -> None:
+        """Whatever may be a stranger's doing goes to the log of rejections, which is bounded."""
+        if self.identity is not None and (peer is None or isinstance(error, Untrusted)):
+            self.identity.reject("contact", line.caller, str(error))
+        else:
+            self.complain(peer, str(error))
+
+    def complain(self, peer: str | None, detail: str) -> None:
+        self.log("failure", kind="bad_bundle", about=[peer] if peer else [], jobs=[], detail=detail)
+
+
+def tell(callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
+    """Call the core. A transport would take its OSError for a lost connection, and hide the bug."""
+    try:
+        callback(*args, **kwargs)
+    except Exception as error:
+        asyncio.get_running_loop().call_exception_handler({"message": "a core raised", "exception": error})

@@ -1,0 +1,118 @@
+"""One node's credentials, loaded: how it proves its name in TLS 1.3, and learns the name of its peer.
+
+Every node's certificate comes from the one authority, so a handshake shows only that the peer is in the fleet.
+Each service then decides by the name in the certificate, and never by one that the peer merely states.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Collection
+from pathlib import Path
+from urllib.parse import unquote
+
+from overfly.model.errors import InputError
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.trust import AUTHORITY, certified_node_id, read_letter_key
+
+HANDSHAKE_WALL_S = 5.0
+_STREAM_BYTES = 2**20
+_CROWDED_PAUSE_WALL_S = 0.1
+
+Address = tuple[str, int]
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+Handler = Callable[[str, asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
+
+
+class Identity:
+    def __init__(self, folder: Path, name: str, reject: Rejections) -> None:
+        self.reject = reject
+        self._folder, self._name = folder, name
+        self.calling = self._context(ssl.PROTOCOL_TLS_CLIENT)
+        self.answering = self._context(ssl.PROTOCOL_TLS_SERVER)
+        self.letter_key = read_letter_key(folder / f"{name}.key")
+
+    def for_clients(self) -> ssl.SSLContext:
+        """Clients have tokens in place of certificates."""
+        context = self._context(ssl.PROTOCOL_TLS_SERVER)
+        context.verify_mode = ssl.CERT_NONE
+        return context
+
+    async def call(self, door: str, peer: str, address: Address) -> Streams:
+        """Raises OSError unless it is `peer` that answers."""
+        try:
+            reader, writer = await asyncio.open_connection(
+                *address, ssl=self.calling, ssl_handshake_timeout=HANDSHAKE_WALL_S, limit=_STREAM_BYTES
+            )
+        except ssl.SSLCertVerificationError as error:
+            self.reject(door, address[0], f"answered for {peer}: {error.verify_message}")
+            raise
+        if (name := peer_name(writer.get_extra_info("ssl_object"))) != peer:
+            writer.transport.abort()
+            self.reject(door, address[0], f"{name} answered for {peer}")
+            raise ConnectionRefusedError(f"{name} answered for {peer}")
+        return reader, writer
+
+    async def answer(
+        self, door: str, listener: socket.socket, welcome: Collection[str], handle: Handler
+    ) -> None:
+        """Until cancelled. asyncio's own server would not tell of a handshake that fails."""
+        loop = asyncio.get_running_loop()
+        listener.setblocking(False)
+        with listener:
+            async with asyncio.TaskGroup() as callers:
+                while True:
+                    try:
+                        line, address = await loop.sock_accept(listener)
+                    except OSError:  # Such as too many open files.
+                        await asyncio.sleep(_CROWDED_PAUSE_WALL_S)
+                    else:
+                        callers.create_task(self._admit(door, line, address[0], welcome, handle))
+
+    async def _admit(
+        self, door: str, line: socket.socket, caller: str, welcome: Collection[str], handle: Handler
+    ) -> None:
+        loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_STREAM_BYTES)
+        protocol = asyncio.StreamReaderProtocol(reader)
+        try:
+            line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            transport, _ = await loop.connect_accepted_socket(
+                lambda: protocol,
+                line,
+                ssl=self.answering,
+                ssl_handshake_timeout=HANDSHAKE_WALL_S,
+            )
+        except OSError as error:
+            line.close()
+            self.reject(door, caller, f"TLS: {error or 'it hung up'}")
+            return
+        try:
+            if (name := peer_name(transport.get_extra_info("ssl_object"))) in welcome:
+                await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+            else:
+                self.reject(door, caller, f"{name} has no business here")
+        finally:
+            transport.abort()
+
+    def _context(self, side: ssl._SSLMethod) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+        context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
+        if side == ssl.PROTOCOL_TLS_SERVER:
+            context.num_tickets = 0
+        try:
+            context.load_cert_chain(self._folder / f"{self._name}.pem", self._folder / f"{self._name}.key")
+            context.load_verify_locations(self._folder / AUTHORITY)
+        except OSError as error:
+            raise InputError(
+                f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
+            ) from None
+        return context
+
+
+def peer_name(tls: ssl.SSLObject | None) -> str:
+    """After the handshake. Empty if the connection is gone already."""
+    certificate = tls.getpeercert(binary_form=True) if tls else None
+    node_id = certified_node_id(certificate) if certificate else None
+    return unquote((node_id or "").removeprefix("dtn://").removesuffix("/"))

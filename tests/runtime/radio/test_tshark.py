@@ -9,7 +9,7 @@ import pytest
 
 from overfly.model.bundles import CustodySignal, Parcel
 from tests.dtn.samples import A, B, letter, parcel
-from tests.runtime.radio_bench import Bench, on_bench
+from tests.runtime.radio.bench import Bench, on_bench
 
 PORTS = {A: 50000, B: 4556}
 SYN, ACK = 0x02, 0x10

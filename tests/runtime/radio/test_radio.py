@@ -5,7 +5,7 @@ from overfly.dtn.wire.messages import END, START, Init, Segment
 from overfly.model.bundles import Bundle, CustodySignal
 from overfly.runtime.radio.ether import Ether
 from tests.dtn.samples import FLEET, A, B, C, letter, parcel
-from tests.runtime.radio_bench import Bench, on_bench
+from tests.runtime.radio.bench import Bench, on_bench
 
 HEADER = b"dtn!\x04\x00"
 

@@ -3,7 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.job import Answer, Delivery, JobRecord, Parts
-from tests.runtime.test_api import RECORD, EchoDesk, with_api
+from tests.runtime.api.test_api import RECORD, EchoDesk, with_api
 
 PRODUCT = bytes(range(100))
 

@@ -18,7 +18,7 @@ from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.trust import issue_credentials, read_letter_key
 from tests.dtn.samples import FLEET, A, B, C, letter, parcel
 from tests.fleets import small
-from tests.runtime.radio_bench import Bench, Listener, on_bench
+from tests.runtime.radio.bench import Bench, Listener, on_bench
 
 
 def issued(folder: Path) -> Path:

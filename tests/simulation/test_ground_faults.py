@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.site import SiteCore
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.noise import Noise
 from overfly.traffic.faults import Fault, Kind
@@ -147,3 +148,19 @@ def test_a_cancelled_job_keeps_its_slots_until_its_satellites_can_have_heard(tmp
     assert stage.plan("j0").bookings
     stage.run(stage.plan("j0").delivery_s - stage.now_s + 1)
     assert stage.world.cluster.get("live/j0") is None
+
+
+@pytest.mark.parametrize(("late_s", "is_silent"), [(40, False), (600, True)])
+def test_a_site_is_silent_only_once_it_has_had_time_to_speak(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, late_s: float, is_silent: bool
+) -> None:
+    beat = SiteCore._beat
+
+    def beat_unless_starting(site: SiteCore) -> None:
+        if site.host.name != site.fleet.sites[-1] or site.host.now() >= late_s:
+            beat(site)
+
+    monkeypatch.setattr(SiteCore, "_beat", beat_unless_starting)
+    stage = Stage(tmp_path, chain())
+    stage.run(1000)
+    assert len(stage.all("failure", kind="station_silent")) == is_silent

@@ -25,7 +25,7 @@ from overfly.ground.network.notes import (
     Survey,
     Withdraw,
 )
-from overfly.ground.network.roll import BEAT_WALL_S
+from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S
 from overfly.ground.records.books import LIVE, Deposed, Live, decode_live, encode, read_all
 from overfly.ground.records.registry import Registry
 from overfly.model.errors import Unavailable
@@ -278,6 +278,8 @@ class Leader:
     async def _watch(self) -> None:
         """Notice stations that fall silent, and give accused satellites the chance to speak for themselves."""
         office = self.office
+        # The clock stands at 0 while stations are still starting, and they cannot be silent for longer than it has run.
+        await sleep(self._host, max(0, office.wall(SILENT_WALL_S) - self._host.now()))
         while office.in_term:
             cut_off = office.cut_off()
             for station in sorted(cut_off - self._cut_off):

@@ -23,8 +23,7 @@ class Logbook:
     def conclude(self, kind: str, about: list[str], jobs: list[str]) -> None:
         """A finding of the leader's own, which also goes into its events."""
         self._host.log("failure", kind=kind, about=about, jobs=jobs)
-        if self._host.now() > 0:  # until the clock runs, sites are silent because they are still starting
-            self._add(kind, about, jobs, self._host.name, self._host.now())
+        self._add(kind, about, jobs, self._host.name, self._host.now())
 
     def silence(self, witness: str, silence: Silence) -> None:
         self._add("missed_contact", [silence.peer], [], witness, silence.at_s)

@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterator
 from random import Random
 
-from overfly.ground.records.books import LIVE, decode_live
+from overfly.ground.records.books import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
 from overfly.traffic.faults import STRIKES, Fault, Kind
 from tests.swarm.trial import Event, Trial
@@ -29,8 +29,10 @@ CUES = (
     "archived",
 )
 """A node may be struck just as it logs one of these."""
+WIPES = ("dropout", "rollback")
 REPAIR_S = 1800
 """For a product that was being delivered as a site was lost to reach the records."""
+LOOK_S = 10
 
 
 class Nemesis:
@@ -43,6 +45,8 @@ class Nemesis:
         self._cues: list[str] = []
         self._site_harmed_until_s = -math.inf
         self._gone: set[str] = set()
+        self._wiped: set[str] = set()
+        """Control sites that were erased or rolled back, and have not caught up since."""
         # Each seed has only some of the kinds and aims: a few of them, often, find more than all of them, thinly.
         self._kinds = chance.sample(KINDS, chance.randint(1, len(KINDS)))
         aims = (
@@ -134,10 +138,13 @@ class Nemesis:
             return
         if node in self._fleet.sites and self._would_strand_the_records(fault):
             return
-        if node in self._fleet.keepers and (for_good or kind in ("dropout", "rollback", "corrupt")):
+        if node in self._fleet.keepers and (for_good or kind in (*WIPES, "corrupt")):
             if not self._may_harm_site(fault):
                 return
             self._site_harmed_until_s = fault.at + (for_s or 0) + REPAIR_S
+            if node in self._fleet.sites and kind in WIPES:
+                self._wiped.add(node)
+                self._world.timeline.at(fault.at + LOOK_S, lambda: self._await_repair(node))
         if for_good:
             self._gone.add(node)
         self._trial.inject(fault)
@@ -152,11 +159,24 @@ class Nemesis:
         away = [s for s in sites if s == fault.node or not (self._trial.is_free(s) and answers(s))]
         return bool(for_good or self._gone.intersection(sites)) and 2 * len(away) >= len(sites)
 
+    def _await_repair(self, site: str) -> None:
+        """Time alone repairs nothing: without a majority, a site cannot copy the records or the archive."""
+        cluster, archive = self._world.cluster, self._world.machines[site].core.archive
+        if cluster.answers(site) and archive.count == head_of(cluster.get(HEAD)).count:
+            self._wiped.discard(site)
+        else:
+            self._world.timeline.after(LOOK_S, lambda: self._await_repair(site))
+
+    def _would_wipe_most_sites(self, fault: Fault) -> bool:
+        sites = self._fleet.sites
+        wipes = fault.node in sites and fault.kind in WIPES
+        return wipes and 2 * len(self._wiped | {fault.node}) > len(sites)
+
     def _may_harm_site(self, fault: Fault) -> bool:
         machines, sites = self._world.machines, self._fleet.keepers
         if self._fleet.sites == (fault.node,) or self._trial.now_s < self._site_harmed_until_s:
             return False
-        if len(set(sites) - self._gone - {fault.node}) < 2:
+        if len(set(sites) - self._gone - {fault.node}) < 2 or self._would_wipe_most_sites(fault):
             return False
         # A corruption with nothing to strike would lie in wait, and could strike at any time.
         if fault.kind == "corrupt" and next(machines[fault.node].disk.labels(PRODUCTS), None) is None:

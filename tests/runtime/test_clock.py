@@ -1,10 +1,15 @@
 import asyncio
+import signal
+import subprocess
+import sys
+import time
 from functools import partial
 from pathlib import Path
 
+import pytest
 import uvloop
 
-from overfly.runtime.clock import MissionClock
+from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 
 
 async def reach(clock: MissionClock, time_s: float) -> None:
@@ -78,3 +83,44 @@ def test_slowing_and_stopping_move_time_on_without_a_jump_back(tmp_path: Path) -
         await reach(launcher, readings[-1] + 1)
 
     uvloop.run(story())
+
+
+SLEEPER = """
+import sys
+from pathlib import Path
+from overfly.runtime.clock import MissionClock
+clock = MissionClock.open(Path(sys.argv[1]))
+clock.notice_freezes(float(sys.argv[2]))
+before_s = clock.frozen_s
+for _ in sys.stdin:
+    print(clock.frozen_s - before_s, flush=True)
+"""
+
+
+@pytest.mark.parametrize(
+    ("stopped", "beat_wall_s", "away_wall_s", "is_frozen"),
+    [(True, 600, 0.005, True), (False, 600, 0.3, False), (False, 0, 0.3, True)],
+    ids=["the shortest stop", "a gap within its beat", "a frozen machine gets no signal"],
+)
+def test_a_process_counts_all_the_time_that_it_was_frozen(
+    tmp_path: Path, stopped: bool, beat_wall_s: float, away_wall_s: float, is_frozen: bool
+) -> None:
+    MissionClock.create(tmp_path / "clock", 120, start_s=0).run()
+    command = [sys.executable, "-c", SLEEPER, str(tmp_path / "clock"), str(beat_wall_s)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
+
+        def frozen_s() -> float:
+            print(file=node.stdin, flush=True)
+            return float(node.stdout.readline())
+
+        frozen_s()
+        time.sleep(NOTICE_WALL_S)
+        before_s = frozen_s()
+        if stopped:
+            node.send_signal(signal.SIGSTOP)
+        time.sleep(away_wall_s)
+        if stopped:
+            node.send_signal(signal.SIGCONT)
+        lost_s = frozen_s() - before_s
+        node.kill()
+    assert lost_s >= 120 * away_wall_s if is_frozen else lost_s == 0

@@ -38,6 +38,7 @@ def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
         OverrunWatch(
             clock, Settings(), lambda: jobs, lambda _, keys: named.append(keys), lambda: lags.append(1)
         )
+        clock.notice_freezes(60)
         clock.run()
         await asyncio.sleep(0.03)
 

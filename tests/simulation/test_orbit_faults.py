@@ -125,15 +125,27 @@ def test_overload_is_refused_promptly_and_admitted_jobs_are_on_time(tmp_path: Pa
     assert figures["late"] == 0
 
 
+@pytest.mark.parametrize("for_s", [0.1, 1])
 @pytest.mark.parametrize("into_s", [3, 4.1, 7.5])
-def test_a_pause_of_one_second_spoils_a_capture(tmp_path: Path, into_s: float) -> None:
+def test_the_shortest_pause_spoils_a_capture(tmp_path: Path, into_s: float, for_s: float) -> None:
     stage = Stage(tmp_path, chain("a"))
     stage.until("ordered")
     capture = next(task for task in stage.plan("a").tasks if task.target)
-    stage.inject(Fault(capture.start_s + into_s, "pause", capture.node, for_s=1))
+    stage.inject(Fault(capture.start_s + into_s, "pause", capture.node, for_s=for_s))
     stage.keeps_every_promise()
     assert stage.all("failure", about=[capture.node], jobs=["a"])
     assert all(event["start"] > capture.end_s for event in stage.all("captured"))
+
+
+@pytest.mark.parametrize("for_s", [1, 12, 60])
+def test_a_pause_suspends_a_step_for_just_as_long(tmp_path: Path, for_s: float) -> None:
+    stage = Stage(tmp_path, chain("a"))
+    stage.until("captured")
+    step = next(task for task in stage.plan("a").tasks if task.output.step == "mask")
+    stage.inject(Fault(step.start_s + 16, "pause", step.node, for_s=for_s))
+    stage.keeps_every_promise()
+    (computed,) = stage.all("computed", step="mask", attempt=1)
+    assert computed["t"] - computed["start"] == pytest.approx(1200 / 12 + for_s)
 
 
 def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(

@@ -83,6 +83,10 @@ class Host(Clock, Protocol):
     @property
     def disk(self) -> Disk: ...
 
+    @property
+    def frozen_s(self) -> float:
+        """A running total of the time that this node has woken to find gone. It may be too high, never too low."""
+
     def log(self, event: str, **fields: object) -> None:
         """Add an event, with `t` and `node`, to the run's record. It is there even if the node dies next."""
 

@@ -7,6 +7,8 @@
 - Where hosts must agree, that process aligns it with the wall clock instead. It then follows a step forward.
 - Timers fire in order of time, then of asking. They are never early, and never spin: the loop's own timers
   count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
+- A process that was stopped is sent SIGCONT, and has been frozen for at most the time since it last read the
+  clock. A whole machine that was frozen gets no signal, and can tell only by a long gap between two readings.
 """
 
 import asyncio
@@ -14,6 +16,7 @@ import heapq
 import itertools
 import math
 import mmap
+import signal
 import struct
 import time
 from collections.abc import Callable
@@ -24,6 +27,8 @@ TICK_WALL_S = 0.001
 """The finest wait that the event loop can keep."""
 NOTICE_WALL_S = 0.025
 """How far ahead a change of pace is announced."""
+STALL_S, STALL_WALL_S = 2.0, 0.25
+"""A process that is held up for longer than both was not just slow."""
 
 _HEAD = struct.Struct("ddB7x")
 """The speed asked for, the start time, and which of the two courses is in force."""
@@ -42,6 +47,9 @@ class MissionClock:
         self._full_speed = speed
         self._page = page or bytearray(_standing(speed, start_s))
         self._latest_s = start_s
+        self._frozen_s = 0.0
+        self._longest_gap_s = math.inf
+        self._woken_s = -math.inf
         self._timers: list[tuple[float, int, float, Callable[[], None]]] = []
         self._order = itertools.count()
         self._alarm: asyncio.Handle | None = None
@@ -98,9 +106,27 @@ class MissionClock:
         turn_wall_s, turn_s, before, after = self._course()
         wall_s = time.monotonic() - turn_wall_s
         now_s = turn_s + wall_s * (after if wall_s > 0 else before)
-        if now_s > self._latest_s:
+        if (gap_s := now_s - self._latest_s) > 0:
             self._latest_s = now_s
+            if gap_s > self._longest_gap_s:
+                self._frozen_s += gap_s
         return self._latest_s
+
+    @property
+    def frozen_s(self) -> float:
+        self.now()
+        return self._frozen_s
+
+    def notice_freezes(self, beat_wall_s: float) -> None:
+        """For a process that reads the clock at least this often."""
+        self._longest_gap_s = beat_wall_s * self._full_speed + max(STALL_S, STALL_WALL_S * self._full_speed)
+        signal.signal(signal.SIGCONT, self._woken)
+
+    def _woken(self, *_: object) -> None:
+        # Python runs this before any more of the code that was stopped, so the latest reading is from before.
+        frozen_s, ran_s = self._frozen_s, self._latest_s
+        self._woken_s = self.now()
+        self._frozen_s = frozen_s + (self._woken_s - ran_s)
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         if time_s < math.inf:
@@ -109,7 +135,7 @@ class MissionClock:
                 self._set_alarm()
 
     def watch(self, tolerance_s: float, on_late: Callable[[float], None]) -> None:
-        """Before a timer fires more than `tolerance_s` late, say when it should have."""
+        """Before a timer fires more than `tolerance_s` late, say when it should have. A stop does not count."""
         self._tolerance_s, self._on_late = tolerance_s, on_late
 
     def _course(self) -> tuple[float, float, float, float]:
@@ -145,7 +171,7 @@ class MissionClock:
         try:
             while timers and timers[0][0] <= now_s and timers[0][1] < newest:
                 _, _, due_s, callback = heapq.heappop(timers)
-                if self._on_late is not None and now_s - due_s > self._tolerance_s:
+                if self._on_late is not None and self._woken_s < due_s < now_s - self._tolerance_s:
                     self._on_late(due_s)
                 callback()
         finally:

@@ -7,7 +7,6 @@
 """
 
 import math
-import signal
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 
@@ -47,17 +46,13 @@ class OverrunWatch:
         self._tolerance_s = tolerance_s(settings)
         self._jobs = jobs
         self._report = report
-        self._woken_s = self._looked_s = self._reported_s = -math.inf
+        self._looked_s = self._reported_s = -math.inf
         self._named: set[str] = set()
-        signal.signal(signal.SIGCONT, self._woken)
         clock.watch(self._tolerance_s, self._late)
-
-    def _woken(self, *_: object) -> None:
-        self._woken_s = self._clock.now()
 
     def _late(self, due_s: float) -> None:
         now_s = self._clock.now()
-        if due_s <= max(self._woken_s, self._looked_s):
+        if due_s <= self._looked_s:
             return
         self._looked_s = now_s
         self._count()

@@ -46,16 +46,13 @@ GATHER_NEWS_S = 2
 
 
 class SatelliteCore(Agent):
-    def __init__(self, host: Host, fleet: Fleet, contacts: ContactPlan, stall_s: float | None = None) -> None:
-        """A timer that is later than `stall_s` means that the satellite was frozen."""
+    def __init__(self, host: Host, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self._contacts = contacts
         self._seals = Seals(host, on_ground=False)
         imager = Imager(fleet)
-        stall_s = stall_s or max(2.0, 0.25 * host.speed)
-        # Any pause spoils a capture, so the camera looks often enough to see one of twice `stall_s`.
-        self._camera = Unit(host, Camera(host, fleet, imager, self), stall_s, slice_s=0.8 * stall_s)
-        self._processor = Unit(host, Processor(fleet, self.store, imager, self), stall_s)
+        self._camera = Unit(host, Camera(host, fleet, imager, self))
+        self._processor = Unit(host, Processor(fleet, self.store, imager, self))
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
         self._news: dict[str, None] = {}

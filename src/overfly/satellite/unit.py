@@ -3,27 +3,33 @@
 A task does not start before its slot, because an order for that time may still be on its way. One that has
 missed its slot, or whose slot a repair has put off, runs as soon as there is a gap. It is interrupted if the gap
 turns out to be booked, so a job in trouble takes nothing from a job that is not.
+
+Time for which the satellite was frozen is no work: it puts the end of a task off, and marks it as stalled.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import Protocol
 
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Output, Task
-from overfly.model.ports import Clock
-
-SLICE_S = 15
-"""Work is counted in slices, so that time spent frozen can be told from time spent working."""
+from overfly.model.ports import Host
 
 
-@dataclass(slots=True, eq=False)
 class Execution:
-    task: Task
-    start_s: float
-    end_s: float
-    finish: Callable[["Execution"], None]
-    stalled: bool = False
+    def __init__(self, host: Host, task: Task, duration_s: float) -> None:
+        self._host = host
+        self._frozen_s = host.frozen_s
+        self._duration_s = duration_s
+        self.task = task
+        self.start_s = host.now()
+
+    @property
+    def end_s(self) -> float:
+        return self.start_s + self._duration_s + (self._host.frozen_s - self._frozen_s)
+
+    @property
+    def stalled(self) -> bool:
+        return self._host.frozen_s > self._frozen_s
 
 
 class Work(Protocol):
@@ -40,11 +46,9 @@ def _is_in_slot(task: Task, time_s: float) -> bool:
 
 
 class Unit:
-    def __init__(self, clock: Clock, work: Work, stall_s: float, slice_s: float = SLICE_S) -> None:
-        self._clock = clock
+    def __init__(self, host: Host, work: Work) -> None:
+        self._host = host
         self._work = work
-        self._stall_s = stall_s
-        self._slice_s = min(slice_s, SLICE_S)
         self.pending: dict[Output, Task] = {}
         self.running: Execution | None = None
         self._put_off: set[Output] = set()
@@ -76,22 +80,22 @@ class Unit:
         return all(output.job != job for output in self.pending)
 
     def late(self, job: str) -> list[Task]:
-        now_s = self._clock.now()
+        now_s = self._host.now()
         return [t for t in self.pending.values() if t.output.job == job and now_s > t.start_s + ON_TIME_S]
 
     def advance(self) -> None:
         if self.running is not None or not self.pending:
             return
-        now_s = self._clock.now()
+        now_s = self._host.now()
         due = [
             task for task in self.pending.values() if task.start_s <= now_s or task.output in self._put_off
         ]
         for task in sorted(due, key=lambda t: t.start_s):
-            end_s = now_s + self._work.duration_s(task)
-            if self._may_run(task, now_s, end_s) and (finish := self._work.prepare(task)):
+            execution = Execution(self._host, task, self._work.duration_s(task))
+            if self._may_run(task, now_s, execution.end_s) and (finish := self._work.prepare(task)):
                 del self.pending[task.output]
-                self.running = Execution(task, now_s, end_s, finish)
-                self._slice(self.running, now_s)
+                self.running = execution
+                self._await_end(execution, finish)
                 if now_s < task.start_s:
                     self._work.overdue(task)
                 return
@@ -102,7 +106,7 @@ class Unit:
                 self.interrupt()
             self.advance()
             if self.pending.get(task.output) is task:
-                self._clock.at(max(self._clock.now(), task.start_s + ON_TIME_S + 1), when_late)
+                self._host.at(max(self._host.now(), task.start_s + ON_TIME_S + 1), when_late)
 
         def when_late() -> None:
             self.advance()
@@ -110,7 +114,7 @@ class Unit:
                 self._work.overdue(task)
 
         self.pending[task.output] = task
-        self._clock.at(task.start_s, when_due)
+        self._host.at(task.start_s, when_due)
 
     def _is_in_the_way(self, task: Task) -> bool:
         """Whether the running task took a gap that has since been booked for this one."""
@@ -121,7 +125,7 @@ class Unit:
             or _is_in_slot(running.task, running.start_s)
         ):
             return False
-        return _is_in_slot(task, self._clock.now()) and running.end_s > task.start_s + ON_TIME_S
+        return _is_in_slot(task, self._host.now()) and running.end_s > task.start_s + ON_TIME_S
 
     def _may_run(self, task: Task, now_s: float, end_s: float) -> bool:
         return _is_in_slot(task, now_s) or not any(
@@ -129,22 +133,17 @@ class Unit:
             for other in self.pending.values()
         )
 
-    def _slice(self, execution: Execution, from_s: float) -> None:
-        until_s = min(from_s + self._slice_s, execution.end_s)
+    def _await_end(self, execution: Execution, finish: Callable[[Execution], None]) -> None:
+        end_s = execution.end_s
 
         def elapsed() -> None:
             if self.running is not execution:
                 return
-            now_s = self._clock.now()
-            if now_s - until_s > self._stall_s:
-                execution.stalled = True
-                execution.end_s += now_s - from_s
-                self._slice(execution, now_s)
-            elif until_s < execution.end_s:
-                self._slice(execution, until_s)
+            if execution.end_s > end_s:
+                self._await_end(execution, finish)
             else:
                 self.running = None
-                execution.finish(execution)
+                finish(execution)
                 self.advance()
 
-        self._clock.at(until_s, elapsed)
+        self._host.at(end_s, elapsed)

@@ -30,6 +30,7 @@ class Machine:
         self.alive = True
         self.running = True
         """Alive, and not paused."""
+        self.frozen_s = self._paused_s = 0.0
 
     def now(self) -> float:
         return self._timeline.now_s
@@ -62,10 +63,11 @@ class Machine:
         self.disk = self.disk.after_crash()
 
     def pause(self) -> None:
-        self.running = False
+        self.running, self._paused_s = False, self.now()
 
     def resume(self) -> None:
         self.running = self.alive
+        self.frozen_s += self.now() - self._paused_s
         deferred, self._deferred = self._deferred, []
         for callback in deferred:
             callback()

@@ -26,7 +26,6 @@ from overfly.traffic.events import EventLog
 
 TERRESTRIAL_S = (0.05, 0.2)
 CLIENT_TIMEOUT_S = 600
-STALL_S = 0.5
 RECORDS_NOISE_SHARE = 0.1
 """Any lost write costs the leader its term, so the records get only this share of the noise."""
 
@@ -120,7 +119,7 @@ class World:
         elif self.fleet.is_station(name):
             machine.core = StationCore(machine, self.fleet, self.contacts)
         else:
-            machine.core = SatelliteCore(machine, self.fleet, self.contacts, STALL_S)
+            machine.core = SatelliteCore(machine, self.fleet, self.contacts)
         return machine
 
 

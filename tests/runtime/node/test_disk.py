@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk, corrupt, holds
+from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk, copy_synced, corrupt, holds
 
 SIZES = pytest.mark.parametrize("size", [100, LARGE_BYTES + 1])
 
@@ -74,3 +74,18 @@ def test_corruption_waits_for_job_data_and_the_running_node_reads_it(tmp_path: P
     data = disk.get("pieces", "k")
     assert data is not None and len(data) == size and any(data)
     assert (disk.label("pieces", "k"), disk.get("notes", "k")) == (b"label", bytes(size))
+
+
+@SIZES
+def test_a_copy_of_a_disk_in_use_has_just_what_was_synced(tmp_path: Path, size: int) -> None:
+    disk = SqliteDisk(tmp_path / "disk")
+    disk.put("a", "synced", b"label", b"1" * size)
+    disk.sync()
+    disk.delete("a", "synced")
+    disk.put("a", "unsynced", b"", b"2" * size)
+    assert copy_synced(tmp_path / "disk", tmp_path / "copy")
+    disk.sync()
+    copy = SqliteDisk(tmp_path / "copy")
+    assert (list(copy.labels("a")), copy.get("a", "synced")) == ([("synced", b"label")], b"1" * size)
+    assert not copy_synced(tmp_path / "no disk", tmp_path / "no copy")
+    assert not (tmp_path / "no copy").exists()

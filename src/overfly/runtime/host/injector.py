@@ -2,8 +2,9 @@
 
 - `begin` is logged once a fault holds, and `end` just before it is lifted.
 - A miss or a corruption begins at its time, and ends when it strikes, if it ever does.
-- A rollback needs the disk as it was. That is copied at the time, while the node is stopped for a moment, so
-  the copy is what a crash then would have left.
+- A rollback needs the disk as it was. That is copied at the time, as a crash then would have left it. A station
+  is stopped for that, and the clock with it. A satellite would take a stop for a pause, so its disk is read while
+  it runs, unless that fails.
 - Every host of a fleet is given the whole file. It plays the faults of its own nodes, and every isolation.
 """
 
@@ -22,7 +23,7 @@ import psutil
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
 from overfly.runtime.bridge import awaited
 from overfly.runtime.host.supervisor import Supervisor
-from overfly.runtime.node.disk import corrupt, holds
+from overfly.runtime.node.disk import copy_synced, corrupt, holds
 from overfly.traffic.events import EventLog, skim_file
 from overfly.traffic.faults import Fault
 
@@ -181,14 +182,14 @@ class Injector:
 
     async def _copy_disk(self, node: str, snapshot: Path) -> None:
         folder = self._folders.node(node)
-        async with self._at_disk[node], self._stopped(node):
-            if folder.exists():
-                await asyncio.to_thread(shutil.copytree, folder, snapshot, dirs_exist_ok=True)
+        is_station = self._supervisor.deployment.fleet.is_station(node)
+        async with self._at_disk[node]:
+            if folder.exists() and (is_station or not await asyncio.to_thread(copy_synced, folder, snapshot)):
+                async with self._stopped(node, large=is_station):
+                    await asyncio.to_thread(shutil.copytree, folder, snapshot, dirs_exist_ok=True)
 
     @contextlib.asynccontextmanager
-    async def _stopped(self, node: str) -> AsyncIterator[None]:
-        # This is no fault, so it must set nothing back. A satellite's disk is copied well within the guards.
-        large = self._supervisor.deployment.fleet.is_station(node)
+    async def _stopped(self, node: str, *, large: bool) -> AsyncIterator[None]:
         async with self._supervisor.clock_held() if large else contextlib.nullcontext():
             self._supervisor.signal(node, signal.SIGSTOP)
             try:

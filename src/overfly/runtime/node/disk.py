@@ -4,12 +4,13 @@
 - A blob's file is durable before the row that names it, and is removed only after the row is. Files that no
   row names are what a crash left, and go when the disk is next opened.
 - The database is not locked exclusively, so it can be looked at, and damaged, from outside while its node
-  runs. `holds` and `corrupt` do that, and never wait for the node.
+  runs. `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
 import os
 import random
 import secrets
+import shutil
 import sqlite3
 import threading
 from collections.abc import Iterator, Sequence
@@ -159,6 +160,21 @@ def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool
             return True
     except sqlite3.OperationalError:
         return False
+
+
+def copy_synced(folder: Path, copy: Path) -> bool:
+    """Copy what a crash just now would leave. False, and no copy, if its node is in the way."""
+    (copy / _FILES).mkdir(parents=True, exist_ok=True)
+    try:
+        with closing(_visit(folder)) as db:
+            db.execute("VACUUM INTO ?", (str(copy / _DATABASE),))
+        with closing(_visit(copy)) as db:
+            for (file,) in db.execute("SELECT file FROM blobs WHERE file IS NOT NULL").fetchall():
+                shutil.copyfile(folder / _FILES / file, copy / _FILES / file)
+    except (sqlite3.OperationalError, FileNotFoundError):
+        shutil.rmtree(copy)
+        return False
+    return True
 
 
 def _visit(folder: Path) -> sqlite3.Connection:

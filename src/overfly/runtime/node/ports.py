@@ -53,6 +53,10 @@ class ProcessHost:
     def speed(self) -> float:
         return self.clock.speed
 
+    @property
+    def frozen_s(self) -> float:
+        return self.clock.frozen_s
+
     def now(self) -> float:
         return self.clock.now()
 

@@ -104,6 +104,7 @@ class NodeProcess:
         def report(lag_s: float, jobs: list[str]) -> None:
             host.log("failure", kind="overrun", about=[name], jobs=jobs, lag_s=round(lag_s, 1))
 
+        host.clock.notice_freezes(BEAT_WALL_S)
         OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, partial(self._count, Vital.LAGS))
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             host.network.start(core.hear)

@@ -9,6 +9,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from overfly.client import Client
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, family, overfly, survivors, three_site_fleet
 
@@ -20,6 +22,11 @@ def command(*arguments: object, fails: bool = False) -> str:
         said = process.communicate(timeout=PATIENCE_WALL_S)[1]
     assert bool(process.returncode) == fails and "Traceback" not in said, said
     return " ".join(said.split())
+
+
+def _resume(process: psutil.Process) -> None:
+    with suppress(psutil.NoSuchProcess):
+        process.resume()
 
 
 class Hosts:
@@ -63,6 +70,15 @@ class Hosts:
             launcher.kill() if kill else launcher.terminate()
             assert launcher.wait(PATIENCE_WALL_S) == 0 or kill, launcher.communicate()[1]
             eventually(lambda processes=processes: not survivors(processes))
+
+    @contextmanager
+    def frozen(self, name: str) -> Iterator[None]:
+        with ExitStack() as thaw:
+            for process in family(self._running[name]):
+                with suppress(psutil.NoSuchProcess):
+                    process.suspend()
+                    thaw.callback(_resume, process)
+            yield
 
     def erase(self, name: str) -> None:
         shutil.rmtree(self.folder / name)

@@ -150,6 +150,7 @@ class Planners(Protocol):
     """Planner workers, each with its own replica of the ledger. They hear of changes in order."""
 
     workers: int
+    """It changes as workers are borrowed from other sites, and given back."""
 
     def reset(self) -> None:
         """Empty the replicas."""

@@ -3,6 +3,7 @@
 import heapq
 import math
 from collections.abc import Callable
+from functools import partial
 from itertools import count
 
 from msgspec.structs import replace
@@ -155,7 +156,7 @@ class Booker:
 
     def _take_turn(self, rank: int) -> Future[None]:
         turn: Future[None] = Future()
-        if self._planning < max(LEAST_AT_ONCE, self._host.planners.workers):
+        if not self._queue and self._has_room():
             self._planning += 1
             turn.resolve(None)
         elif rank != REPAIR and len(self._queue) >= MOST_QUEUED:
@@ -166,8 +167,10 @@ class Booker:
         return turn
 
     def _end_turn(self) -> None:
-        if self._queue:
-            turn = heapq.heappop(self._queue)[2]
-            self._host.at(self._host.now(), lambda: turn.resolve(None))
-        else:
-            self._planning -= 1
+        self._planning -= 1
+        while self._queue and self._has_room():
+            self._planning += 1
+            self._host.at(self._host.now(), partial(heapq.heappop(self._queue)[2].resolve, None))
+
+    def _has_room(self) -> bool:
+        return self._planning < max(LEAST_AT_ONCE, self._host.planners.workers)

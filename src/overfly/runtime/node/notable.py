@@ -21,6 +21,7 @@ _LEVELS = {
     **dict.fromkeys(
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
+    **dict.fromkeys(("planner_borrowed", "planner_returned"), "info"),
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }

@@ -5,6 +5,7 @@
 - Workers are forked, warm, by a keeper that the site forks before it has threads. One that dies or hangs is
   replaced, and the new one is told all that is booked. An idle worker only sleeps on its socket.
 - A new job on which the planner raises is refused. Told to ask again, its client would do so for ever.
+- A worker may be another site's: see `lending.py`. The site's own are asked first.
 """
 
 import asyncio
@@ -18,9 +19,11 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -28,6 +31,7 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning.planner import Planner
 from overfly.runtime.forks import fork
 from overfly.runtime.frames import frame, read_frame, wait_for_frame
+from overfly.runtime.security.identity import Streams
 
 HUNG_WALL_S = 60.0
 
@@ -43,7 +47,11 @@ class _Result(Struct, array_like=True):
     ms: float
 
 
-_Errand = tuple[PlanRequest, Future[Plan | Refusal]]
+class _Errand(NamedTuple):
+    rank: int
+    serial: int
+    request: PlanRequest
+    outcome: Future[Plan | Refusal]
 
 
 def fork_keeper(planner: Planner) -> socket.socket:
@@ -86,13 +94,31 @@ def _work(planner: Planner, line: socket.socket) -> None:
             line.sendall(frame(_encode(result)))
 
 
-class _Worker:
-    def __init__(self, pid: int, writer: asyncio.StreamWriter) -> None:
-        self.pid = pid
-        self._writer = writer
-        self._unsent: list[bytes] = []
+async def hire(keeper: socket.socket) -> tuple[Streams, Callable[[], None]]:
+    """The stream to a new worker, and what kills it."""
+    while True:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            socket.send_fds(keeper, [b"w"], [theirs.fileno()])
+        reader, writer = await asyncio.open_unix_connection(sock=ours)
+        if pid := await read_frame(reader):
+            return (reader, writer), partial(_kill, int(pid))
+        writer.close()
+
+
+def _kill(pid: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGKILL)
+
+
+class Worker:
+    def __init__(self, streams: Streams, end: Callable[[], None], lender: str | None = None) -> None:
+        self.reader, self._writer = streams
+        self.end = end
+        self.lender = lender
         self.errand: _Errand | None = None
-        self.patience: asyncio.TimerHandle | None = None
+        self.asked_wall_s = time.monotonic()
+        self._unsent: list[bytes] = []
 
     def send(self, kind: bytes, body: bytes) -> None:
         self._unsent.append(frame(kind + body))
@@ -101,9 +127,19 @@ class _Worker:
                 self._writer.write(b"".join(self._unsent))
             self._unsent.clear()
 
-    def kill(self) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(self.pid, signal.SIGKILL)
+    def ask(self, errand: _Errand) -> None:
+        self.errand, self.asked_wall_s = errand, time.monotonic()
+        self._patience = asyncio.get_running_loop().call_later(HUNG_WALL_S, self.end)
+        self.send(_PLAN, _encode(errand.request))
+
+    def relieve(self) -> _Errand:
+        errand, self.errand = self.errand, None
+        assert errand is not None
+        self._patience.cancel()
+        return errand
+
+    def close(self) -> None:
+        self._writer.transport.abort()
 
 
 class PlannerPool:
@@ -113,13 +149,14 @@ class PlannerPool:
         self._log = log
         self._on_crash = on_crash
         self._booked: Counter[bytes] = Counter()
-        self._workers: list[_Worker] = []
-        self._queue: list[tuple[int, int, _Errand]] = []
+        self._workers: list[Worker] = []
+        self._queue: list[_Errand] = []
         self._order = itertools.count()
+        self._latest: PlanRequest | None = None
 
     async def run(self, workers: int) -> None:
         """Keep this many workers, for ever."""
-        self.workers = workers
+        self.workers += workers
         await asyncio.gather(*(self._employ() for _ in range(workers)))
 
     @property
@@ -142,10 +179,30 @@ class PlannerPool:
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
         rank = 0 if request.progress is not None else 1 if request.job.priority == "urgent" else 2
+        self._latest = request
         outcome: Future[Plan | Refusal] = Future()
-        heapq.heappush(self._queue, (rank, next(self._order), (request, outcome)))
+        heapq.heappush(self._queue, _Errand(rank, next(self._order), request, outcome))
         self._dispatch()
         return outcome
+
+    async def take_on(self, worker: Worker) -> None:
+        """Use a borrowed worker until its stream ends. What it was asked then goes to another.
+
+        It counts only once it has planned the latest job for nothing: a cold worker's first plan would be stale.
+        """
+        self._enrol(worker)
+        if self._latest is not None:
+            worker.ask(_Errand(0, 0, replace(self._latest, progress=None), Future()))
+            is_warm = await read_frame(worker.reader)
+            worker.relieve()
+            if not is_warm:
+                return self._dismiss(worker)
+        self.workers += 1
+        await self._direct(worker)
+        self.workers -= 1
+        if worker.errand is not None:
+            heapq.heappush(self._queue, worker.relieve())
+            self._dispatch()
 
     def _tell_all(self, kind: bytes, body: bytes) -> None:
         for worker in self._workers:
@@ -155,47 +212,48 @@ class PlannerPool:
         # Always from the first worker on: the fewer that work, the warmer their caches.
         for worker in self._workers:
             if self._queue and worker.errand is None:
-                worker.errand = heapq.heappop(self._queue)[2]
-                worker.patience = asyncio.get_running_loop().call_later(HUNG_WALL_S, worker.kill)
-                worker.send(_PLAN, _encode(worker.errand[0]))
+                worker.ask(heapq.heappop(self._queue))
 
     async def _employ(self) -> None:
         while True:
-            ours, theirs = socket.socketpair()
-            with theirs:
-                socket.send_fds(self._keeper, [b"w"], [theirs.fileno()])
-            reader, writer = await asyncio.open_unix_connection(sock=ours)
-            if pid := await read_frame(reader):
-                await self._direct(_Worker(int(pid), writer), reader)
-            writer.close()
+            worker = Worker(*await hire(self._keeper))
+            self._enrol(worker)
+            has_raised = await self._direct(worker)
+            self._on_crash()
+            self._log("planner_died", job=worker.errand.request.job.key if worker.errand else None)
+            if worker.errand is not None:
+                _, _, request, outcome = worker.relieve()
+                if has_raised and request.progress is None:
+                    outcome.resolve(
+                        Refusal("the planner failed on this job; the control site's log says why")
+                    )
+                else:
+                    outcome.fail(Unavailable("the planner worker died"))
 
-    async def _direct(self, worker: _Worker, reader: asyncio.StreamReader) -> None:
-        """Until the worker dies. If the planner has raised, its last message is an empty one."""
+    def _enrol(self, worker: Worker) -> None:
         for bookings in self._booked.elements():
             worker.send(_BOOK, bookings)
         self._workers.append(worker)
+        self._workers.sort(key=lambda worker: worker.lender is not None)
+
+    def _dismiss(self, worker: Worker) -> None:
+        self._workers.remove(worker)
+        worker.close()
+
+    async def _direct(self, worker: Worker) -> bool:
+        """Until its stream ends. Whether the planner raised, in which case its last message is an empty one."""
         self._dispatch()
-        while message := await read_frame(reader):
+        where = {"lender": worker.lender} if worker.lender else {}
+        while message := await read_frame(worker.reader):
             result = msgspec.msgpack.decode(message, type=_Result)
-            request, outcome = self._relieve(worker)
-            self._log("planned", job=request.job.key, ms=result.ms, repair=request.progress is not None)
+            _, _, request, outcome = worker.relieve()
+            self._log(
+                "planned", job=request.job.key, ms=result.ms, repair=request.progress is not None, **where
+            )
             answer = result.plan or result.refusal
             assert answer is not None
             # The answer first: what it books then reaches the replicas before the next request does.
             outcome.resolve(answer)
             self._dispatch()
-        self._workers.remove(worker)
-        self._on_crash()
-        self._log("planner_died", job=worker.errand[0].job.key if worker.errand else None)
-        if worker.errand is not None:
-            request, outcome = self._relieve(worker)
-            if message is not None and request.progress is None:
-                outcome.resolve(Refusal("the planner failed on this job; the control site's log says why"))
-            else:
-                outcome.fail(Unavailable("the planner worker died"))
-
-    def _relieve(self, worker: _Worker) -> _Errand:
-        errand, worker.errand = worker.errand, None
-        assert errand is not None and worker.patience is not None
-        worker.patience.cancel()
-        return errand
+        self._dismiss(worker)
+        return message is not None

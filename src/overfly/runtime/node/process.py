@@ -13,6 +13,7 @@ from typing import Any
 
 import uvloop
 
+from overfly.ground.control.booking import workers_wanted
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
@@ -25,6 +26,7 @@ from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
 from overfly.runtime.metrics import Metrics
+from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, fork_keeper
 from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
@@ -80,15 +82,18 @@ class NodeProcess:
         )
         host.records = EtcdRecords(member)
         host.planners = pool = PlannerPool(keeper, host.log, partial(self._count, Vital.WORKER_CRASHES))
+        is_cut_from = partial(host.ether.cut, name)
+        lender = Lender(keeper, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
+        host.network.on_hotline = lender.lend
         await _or_crash(
             host,
             member.run(),
             pool.run(deployment.planner_workers),
             self._watch_planners(pool),
-            self._control(host),
+            self._control(host, pool),
         )
 
-    async def _control(self, host: SiteProcessHost) -> None:
+    async def _control(self, host: SiteProcessHost, pool: PlannerPool) -> None:
         # When the whole fleet starts, the clock waits for etcd. A site that returns is a station at once.
         while not host.clock.running:
             try:
@@ -96,7 +101,12 @@ class NodeProcess:
                 break
             except Unavailable:
                 await asyncio.sleep(0.05)
-        await self._live(host, SiteCore(host, self._fleet, self._contacts))
+        core = SiteCore(host, self._fleet, self._contacts)
+        borrower = Borrower(pool, host.network.hotline, core.roll.hears, host.log)
+        short = workers_wanted(self._fleet) - self._deployment.planner_workers
+        await asyncio.gather(
+            self._live(host, core), borrower.run(lenders(self._deployment, self._name), short)
+        )
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         name, vitals = self._name, self._vitals

@@ -3,6 +3,7 @@
 - `tell` never blocks. A note is lost if its peer is down, is cut off, or has too much waiting for it.
 - A connection opens with the sender's name, or with mutual TLS, and then the name is the certificate's.
 - Both ends drop it as soon as they find the two cut apart.
+- A connection may instead become a *hotline*: a stream of its own, both ways, for a borrowed planner.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from collections.abc import Callable, Mapping
 
 from overfly.runtime.frames import frame, read_frame
 from overfly.runtime.layout import Address
-from overfly.runtime.security.identity import Identity, Streams
+from overfly.runtime.security.identity import Handler, Identity, Streams
 
 BACKLOG_BYTES = 64 * 1024 * 1024
 """Notes are dropped while a peer has more than this waiting."""
@@ -22,6 +23,7 @@ _UNHEARD_WALL_MS = 3000
 _RETRY_WALL_S = 0.02
 _NAME_BYTES = 1024
 _DOOR = "terrestrial"
+_HOTLINE = b"hotline"
 
 
 class _Line:
@@ -46,6 +48,7 @@ class Terrestrial:
         self._addresses = addresses
         self._cut = cut
         self._lines = {station: _Line() for station in addresses}
+        self.on_hotline: Handler | None = None
 
     def start(self, hear: Callable[[bytes], None]) -> None:
         """Listens at once, and is first heard from on the loop's next turn."""
@@ -73,11 +76,17 @@ class Terrestrial:
             if line.task is None:
                 line.task = asyncio.create_task(self._keep(line, station))
 
+    async def hotline(self, station: str) -> Streams:
+        """Raises OSError if the station cannot be reached."""
+        reader, writer = await self._call(station)
+        if not writer.is_closing():
+            writer.write(frame(_HOTLINE))
+        return reader, writer
+
     async def _keep(self, line: _Line, station: str) -> None:
         while line.waiting:
             try:
-                async with asyncio.timeout(_CONNECT_WALL_S):
-                    reader, line.writer = await self._call(station)
+                reader, line.writer = await self._call(station)
             except OSError:
                 line.waiting.clear()
                 await asyncio.sleep(_RETRY_WALL_S)
@@ -93,9 +102,10 @@ class Terrestrial:
         line.task = None
 
     async def _call(self, station: str) -> Streams:
-        if self._identity is not None:
-            return await self._identity.call(_DOOR, station, self._addresses[station])
-        reader, writer = await asyncio.open_connection(*self._addresses[station])
+        async with asyncio.timeout(_CONNECT_WALL_S):
+            if self._identity is not None:
+                return await self._identity.call(_DOOR, station, self._addresses[station])
+            reader, writer = await asyncio.open_connection(*self._addresses[station])
         if not writer.is_closing():
             writer.write(frame(self._name.encode()))
         return reader, writer
@@ -108,6 +118,10 @@ class Terrestrial:
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if sender in self._addresses:
             while (note := await read_frame(reader)) is not None and not self._cut(sender, self._name):
+                if note == _HOTLINE:
+                    if self.on_hotline is not None:
+                        await self.on_hotline(sender, reader, writer)
+                    break
                 # Through the loop, so that a failure in the core ends the node and not just this task.
                 asyncio.get_running_loop().call_soon(self._hear, note)
         writer.transport.abort()

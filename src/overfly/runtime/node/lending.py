@@ -1,0 +1,132 @@
+"""Planner workers that the other control sites lend to a leader whose own are not enough.
+
+- A loan is one connection between the two sites, and one new worker at its far end. The lender only passes bytes
+  on, so the worker is told what any other is: all that is booked, and then every change, in order.
+- So a replica cannot have a gap. Whatever would leave one ends the connection, and the worker with it.
+- The leader checks and books every proposal itself, and asks another worker if one is lost. A lender that is
+  dead, frozen, slow or cut off can cost only time.
+- Nothing is borrowed from a site on the same host, which has the same cores.
+"""
+
+import asyncio
+import contextlib
+import socket
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Sequence
+
+from overfly.runtime.frames import frame, read_frame
+from overfly.runtime.layout import Deployment
+from overfly.runtime.node.planners import PlannerPool, Worker, hire
+from overfly.runtime.security.identity import Streams
+
+IDLE_WALL_S = 30.0
+"""A worker that has not been asked for this long is given back, since each change must be sent to it."""
+
+_GLANCE_WALL_S = 0.1
+_GLANCES = 10
+_STRAINED = 0.5
+"""More workers are borrowed after a round of glances in which all were busy for this share."""
+_ANSWER_WALL_S = 2.0
+_CHUNK_BYTES = 2**18
+
+
+def lenders(deployment: Deployment, site: str) -> list[str]:
+    """One control site on each other host."""
+    hosts = deployment.layout.hosts
+    return list(
+        {hosts[other]: other for other in deployment.fleet.sites if hosts[other] != hosts[site]}.values()
+    )
+
+
+class Borrower:
+    def __init__(
+        self,
+        pool: PlannerPool,
+        call: Callable[[str], Awaitable[Streams]],
+        hears: Callable[[str], bool],
+        log: Callable[..., None],
+    ) -> None:
+        self._pool, self._call, self._hears, self._log = pool, call, hears, log
+        self._loans: Counter[str] = Counter()
+
+    async def run(self, sites: Sequence[str], most: int) -> None:
+        """Under strain, borrow one more worker from each site in every round, up to `most` in all."""
+        async with asyncio.TaskGroup() as loans:
+            while sites and most > 0:
+                if await self._strain() >= _STRAINED:
+                    heard = sorted(filter(self._hears, sites), key=self._loans.__getitem__)
+                    for site in heard[: most - self._loans.total()]:
+                        self._loans[site] += 1
+                        loans.create_task(self._borrow(site))
+
+    async def _strain(self) -> float:
+        saturated = 0
+        for _ in range(_GLANCES):
+            await asyncio.sleep(_GLANCE_WALL_S)
+            saturated += self._pool.saturated
+        return saturated / _GLANCES
+
+    async def _borrow(self, site: str) -> None:
+        if streams := await self._ask(site):
+            worker = Worker(streams, streams[1].transport.abort, site)
+            self._log("planner_borrowed", lender=site)
+            watching = asyncio.create_task(self._watch(worker, site))
+            await self._pool.take_on(worker)
+            watching.cancel()
+            self._log("planner_returned", lender=site)
+        self._loans[site] -= 1
+
+    async def _ask(self, site: str) -> Streams | None:
+        """None if the site has no worker to spare, or does not say."""
+        try:
+            reader, writer = await self._call(site)
+        except OSError:
+            return None
+        with contextlib.suppress(TimeoutError):
+            if await asyncio.wait_for(read_frame(reader), _ANSWER_WALL_S):
+                return reader, writer
+        writer.transport.abort()
+        return None
+
+    async def _watch(self, worker: Worker, site: str) -> None:
+        while self._hears(site) and time.monotonic() - worker.asked_wall_s < IDLE_WALL_S:
+            await asyncio.sleep(_GLANCE_WALL_S)
+        worker.end()
+
+
+class Lender:
+    def __init__(
+        self,
+        keeper: socket.socket,
+        sites: Collection[str],
+        most: int,
+        is_cut_from: Callable[[str], bool],
+        reject: Callable[[str, str, str], None],
+    ) -> None:
+        self._keeper, self._sites, self._most = keeper, sites, most
+        self._is_cut_from, self._reject = is_cut_from, reject
+        self._loans: Counter[str] = Counter()
+        """By borrower, so that a leader that has vanished does not keep its successor waiting."""
+
+    async def lend(self, site: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if site not in self._sites:
+            return self._reject("terrestrial", site, "only a control site may borrow a planner")
+        if self._loans[site] >= self._most:
+            return
+        self._loans[site] += 1
+        (from_worker, to_worker), kill = await hire(self._keeper)
+        if not writer.is_closing():
+            writer.write(frame(b"yes"))
+        await asyncio.gather(self._relay(site, reader, to_worker), self._relay(site, from_worker, writer))
+        kill()
+        self._loans[site] -= 1
+
+    async def _relay(self, site: str, source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        """One way. When it ends, so does the other. A loan that is alive is never silent for as long as this waits."""
+        with contextlib.suppress(OSError):
+            while chunk := await asyncio.wait_for(source.read(_CHUNK_BYTES), 2 * IDLE_WALL_S):
+                if sink.is_closing() or self._is_cut_from(site):
+                    break
+                sink.write(chunk)
+        sink.transport.abort()

@@ -1,0 +1,99 @@
+"""Two sites' ends of a loan, over real sockets. The borrower has no worker of its own, so it is always strained."""
+
+import asyncio
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
+from typing import Any
+
+import pytest
+import uvloop
+
+from overfly.model.plan import Plan, Refusal
+from overfly.runtime.bridge import awaited
+from overfly.runtime.layout import lay_out_locally
+from overfly.runtime.node import lending
+from overfly.runtime.node.lending import Borrower, Lender
+from overfly.runtime.node.planners import PlannerPool, fork_keeper
+from overfly.runtime.node.terrestrial import Terrestrial
+from tests.fleets import small
+from tests.runtime.node.test_planners import Telltale, request
+
+SPARE = 2
+
+
+class Sites:
+    def __init__(self, keeper: socket.socket, held: ExitStack) -> None:
+        self.cut, self.heard = False, True
+        self.events: list[str] = []
+        self.welcome = ["oregon"]
+        addresses = lay_out_locally(small(), held).addresses("terrestrial")
+        oregon, svalbard = (Terrestrial(name, addresses, lambda *_: False) for name in ("oregon", "svalbard"))
+        lender = Lender(keeper, self.welcome, SPARE, lambda _: self.cut, lambda *_: self._log("rejected"))
+        svalbard.on_hotline = lender.lend
+        svalbard.start(lambda _: None)
+        self.pool = PlannerPool(keeper, self._log, lambda: None)
+        self.borrower = Borrower(self.pool, oregon.hotline, lambda _: self.heard, self._log)
+
+    async def replicas(self) -> set[Plan | Refusal]:
+        return {await awaited(answer) for answer in [self.pool.plan(request("k")) for _ in range(9)]}
+
+    def _log(self, event: str, **_: object) -> None:
+        self.events.append(event)
+
+
+async def until(condition: Callable[[], bool]) -> None:
+    while not condition():
+        await asyncio.sleep(0.01)
+
+
+def with_sites(story: Callable[[Sites], Awaitable[None]]) -> None:
+    async def main() -> None:
+        sites = Sites(keeper, held)
+        borrowing = asyncio.create_task(sites.borrower.run(["svalbard"], SPARE + 1))
+        await asyncio.wait_for(story(sites), 60)
+        borrowing.cancel()
+
+    planner: Any = Telltale()
+    with fork_keeper(planner) as keeper, ExitStack() as held:
+        uvloop.run(main())
+
+
+def test_a_change_that_a_lender_missed_is_in_the_replica_that_answers() -> None:
+    async def story(sites: Sites) -> None:
+        sites.pool.book(b"a")
+        assert await sites.replicas() == {Refusal("a")}
+        sites.cut = True
+        sites.pool.book(b"b")
+        sites.pool.unbook(b"a")
+        asked = sites.pool.plan(request("k"))
+        await until(lambda: sites.pool.workers == 0)
+        sites.cut = False
+        assert await awaited(asked) == Refusal("b")
+
+    with_sites(story)
+
+
+def test_workers_go_back_when_their_lender_is_silent_or_they_are_idle(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def story(sites: Sites) -> None:
+        await sites.replicas()
+        sites.heard = False
+        await until(lambda: sites.pool.workers == 0)
+        sites.heard = True
+        await sites.replicas()
+        returned = sites.events.count("planner_returned")
+        monkeypatch.setattr(lending, "IDLE_WALL_S", 0.5)
+        await until(lambda: sites.events.count("planner_returned") > returned)
+
+    with_sites(story)
+
+
+def test_only_a_control_site_may_borrow() -> None:
+    async def story(sites: Sites) -> None:
+        sites.welcome.clear()
+        await until(lambda: bool(sites.events))
+        assert sites.events == ["rejected"]
+
+    with_sites(story)

@@ -1,4 +1,5 @@
 import json
+from typing import get_args
 
 import pytest
 from typer.testing import CliRunner
@@ -8,7 +9,7 @@ from overfly.insight.planned import account_of_plan
 from overfly.insight.recorded import account_of_record
 from overfly.insight.telling import tell
 from overfly.model.job import Job, JobRecord, Step
-from overfly.model.story import Chapter, Leg, Placed, Shipped, Story
+from overfly.model.story import Cause, Chapter, Leg, Placed, Shipped, Story
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
 
@@ -116,3 +117,15 @@ def test_a_live_account_follows_the_input_that_comes_last():
     assert "arrive 1.7 min after its deadline" in told
     assert "could no longer be kept (s9)" in told
     assert "s2 > s3 > s1" in told
+
+
+@pytest.mark.parametrize("cause", [cause for cause in get_args(Cause) if cause != "admitted"])
+def test_every_cause_of_a_new_plan_has_words(cause):
+    story = Story(
+        JobRecord("j", "cancelled", "", "routine", start_s=100, due_s=1000, expected_s=700, ended_s=400),
+        Job("j", (Step("a", "capture"), Step("o", "downlink", ("a",)))),
+        (Chapter(1, 102, 600, "admitted"), Chapter(2, 300, 700, cause, ("s9",))),
+        tasks=(),
+        shipments=(),
+    )
+    assert "(s9), so it was planned again" in tell(account_of_plan(story))

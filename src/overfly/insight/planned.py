@@ -12,6 +12,7 @@ _CAUSES: dict[Cause, str] = {
     "plan_broken": "the plan could no longer be kept",
     "copy_lost": "a copy of its data was lost",
     "improved": "a sooner plan became possible",
+    "outage": "a node that it needed had a planned outage",
 }
 
 

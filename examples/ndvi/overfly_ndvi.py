@@ -1,6 +1,6 @@
 """An operation as a plug-in: the vegetation index, NDVI.
 
-Install it beside Overfly (`uv pip install ./examples/ndvi`) and give its cost under `[op]` in the fleet file:
+Install it beside Overfly (`pip install ./examples/ndvi`) and give its cost under `[op]` in the fleet file:
 
     ndvi = { mb_per_s = 60, output_ratio = 0.25 }
 

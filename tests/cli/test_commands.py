@@ -2,6 +2,7 @@ import io
 import json
 import subprocess
 import sys
+from importlib.metadata import version
 from pathlib import Path
 
 import pytest
@@ -28,6 +29,10 @@ def test_help_loads_nothing_heavy():
     assert "simulate" in result.stdout
     assert "typer" in loaded
     assert not loaded & {"numpy", "numba", "httpx", "fastapi"}
+
+
+def test_it_says_its_version():
+    assert overfly("--version").stdout == f"overfly {version('overfly')}\n"
 
 
 def test_the_generators_write_what_they_are_asked_for(tmp_path):

@@ -102,6 +102,8 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         (("download", "k"), (200, record("capturing")), 4, "it is capturing"),
         (("cancel", "k"), (200, record("cancelled")), 0, "cancelled"),
         (("cancel", "k"), (409, {"reason": "already delivered"}), 3, "already delivered"),
+        (("token", "revoke", "ada"), (200, {}), 0, "ada"),
+        (("outage", "remove", "a-003"), (200, {}), 0, "a-003"),
     ],
 )
 def test_each_outcome_has_its_exit_code_in_words_and_in_json(site, arguments, answer, exit_code, said):

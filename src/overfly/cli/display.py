@@ -80,7 +80,7 @@ def job_line(job: JobRecord) -> str:
         detail = f": {job.reason}" if job.reason else ""
     else:
         detail = f", expected {_minutes(job.expected_s - job.start_s)} after its start"
-    setback = f" (set back: {job.setback})" if job.setback else ""
+    setback = " (set back: `overfly explain` says why)" if job.setback else ""
     return f"{job.key}: {job.status}{detail}{setback}"
 
 

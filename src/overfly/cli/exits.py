@@ -41,7 +41,7 @@ def plainly(command: Callable[..., None]) -> Callable[..., None]:
             command(**options)
         except Refused as refusal:
             fits_s = refusal.earliest_deadline_s
-            hint = "" if fits_s is None else f" (a `deadline_s` of {fits_s:.0f} or more would fit)"
+            hint = "" if fits_s is None else f" (a deadline of {fits_s:.0f} s or more would fit)"
             leave(Exit.REFUSED, f"{refusal}{hint}", earliest_deadline_s=fits_s)
         except OverflyError as error:
             leave(next((c for kind, c in _CODES.items() if isinstance(error, kind)), Exit.FAILED), str(error))

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from overfly.cli.jobs import Data, Token, Urls, connect
-from overfly.cli.options import AsJson
+from overfly.cli.options import AsJson, positive
 from overfly.model.errors import InputError
 
 Node = Annotated[str, typer.Argument(help="A satellite or a station.")]
@@ -14,7 +14,9 @@ Node = Annotated[str, typer.Argument(help="A satellite or a station.")]
 
 def add(
     node: Node,
-    for_s: Annotated[float, typer.Option("--for", help="How long it lasts, in mission seconds.")],
+    for_s: Annotated[
+        float, typer.Option("--for", callback=positive, help="How long it lasts, in mission seconds.")
+    ],
     start: Annotated[
         str, typer.Option("--from", help="A mission time in seconds, or +SECONDS from now.")
     ] = "+0",
@@ -48,7 +50,7 @@ def add(
         print(f"{node} is out from {from_s:.15g} s for {for_s:g} s.")
 
 
-def timetable(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
+def list_outages(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
     """List the outages that are not yet over."""
     import msgspec
 
@@ -70,7 +72,14 @@ def remove(
     data: Data = None,
     urls: Urls = None,
     token: Token = None,
+    as_json: AsJson = False,
 ) -> None:
     """Call off a node's outages. New plans may use it at once."""
+    from overfly.cli.display import print_json
+
     with connect(data, urls, token) as client:
         client.remove_outage(node, from_s)
+    if as_json:
+        print_json({"node": node})
+    else:
+        print(f"Called off, for {node}.")

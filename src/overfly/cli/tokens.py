@@ -31,7 +31,7 @@ def add(
         print(made)
 
 
-def holders(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
+def list_tokens(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
     """Say who has a token."""
     from overfly.cli.display import print_json
 
@@ -43,7 +43,15 @@ def holders(data: Data = None, urls: Urls = None, token: Token = None, as_json: 
         print("".join(f"{role:9} {name}\n" for name, role in roles.items()), end="")
 
 
-def revoke(name: Name, data: Data = None, urls: Urls = None, token: Token = None) -> None:
+def revoke(
+    name: Name, data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False
+) -> None:
     """Take a token back. Its jobs go on, and a new token of that name will own them."""
+    from overfly.cli.display import print_json
+
     with connect(data, urls, token) as client:
         client.revoke_token(name)
+    if as_json:
+        print_json({"name": name})
+    else:
+        print(f"The token of {name} is revoked.")

@@ -73,9 +73,15 @@ export function drawTimeline({ record, tasks, shipments, revisions }, stations, 
       height === SLOT && box.width > LETTER_PX * step.length + 6 && svg("text", { class: isDone ? "on" : "label", x: left + 4, y: y(node) + 4 }, step));
   });
 
+  // Repairs come close together, so only the last of a crowd is named.
+  const repairs = revisions.slice(1).map(({ at_s, revision }, i, all) => {
+    const words = `plan ${revision}`;
+    const isCrowded = i + 1 < all.length && x(all[i + 1].at_s) - x(at_s) < LETTER_PX * (words.length + 2);
+    return [at_s, isCrowded ? "" : words, "warn", 2];
+  });
   const moments = [
     [revisions[0].expected_s, "first expected", "dim", 0],
-    ...revisions.slice(1).map(({ at_s, revision }) => [at_s, `plan ${revision}`, "warn", 2]),
+    ...repairs,
     hasEnded(record) ? [record.ended_s, record.status, record.status === "delivered" ? "good" : "bad", 1] : [nowS, "now", "busy", 1],
   ].filter(([timeS]) => timeS >= fromS).map(([timeS, words, tone, tier]) => svg("g", { class: tone },
     svg("line", { class: "moment", x1: x(timeS), x2: x(timeS), y1: 4 + 14 * tier, y2: foot }),

@@ -14,17 +14,20 @@ _BRIEF_WAYS = 2
 
 def tell(account: Account, *, in_full: bool = False) -> str:
     planned = account.basis == "plan"
+    ended = account.ended_s is not None
     sections: dict[str, list[tuple[str, ...]]] = {
-        "Where the time went" if account.ended_s is not None else "Where the time should go": _time(account),
+        "Where the time went" if ended else "Where the time should go": _time(account),
         "What set it back": _setbacks(account, in_full),
-        "Where each step ran": _steps(account),
+        "Where each step ran" if ended else "Where each step runs": _steps(account),
         f"Which way its data {'was booked to go' if planned else 'went'}": list(_ways(account, in_full)),
     }
     paragraphs = ["\n".join(_opening(account))]
     paragraphs += ["\n".join([title, *_aligned(rows)]) for title, rows in sections.items() if rows]
     if account.executions or account.setbacks:
-        source = "; this is the latest plan and the reports on it, without detours" if planned else ""
-        paragraphs.append(f"Times are minutes from its start, at {account.start_s:,.0f} s{source}.")
+        source = "\nThis is the latest plan and the reports on it, without detours." if planned else ""
+        paragraphs.append(
+            f"Times are minutes since its start, mission second {account.start_s:,.0f}.{source}"
+        )
     return "\n\n".join(paragraphs)
 
 

@@ -4,6 +4,7 @@ Routes read and write msgspec types, which FastAPI cannot see. So FastAPI gives 
 table below adds the bodies and answers, with schemas made from the very types that are sent.
 """
 
+import re
 from importlib.metadata import version
 from typing import Any, NamedTuple
 
@@ -127,6 +128,8 @@ def _typed(description: Schema) -> Schema:
 
     for path, operations in description["paths"].items():
         for method, operation in operations.items():
+            # FastAPI's summary is the function's name. The first sentence of its docstring says more.
+            operation["summary"] = re.split(r"[.:]\s", operation.get("description", ""))[0].removesuffix(".")
             if call := _CALLS.get(f"{method} {path}"):
                 operation["responses"] = {
                     str(code): {

@@ -33,7 +33,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("")
     async def describe(request: Request) -> Response:
-        """Its nodes, in the order by which the other calls number them. For any token."""
+        """The fleet's nodes, in the order by which the other calls number them. For any token."""
         satellites = [satellite.name for satellite in fleet.satellites]
         nodes = {
             "name": fleet.name,
@@ -46,7 +46,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("/clock")
     async def tell_time() -> Response:
-        """For any token."""
+        """Mission time and the speed of the clock. For any token."""
         return as_json(200, clock())
 
     @routes.get("/overview")

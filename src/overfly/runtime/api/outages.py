@@ -18,13 +18,13 @@ def outage_routes(desk: OperatorsDesk) -> APIRouter:
 
     @routes.get("")
     async def list_outages(request: Request) -> Response:
-        """Those that are not yet over, and the mission time."""
+        """The outages that are not yet over, and the mission time."""
         require_operator(request)
         return respond(await awaited(desk.outages()))
 
     @routes.post("", status_code=201)
     async def add_outage(request: Request) -> Response:
-        """`{"node", "from_s", "for_s"}`. It replaces one of the same node and start, so it is safe to repeat."""
+        """Announce an outage. It replaces one of the same node and start, so it is safe to repeat."""
         require_operator(request)
         try:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
@@ -37,7 +37,7 @@ def outage_routes(desk: OperatorsDesk) -> APIRouter:
     async def remove_outage(
         request: Request, node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
     ) -> Response:
-        """The node's outage that starts at `from_s`, or all of them."""
+        """Call off the node's outage that starts at `from_s`, or all of them."""
         require_operator(request)
         answer = await awaited(desk.withdraw(node, from_s))
         return as_json(200, {"node": node}) if answer.code == 200 else respond(answer)

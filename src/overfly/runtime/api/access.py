@@ -51,6 +51,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
 
     @routes.post("", status_code=201)
     async def add(request: Request) -> dict[str, str]:
+        """Make a token. It is shown only this once."""
         require_operator(request)
         try:
             holder = msgspec.json.decode(await request.body(), type=Principal)
@@ -64,6 +65,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
 
     @routes.get("")
     async def holders(request: Request) -> list[dict[str, str]]:
+        """Who has a token."""
         require_operator(request)
         try:
             return [msgspec.structs.asdict(holder) for holder in await tokens.holders()]
@@ -72,6 +74,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
 
     @routes.delete("/{name}")
     async def revoke(request: Request, name: str) -> dict[str, str]:
+        """Revoke a token. Its jobs go on."""
         require_operator(request)
         try:
             await tokens.revoke(unquote(name))

@@ -26,6 +26,7 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
 
     @routes.get("/metrics", response_class=Response)
     async def scrape(request: Request) -> Response:
+        """Prometheus metrics. For an operator's token."""
         require_operator(request)
         return Response(metrics.text(), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 

@@ -1,4 +1,6 @@
+import json
 import random
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -6,6 +8,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
+from overfly.interchange import hdtn, ion
 from overfly.interchange.arrival import earliest_route
 from overfly.interchange.files import read_schedule
 from overfly.interchange.standing import fleet_schedule
@@ -25,6 +28,22 @@ def test_an_export_reads_back_as_what_each_node_knows(tmp_path, name):
     known = {(n, c.peer, c.start_s, c.end_s): c.out_mbps for n in fleet.names for c in plan.of(n, 3600, 7200)}
     assert {contact[:4]: contact.mbps for contact in contacts} == pytest.approx(known, abs=1e-4)
     assert len(contacts) == len(known) > 500
+
+
+def test_an_export_keeps_to_what_ionadmin_takes():
+    """Its numbers are whole and above 0, and it ignores a contact that so much as touches one of the same pair."""
+    lines = "".join(ion.write(fleet_schedule(load_fleet(SMALL), 0, 6 * 3600))).splitlines()
+    added = [tuple(map(int, line.split()[2:])) for line in lines if line.startswith("a contact")]
+    spans = sorted(((source, to), start, stop) for start, stop, source, to, _ in added)
+    assert len(added) > 500 and all(start < stop and min(rest) > 0 for start, stop, *rest in added)
+    assert all(a[0] != b[0] or a[2] < b[1] for a, b in pairwise(spans))
+
+
+def test_an_export_has_whole_numbers_and_both_rates_for_hdtn():
+    """A field that is not whole is read as 0 there."""
+    contacts = json.loads("".join(hdtn.write(fleet_schedule(load_fleet(SMALL), 0, 3600))))["contacts"]
+    assert {type(value) for contact in contacts for value in contact.values()} == {int}
+    assert all(0 < contact["rateBitsPerSec"] <= 1e6 * contact["rate"] for contact in contacts)
 
 
 def test_the_search_agrees_with_the_fleets_own():

@@ -3,6 +3,9 @@
 Times are seconds from when the plan is loaded, or Unix times if HDTN is told so. The file does not say which,
 so a plan that lies wholly after 2001 is taken to be in Unix time. The rate is `rateBitsPerSec`, or in older
 plans `rate` in Mbit/s; 0 or none is no limit. Numbers may be quoted. HDTN ignores our `epoch` and `nodes`.
+
+Both rates are written, as whole numbers. In some versions HDTN's route search reads only `rate`, and passes over
+a contact that has none.
 """
 
 import json
@@ -47,6 +50,7 @@ def write(schedule: Schedule) -> Iterator[str]:
             "startTime": round(contact.start_s),
             "endTime": round(contact.end_s),
             "rateBitsPerSec": int(contact.mbps * 1e6),
+            "rate": math.ceil(contact.mbps),
             "owlt": round(contact.light_s),
         }
         yield f"{',' if index else ''}\n  {json.dumps(fields)}"

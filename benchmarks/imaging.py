@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from overfly.imaging.imager import Imager, warm_up
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.fleet_file import load_fleet
 
 

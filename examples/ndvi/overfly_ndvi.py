@@ -13,7 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from overfly.imaging.operations import Context, mosaic
-from overfly.imaging.scene import Raster
+from overfly.imaging.raster import Raster
 
 WATER, BARE, LUSH = np.array([(40, 80, 140), (226, 204, 150), (8, 96, 40)])
 

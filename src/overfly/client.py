@@ -30,7 +30,7 @@ from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, R
 from overfly.model.job import Complaint, JobRecord, Quote
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Change, Page, Query
-from overfly.model.outage import PlannedOutage, Timetable
+from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.principal import Principal
 from overfly.model.story import Story
 from overfly.products.recipes import USUAL_TERMS, Terms, write_job
@@ -215,9 +215,9 @@ class Client:
     def revoke_token(self, name: str) -> None:
         self._call("DELETE", "/v1/tokens/" + quote(name, safe="", errors="replace").replace(".", "%2E"))
 
-    def outages(self) -> Timetable:
+    def outages(self) -> PlannedOutages:
         """For operators, like the next two."""
-        return msgspec.json.decode(self._call("GET", "/v1/outages").content, type=Timetable)
+        return msgspec.json.decode(self._call("GET", "/v1/outages").content, type=PlannedOutages)
 
     def add_outage(self, outage: PlannedOutage) -> None:
         self._call("POST", "/v1/outages", msgspec.json.encode(outage))

@@ -19,7 +19,7 @@ from typing import Any
 from overfly.audit.check import Verdict, check
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.fleet_file import parse_fleet
 
 Line = dict[str, Any]

@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 from typing import Any
 
 from overfly.imaging.imager import Imager
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.fleet import Crosslink, Fleet, GroundLink, Hardware, OpCost, Settings
 
 

@@ -14,8 +14,8 @@ from rasterio.warp import transform
 from overfly.imaging.encoding import decode
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.product import describe
+from overfly.imaging.raster import Shot
 from overfly.imaging.registry import GROUP, find_operation
-from overfly.imaging.scene import Shot
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from tests.imaging.scenes import FARMLAND, capture, fleet_with, step

@@ -8,7 +8,7 @@ from rio_cogeo.cogeo import cog_validate
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Grid
 from overfly.imaging.imager import Imager
-from overfly.imaging.scene import Shot, as_pixels
+from overfly.imaging.raster import Shot, as_pixels
 from overfly.imaging.terrain import Terrain
 from tests.fleets import small
 

@@ -5,7 +5,7 @@ import pytest
 
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Bounds, union
-from overfly.imaging.scene import Raster, as_pixels
+from overfly.imaging.raster import Raster, as_pixels
 from overfly.imaging.terrain import Terrain
 from tests.imaging.scenes import FARMLAND, capture, step
 

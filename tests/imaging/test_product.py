@@ -11,7 +11,7 @@ from rio_cogeo import cog_validate
 from overfly.imaging import cog
 from overfly.imaging.encoding import decode
 from overfly.imaging.product import describe, quicklook
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError
 from tests.imaging.scenes import FARMLAND, capture, step
 

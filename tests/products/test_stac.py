@@ -9,7 +9,7 @@ from shapely.geometry import Point, shape
 
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import HEAD_BYTES, describe, quicklook
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.job import Delivery, JobRecord
 from overfly.products.stac import EXTENSIONS, stac_item
 from tests.fleets import small

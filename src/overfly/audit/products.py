@@ -18,7 +18,7 @@ from overfly.audit.story import Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 

@@ -16,7 +16,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
-from overfly.model.outage import PlannedOutage, Timetable
+from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.ports import SiteHost
 
 
@@ -36,7 +36,7 @@ class OperatorsDesk:
             self._overview = spawn(self._ask_leader(lambda ticket: Survey(self._host.name, ticket)))
         return self._overview
 
-    def outages(self) -> Future[Timetable | Answer]:
+    def outages(self) -> Future[PlannedOutages | Answer]:
         return spawn(self._outages())
 
     def announce(self, outage: PlannedOutage) -> Future[Answer]:
@@ -47,13 +47,13 @@ class OperatorsDesk:
         """The node's outage that starts then, or all of them."""
         return spawn(self._ask_leader(lambda ticket: Withdraw(self._host.name, ticket, node, from_s)))
 
-    async def _outages(self) -> Timetable | Answer:
+    async def _outages(self) -> PlannedOutages | Answer:
         try:
             outages = await read_outages(self._host.records)
         except Unavailable:
             return UNSURE
         now_s = self._host.now()
-        return Timetable(
+        return PlannedOutages(
             now_s, tuple(sorted((o for o in outages if o.until_s > now_s), key=lambda o: o.from_s))
         )
 

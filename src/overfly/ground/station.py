@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
 from overfly.dtn.store import Held, is_intact
-from overfly.ground.delivery.depot import output_of
-from overfly.ground.delivery.freight import Freight
+from overfly.ground.delivery.bulky_transfer import BulkyTransfer
+from overfly.ground.delivery.bulky_vault import output_of
 from overfly.ground.delivery.vault import Vault
 from overfly.ground.network import notes
 from overfly.ground.network.calls import Calls
@@ -53,7 +53,7 @@ class StationCore(Agent):
         self.roll = Roll(host, fleet)
         self.calls = Calls(host, self.tell)
         self.vault = Vault(host, fleet, self.store, self.roll, self.calls)
-        self._freight = Freight(host, self.store, self.calls, self.vault.has)
+        self._bulky = BulkyTransfer(host, self.store, self.calls, self.vault.has)
         self.linked_s = -math.inf
         self._unsent: deque[Note] = deque(maxlen=MOST_UNSENT)
         self._mentioned_s: dict[str, float] = {}
@@ -84,7 +84,7 @@ class StationCore(Agent):
                     self.store.add([(note.piece, note.data)], note.station)
                     self._mention_soon(note.piece.output)
             case Offer():
-                self._freight.offered(note)
+                self._bulky.offered(note)
             case Want():
                 self._hand_out(note)
             case Resend():
@@ -198,7 +198,7 @@ class StationCore(Agent):
         if label is None or self.host.name not in self.fleet.keepers:
             return None
         if self.fleet.settings.is_bulky(label.output_mb):
-            return self._freight.whole(output, lambda: self._mention(output.job))
+            return self._bulky.whole(output, lambda: self._mention(output.job))
         if (data := self.store.read_whole(output)) is None:
             return None
         return Delivery(output.step, label.lineage, hashlib.sha256(data).hexdigest(), label.output_mb)

@@ -3,7 +3,7 @@
 from typing import Protocol
 
 from overfly.imaging.grid import Bounds, Grid, cos_deg, lon_stretch, wrap_lon
-from overfly.imaging.scene import Raster, Shot, Words, as_pixels
+from overfly.imaging.raster import Raster, Shot, Words, as_pixels
 
 TILE_DEG = 0.186
 """A tile's side in degrees of latitude: 20.7 km, so that tiles 20 km apart overlap a little."""

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.scene import BANDS, Pixels, Raster, Shot
+from overfly.imaging.raster import BANDS, Pixels, Raster, Shot
 
 TILE = 512
 BIG_BYTES = 2**32 - 2**24

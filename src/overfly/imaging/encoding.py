@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.scene import BANDS, Raster, Shot
+from overfly.imaging.raster import BANDS, Raster, Shot
 
 
 class _Header(msgspec.Struct, array_like=True):

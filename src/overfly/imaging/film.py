@@ -15,7 +15,7 @@ from overfly.imaging.camera import Earth, photograph
 from overfly.imaging.cog import cog_head, level_shapes, tile_count, tile_shape
 from overfly.imaging.encoding import encode
 from overfly.imaging.grid import Grid, grid_over
-from overfly.imaging.scene import BANDS, Raster, Shot
+from overfly.imaging.raster import BANDS, Raster, Shot
 
 _STRIP_PIXELS = 1 << 18
 _IMAGE_SHARE = 3 / 4

@@ -15,8 +15,8 @@ from overfly.imaging.encoding import decode, encode, lineage_of
 from overfly.imaging.film import Film, expose
 from overfly.imaging.grid import grid_over
 from overfly.imaging.operations import Context, orthorectify
+from overfly.imaging.raster import BANDS, Raster, Shot
 from overfly.imaging.registry import BUILT_IN, find_operation
-from overfly.imaging.scene import BANDS, Raster, Shot
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet

@@ -15,7 +15,7 @@ from rasterio.transform import Affine
 from rasterio.warp import reproject
 
 from overfly.imaging.grid import Grid
-from overfly.imaging.scene import BANDS, Words
+from overfly.imaging.raster import BANDS, Words
 from overfly.model.errors import InputError
 
 

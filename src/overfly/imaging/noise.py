@@ -10,7 +10,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.lanes import mix, spread
+from overfly.imaging.packed import mix, spread
 
 SIDE = 256
 HEIGHT, SLOPE, MOISTURE, BILLOW = range(4)

@@ -12,8 +12,8 @@ from numba import njit
 
 from overfly.imaging.camera import Earth
 from overfly.imaging.grid import grid_over, union
-from overfly.imaging.lanes import band, clamp, gather, mix, pixel, spread
-from overfly.imaging.scene import Raster, Words, as_pixels, blank
+from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
+from overfly.imaging.raster import Raster, Words, as_pixels, blank
 from overfly.imaging.warp import paint, resample
 
 CLOUD_BLUE, CLOUD_RED = 138, 80

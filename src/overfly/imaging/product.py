@@ -9,7 +9,7 @@ import numpy as np
 import tifffile
 
 from overfly.imaging.cog import Provenance
-from overfly.imaging.scene import Pixels
+from overfly.imaging.raster import Pixels
 from overfly.model.errors import InputError
 
 QUICKLOOK_SIDE = 512

@@ -14,9 +14,9 @@ import numpy as np
 from numba import njit
 
 from overfly.imaging.grid import Grid
-from overfly.imaging.lanes import clamp, gather, mix, spread
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
-from overfly.imaging.scene import Words, blank
+from overfly.imaging.packed import clamp, gather, mix, spread
+from overfly.imaging.raster import Words, blank
 
 CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""

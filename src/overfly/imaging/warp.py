@@ -6,8 +6,8 @@ import numpy as np
 from numba import njit
 
 from overfly.imaging.grid import Grid
-from overfly.imaging.lanes import clamp, gather, mix, spread
-from overfly.imaging.scene import Raster, Words, blank
+from overfly.imaging.packed import clamp, gather, mix, spread
+from overfly.imaging.raster import Raster, Words, blank
 
 _ONE = 1 << 24
 """One source pixel, in the kernel's fixed point."""

@@ -13,7 +13,7 @@ class PlannedOutage(Struct, frozen=True, forbid_unknown_fields=True):
         return self.from_s + self.for_s
 
 
-class Timetable(Struct, frozen=True):
+class PlannedOutages(Struct, frozen=True):
     """The outages that are not yet over, soonest first."""
 
     now_s: float

@@ -19,7 +19,7 @@ from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
 from overfly.orbits.kernel import Ints
 from overfly.orbits.recent import Recent
 from overfly.orbits.table import ContactTable, tabulate
-from overfly.orbits.timeline import ABSENT, COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
+from overfly.orbits.terminals import ABSENT, COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
 from overfly.orbits.tuning import Tuning
 from overfly.orbits.windows import Sight, screen, windows
 

@@ -14,7 +14,19 @@ import numpy as np
 
 from overfly.orbits import encounters
 from overfly.orbits.kernel import Floats, Ints, kernel
-from overfly.orbits.timeline import COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark, snuggest_lane
+from overfly.orbits.terminals import (
+    COLUMNS,
+    END,
+    FREE,
+    KBPS,
+    LANE_A,
+    LANE_B,
+    START,
+    A,
+    B,
+    mark,
+    snuggest_lane,
+)
 
 # Between samples 10 s apart, gravity can add 6e-5 to a range, and a line of sight can dip 0.6 km.
 _RANGE_MARGIN = 1.0002

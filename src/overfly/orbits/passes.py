@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.orbits.kernel import Ints, kernel
-from overfly.orbits.timeline import COLUMNS, END, FREE, LANE_B, START, A, B, free_until, mark
+from overfly.orbits.terminals import COLUMNS, END, FREE, LANE_B, START, A, B, free_until, mark
 
 SATELLITE, STATION, FIRST, LAST = range(4)
 """The columns of a window."""

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from overfly.dtn.store import Store
 from overfly.imaging.imager import Imager
-from overfly.imaging.scene import Shot
+from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S

@@ -5,7 +5,7 @@ import hashlib
 from msgspec import msgpack
 
 from overfly.dtn.store import Store, log_span
-from overfly.ground.delivery.depot import Depot, output_of
+from overfly.ground.delivery.bulky_vault import BulkyVault, output_of
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.notes import Fetch, Keep
 from overfly.ground.network.roll import Roll
@@ -29,7 +29,7 @@ class Vault:
         self._store = store
         self._roll = roll
         self._calls = calls
-        self._depot = Depot(host, store, roll, calls, self._lost_one)
+        self._bulky = BulkyVault(host, store, roll, calls, self._lost_one)
         self.has_lost_one = False
 
     def load(self) -> None:
@@ -40,7 +40,7 @@ class Vault:
         """Move the accepted product, if it is whole here, from the pieces to the shelf where it stays."""
         output = output_of(key, delivery)
         if delivery.parts is not None:
-            self._depot.shelve(key, delivery)
+            self._bulky.shelve(key, delivery)
             if not self.has(key):
                 return
         elif not self.has(key):
@@ -56,7 +56,7 @@ class Vault:
     def read(self, key: str, delivery: Delivery, part: int = 0) -> bytes | None:
         """The product, or if it is bulky one part of it. So for `fetch`."""
         if delivery.parts is not None:
-            return self._depot.read(key, delivery, part)
+            return self._bulky.read(key, delivery, part)
         data = self._host.disk.get(PRODUCTS, key)
         if data is None:
             return self._store.read_whole(output_of(key, delivery))
@@ -74,7 +74,7 @@ class Vault:
     async def fetch(self, key: str, delivery: Delivery, part: int = 0) -> tuple[str, bytes] | None:
         """The product from another site, and that site's name."""
         if delivery.parts is not None:
-            return await self._depot.fetch(key, delivery, part)
+            return await self._bulky.fetch(key, delivery, part)
         for site in self._roll.keepers(key):
             if site != self._host.name:
                 answer = await self._calls.ask(
@@ -87,7 +87,7 @@ class Vault:
     async def secure(self, key: str, delivery: Delivery) -> bool:
         """Whether the product is intact here, after fetching it if need be."""
         if delivery.parts is not None:
-            return await self._depot.secure(key, delivery)
+            return await self._bulky.secure(key, delivery)
         if self.read(key, delivery) is not None:
             return True
         fetched = await self.fetch(key, delivery)

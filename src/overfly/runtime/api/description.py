@@ -14,7 +14,7 @@ from fastapi_offline import FastAPIOffline
 
 from overfly.model.job import Complaint, Job, JobRecord, Quote
 from overfly.model.listing import Page
-from overfly.model.outage import PlannedOutage, Timetable
+from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
 from overfly.model.principal import Principal
 from overfly.model.story import Story
@@ -45,7 +45,7 @@ _CALLS = {
     "post /v1/tokens": _Call(dict[str, str], (201, 403, 409, 422), Principal),
     "get /v1/tokens": _Call(list[Principal], (200, 403)),
     "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
-    "get /v1/outages": _Call(Timetable, (200, 403)),
+    "get /v1/outages": _Call(PlannedOutages, (200, 403)),
     "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
     "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),
     "get /v1/fleet": _Call("application/json", (200,)),

@@ -20,7 +20,7 @@ PIECE_WALL_S = 20.0
 """For one piece to come from another station."""
 
 
-class Freight:
+class BulkyTransfer:
     def __init__(self, host: Host, store: Store, calls: Calls, is_shelved: Callable[[str], bool]) -> None:
         self._host, self._store, self._calls, self._is_shelved = host, store, calls, is_shelved
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}

@@ -13,7 +13,7 @@ import google_crc32c
 from msgspec import msgpack
 
 from overfly.dtn.store import Store, log_span
-from overfly.ground.delivery.freight import PIECE_WALL_S
+from overfly.ground.delivery.bulky_transfer import PIECE_WALL_S
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.notes import Fetch
 from overfly.ground.network.roll import Roll
@@ -35,7 +35,7 @@ def _count(delivery: Delivery) -> int:
     return delivery.parts.count
 
 
-class Depot:
+class BulkyVault:
     def __init__(
         self, host: Host, store: Store, roll: Roll, calls: Calls, on_loss: Callable[[], None]
     ) -> None:

@@ -23,27 +23,20 @@ from urllib.parse import quote, urlencode
 
 import httpx
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.job import Complaint, JobRecord, Quote
-from overfly.model.job_format import job_to_json
+from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Change, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.principal import Principal
 from overfly.model.story import Story
 from overfly.products.recipes import USUAL_TERMS, Terms, write_job
-from overfly.traffic.analysts import product_file
 
 T = TypeVar("T")
 _ALL = Query()
-
-
-class _Endpoints(Struct):
-    urls: list[str]
-    token: str
-    ca: str | None = None
 
 
 class Files(NamedTuple):
@@ -84,9 +77,9 @@ class Client:
     @classmethod
     def from_folder(cls, data: Path, *, token: str | None = None, patience_s: float = 30) -> Self:
         """From the data folder of `overfly up`, or the endpoints.json in it."""
-        path = data if data.is_file() else data / "endpoints.json"
+        path = data if data.is_file() else data / ENDPOINTS
         try:
-            endpoints = msgspec.json.decode(path.read_bytes(), type=_Endpoints)
+            endpoints = msgspec.json.decode(path.read_bytes(), type=Endpoints)
         except (OSError, msgspec.DecodeError) as error:
             why = error.strerror if isinstance(error, OSError) else error
             raise InputError(f"{path}: {why}; `overfly up --data DIR` writes it once it serves") from None
@@ -210,14 +203,14 @@ class Client:
         return str(self._call("POST", "/v1/tokens", msgspec.json.encode(holder)).json()["token"])
 
     def token_holders(self) -> list[Principal]:
-        return msgspec.json.decode(self._call("GET", "/v1/tokens").content, type=list[Principal])
+        return _decoded(self._call("GET", "/v1/tokens"), list[Principal])
 
     def revoke_token(self, name: str) -> None:
-        self._call("DELETE", "/v1/tokens/" + quote(name, safe="", errors="replace").replace(".", "%2E"))
+        self._call("DELETE", f"/v1/tokens/{_segment(name)}")
 
     def outages(self) -> PlannedOutages:
         """For operators, like the next two."""
-        return msgspec.json.decode(self._call("GET", "/v1/outages").content, type=PlannedOutages)
+        return _decoded(self._call("GET", "/v1/outages"), PlannedOutages)
 
     def add_outage(self, outage: PlannedOutage) -> None:
         self._call("POST", "/v1/outages", msgspec.json.encode(outage))
@@ -305,8 +298,12 @@ class Client:
 
 
 def _path(key: str) -> str:
-    # Dots too, or the keys "." and ".." would be tidied out of the URL.
-    return "/v1/jobs/" + quote(key, safe="", errors="replace").replace(".", "%2E")
+    return f"/v1/jobs/{_segment(key)}"
+
+
+def _segment(text: str) -> str:
+    # Dots too, or "." and ".." would be tidied out of the URL.
+    return quote(text, safe="", errors="replace").replace(".", "%2E")
 
 
 def _size(file: Path) -> int:
@@ -328,7 +325,9 @@ def _decoded(response: httpx.Response, kind: type[T]) -> T:
     try:
         return msgspec.json.decode(response.content, type=kind)
     except msgspec.DecodeError as error:
-        raise OverflyError(f"{response.url} did not answer with a job ({error}); check the URL") from None
+        raise OverflyError(
+            f"{response.url} did not answer as Overfly does ({error}); check the URL"
+        ) from None
 
 
 def _complaint(response: httpx.Response) -> Complaint:

@@ -19,7 +19,7 @@ def error_from_truth(raster: Raster, time_s: float = 0) -> float:
 def test_orthorectify_puts_a_slanted_view_where_it_belongs(azimuth_deg: float) -> None:
     raw = capture(*FARMLAND, view=(40, azimuth_deg), size_mb=30_000)
     tile = decode(step("orthorectify", raw))
-    assert tile.grid.north_up
+    assert tile.grid.lon_per_row == tile.grid.lat_per_column == 0 > tile.grid.lat_per_row
     assert tile.has_data.all()
     assert error_from_truth(tile) < 2.5
     # Taking the capture for a north-up picture of the tile would be far worse.

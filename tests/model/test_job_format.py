@@ -17,6 +17,7 @@ from overfly.model.job_format import (
     key_of,
     output_sizes_mb,
     parse_job,
+    product_file,
 )
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -157,3 +158,9 @@ def test_garbage_gives_a_whole_job_or_a_short_complaint(raw):
         assert len(str(error).encode()) < 3000
     else:
         assert parse_job(job_to_json(job), FLEET) == job
+
+
+def test_a_product_file_stays_in_its_folder():
+    names = {product_file(key) for key in ("..", "../x", "/etc/x", "港" * 255 + "a", "港" * 255 + "b")}
+    assert len(names) == 5
+    assert all("/" not in name and len(name.encode()) <= 255 for name in names)

@@ -12,8 +12,8 @@ from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
-from overfly.model.job_format import parse_job
-from overfly.traffic.analysts import Analysts, product_file
+from overfly.model.job_format import parse_job, product_file
+from overfly.traffic.analysts import Analysts
 from overfly.traffic.record import Record
 from overfly.traffic.workload import Submission, write_workload
 
@@ -171,9 +171,3 @@ def test_the_last_round_ends_though_ground_control_is_gone_for_good(tmp_path):
     world = World(tmp_path, workload, lambda site, call, now_s: None if now_s > 500 else 0).play(until_s=2000)
     assert not world.analysts.settled
     assert len({line["key"] for line in world.history if line["client"].startswith("last")}) == 100
-
-
-def test_a_product_file_stays_in_its_folder():
-    names = {product_file(key) for key in ("..", "../x", "/etc/x", "港" * 255 + "a", "港" * 255 + "b")}
-    assert len(names) == 5
-    assert all("/" not in name and len(name.encode()) <= 255 for name in names)

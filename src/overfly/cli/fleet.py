@@ -88,20 +88,18 @@ def up(
 ) -> None:
     """Start a fleet that takes orders until Ctrl-C."""
     from overfly.cli.display import print_json
-    from overfly.runtime.launch.up import Endpoints
+    from overfly.model.endpoints import ENDPOINTS, Endpoints
     from overfly.runtime.launch.up import up as drive
 
     def announce(endpoints: Endpoints) -> None:
         console = f"{endpoints.urls[-1]}/console/"  # the first site leads, and has enough to do
         if as_json:
-            print_json(
-                {"urls": list(endpoints.urls), "console": console, "endpoints": str(data / "endpoints.json")}
-            )
+            print_json({"urls": list(endpoints.urls), "console": console, "endpoints": str(data / ENDPOINTS)})
             return
         print(f"The fleet is up at speed {speed:g}. Any of its control sites answers:")
         print("".join(f"  {url}\n" for url in endpoints.urls), end="")
         print(f"The console is at {console}")
-        print(f"The token is in {data / 'endpoints.json'}. Ctrl-C stops the fleet. To order from it:")
+        print(f"The token is in {data / ENDPOINTS}. Ctrl-C stops the fleet. To order from it:")
         print(f"  overfly order mosaic --aoi examples/port.geojson --data {data} --download out", flush=True)
 
     drive(fleet, data, speed, announce, tls=tls)

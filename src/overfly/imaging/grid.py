@@ -55,10 +55,6 @@ class Grid(Struct, frozen=True, array_like=True):
     lon_per_row: float = 0.0
     lat_per_column: float = 0.0
 
-    @property
-    def north_up(self) -> bool:
-        return self.lon_per_row == 0 and self.lat_per_column == 0 and self.lat_per_row < 0
-
     def resized(self, pixels: int) -> "Grid":
         """The same footprint, in about this many pixels."""
         width, height = _shape(pixels, self.width / self.height)

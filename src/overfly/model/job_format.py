@@ -6,6 +6,7 @@ are far beyond what any fleet could serve: they only keep absurd input away from
 
 import hashlib
 from collections.abc import Mapping
+from urllib.parse import quote
 
 import msgspec
 
@@ -161,3 +162,11 @@ def _step_to_json(step: Step) -> dict[str, object]:
     if step.min_sun_elevation_deg is not None:
         place["min_sun_elevation_deg"] = float(step.min_sun_elevation_deg)
     return {"id": step.id, "op": step.op, **place}
+
+
+def product_file(key: str) -> str:
+    """A file name for a job's product that stays in its folder, whatever the key holds."""
+    name = quote(key, safe="")
+    if len(name) > 200:
+        name = f"{name[:160]}-{hashlib.sha256(key.encode()).hexdigest()[:16]}"
+    return f"{name}.tif"

@@ -6,6 +6,7 @@ the steepest view, and `overfly:captures` holds them all.
 
 from datetime import timedelta
 
+from overfly.imaging.cog import Provenance
 from overfly.imaging.product import describe
 from overfly.model.fleet import Fleet
 from overfly.model.job import JobRecord
@@ -23,18 +24,48 @@ def stac_item(
     """`head` is the product, or the first parts of a bulky one."""
     assert record.delivery is not None and record.ended_s is not None, "only for a delivered job"
 
+    shown = describe(head)
+    return {
+        "type": "Feature",
+        "stac_version": "1.1.0",
+        "stac_extensions": [
+            f"https://stac-extensions.github.io/{name}/v{version}/schema.json"
+            for name, version in EXTENSIONS.items()
+        ],
+        "id": record.key,
+        "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
+        "geometry": footprint([Tile(shot.lat, shot.lon) for shot in shown.shots]),
+        "properties": _properties(fleet, shown, record.ended_s)
+        | {"overfly:attempts": record.delivery.attempts},
+        "links": [],
+        "assets": {
+            "product": {
+                "href": product_href,
+                "type": COG_TYPE,
+                "roles": ["data"],
+                "bands": [{"name": name} for name in shown.bands],
+                "data_type": "uint8",
+                "nodata": 0,
+                "file:size": record.delivery.parts.size_bytes if record.delivery.parts else len(head),
+                "file:checksum": _SHA256_MULTIHASH + record.delivery.sha256,
+            },
+            "quicklook": {"href": quicklook_href, "type": "image/png", "roles": ["thumbnail", "overview"]},
+        },
+    }
+
+
+def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, object]:
     def when(time_s: float) -> str:
         return f"{(fleet.epoch + timedelta(seconds=time_s)).replace(tzinfo=None).isoformat('T', 'seconds')}Z"
 
-    shown = describe(head)
     shots = sorted(shown.shots, key=lambda shot: shot.time_s)
     satellites = sorted({shot.satellite for shot in shots})
     steepest = max(shots, key=lambda shot: shot.off_nadir_deg)
-    properties = {
+    return {
         "datetime": when(shots[0].time_s),
         "start_datetime": when(shots[0].time_s),
         "end_datetime": when(shots[-1].time_s + fleet.satellite.capture_s),
-        "created": when(record.ended_s),
+        "created": when(created_s),
         "constellation": fleet.name.lower(),
         **({"platform": satellites[0]} if len(satellites) == 1 else {}),
         "view:off_nadir": round(steepest.off_nadir_deg, 2),
@@ -53,31 +84,4 @@ def stac_item(
             }
             for shot in shots
         ],
-        "overfly:attempts": record.delivery.attempts,
-    }
-    return {
-        "type": "Feature",
-        "stac_version": "1.1.0",
-        "stac_extensions": [
-            f"https://stac-extensions.github.io/{name}/v{version}/schema.json"
-            for name, version in EXTENSIONS.items()
-        ],
-        "id": record.key,
-        "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
-        "geometry": footprint([Tile(shot.lat, shot.lon) for shot in shots]),
-        "properties": properties,
-        "links": [],
-        "assets": {
-            "product": {
-                "href": product_href,
-                "type": COG_TYPE,
-                "roles": ["data"],
-                "bands": [{"name": name} for name in shown.bands],
-                "data_type": "uint8",
-                "nodata": 0,
-                "file:size": record.delivery.parts.size_bytes if record.delivery.parts else len(head),
-                "file:checksum": _SHA256_MULTIHASH + record.delivery.sha256,
-            },
-            "quicklook": {"href": quicklook_href, "type": "image/png", "roles": ["thumbnail", "overview"]},
-        },
     }

@@ -6,23 +6,19 @@ included. Given the same answers at the same times, one seed makes the same call
 """
 
 import bisect
-import hashlib
 from collections import Counter
 from collections.abc import Coroutine, Iterator, Sequence
 from pathlib import Path
-from urllib.parse import quote
 
 from overfly.model.future import Future, spawn
 from overfly.model.job import JobRecord
-from overfly.model.job_format import key_of
+from overfly.model.job_format import key_of, product_file
 from overfly.model.ports import Clock, sleep
 from overfly.traffic.calls import Call, Caller, Transport
 from overfly.traffic.record import Record
 from overfly.traffic.scenario import Tally
 from overfly.traffic.summary import nearest_rank
 from overfly.traffic.workload import Submission
-
-__all__ = ["Analysts", "Call", "product_file"]
 
 MIN_POLL_S = 90
 MAX_OVERDUE_POLL_S = 600
@@ -166,14 +162,6 @@ class Analysts:
 
     def _ground_is_gone(self) -> bool:
         return self._clock.now() - self._last_answer_s > LAST_ROUND_PATIENCE_WALL_S * self._clock.speed
-
-
-def product_file(key: str) -> str:
-    """A file name for a job's product that stays in its folder, whatever the key holds."""
-    name = quote(key, safe="")
-    if len(name) > 200:
-        name = f"{name[:160]}-{hashlib.sha256(key.encode()).hexdigest()[:16]}"
-    return f"{name}.tif"
 
 
 def _poll_gap_s(remaining_s: float) -> float:

@@ -18,12 +18,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
-from overfly.runtime.launch.up import ENDPOINTS, Endpoints
 from overfly.runtime.node.disk import write_durably
 from overfly.runtime.security.tokens import new_token
 from overfly.runtime.security.trust import AUTHORITY, issue_credentials

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
@@ -25,19 +26,10 @@ from overfly.runtime.layout import Deployment, Folders, Layout
 from overfly.runtime.node.disk import write_durably
 from overfly.runtime.vitals import Vital, Vitals
 
-ENDPOINTS = "endpoints.json"
-
 _STATE = "state.json"
 _RESUME = "resume_s"
 _RENEW_WALL_S = 0.5
 _LEAD_WALL_S = 1.5
-
-
-class Endpoints(Struct, frozen=True, omit_defaults=True):
-    urls: list[str]
-    token: str
-    ca: str | None = None
-    """With https: the certificate to trust. A relative path starts at this file's folder."""
 
 
 class _State(Struct, frozen=True):

@@ -10,7 +10,9 @@ from overfly.ground.network.notes import Downlinked
 from overfly.model.bundles import Letter
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Bulletin, Dispatch, Silence, encode
+from overfly.simulation.air import Air
 from overfly.simulation.machine import Machine
+from tests.fleets import small
 from tests.simulation.stage import Stage, chain
 
 GROUND_KEY = bytes(range(32))
@@ -20,20 +22,18 @@ def test_a_forged_or_replayed_letter_is_rejected_and_the_job_goes_on(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def letter_key(machine: Machine) -> bytes:
-        return (
-            GROUND_KEY if machine._world.fleet.is_station(machine.name) else key_of(GROUND_KEY, machine.name)
-        )
+        return GROUND_KEY if small().is_station(machine.name) else key_of(GROUND_KEY, machine.name)
 
     letters: list[Letter] = []
-    transmit = Machine.transmit
+    transmit = Air.transmit
 
-    def overhear(machine: Machine, peer: str, bundle: Letter) -> None:
+    def overhear(air: Air, sender: str, peer: str, bundle: Letter) -> None:
         if isinstance(bundle, Letter):
             letters.append(bundle)
-        transmit(machine, peer, bundle)
+        transmit(air, sender, peer, bundle)
 
     monkeypatch.setattr(Machine, "letter_key", property(letter_key))
-    monkeypatch.setattr(Machine, "transmit", overhear)
+    monkeypatch.setattr(Air, "transmit", overhear)
     stage = Stage(tmp_path, chain())
     victim = stage.until("captured")["node"]
     machines = stage.world.machines

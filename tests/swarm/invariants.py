@@ -76,7 +76,7 @@ class Invariants:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
             if _equal(office.booker._ledger, self._ledger) and _equal(
-                machine._world.replicas._planners[machine.name].ledger, self._ledger
+                self._world.replicas._planners[machine.name].ledger, self._ledger
             ):
                 self._agreed = state
             else:

@@ -2,19 +2,19 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TYPE_CHECKING
 
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import overhead_bytes
 from overfly.model.bundles import Bundle, Parcel
 from overfly.model.contact import Contact
+from overfly.model.fleet import Fleet
+from overfly.orbits.contacts import ContactPlan
 from overfly.simulation.machine import Machine
-
-if TYPE_CHECKING:
-    from overfly.simulation.world import World
+from overfly.simulation.noise import Luck
+from overfly.simulation.timeline import Timeline
 
 # These delays are about what real processes show at the nominal speed.
 HANDSHAKE_S = 0.5
@@ -41,24 +41,34 @@ class End:
 
 
 class Air:
-    def __init__(self, world: "World") -> None:
-        self._world = world
-        self._timeline = world.timeline
-        self._ends: dict[str, dict[str, End]] = {name: {} for name in world.fleet.names}
+    def __init__(
+        self,
+        fleet: Fleet,
+        contacts: ContactPlan,
+        timeline: Timeline,
+        machines: Mapping[str, Machine],
+        luck: Luck,
+    ) -> None:
+        self._fleet = fleet
+        self._contacts = contacts
+        self._timeline = timeline
+        self._machines = machines
+        self._luck = luck
+        self._ends: dict[str, dict[str, End]] = {name: {} for name in fleet.names}
         self.blacked_out: set[str] = set()
         self.misses: dict[str, list[Callable[[], None]]] = {}
         """For each node with a miss in store, whom to tell when it strikes."""
         self.control_bytes: Counter[ContactKey] = Counter()
 
     def start(self, from_s: float = 0.0) -> None:
-        for row in self._world.contacts.rows(from_s, from_s + AHEAD_S):
+        for row in self._contacts.rows(from_s, from_s + AHEAD_S):
             self._timeline.at(row[2] + HANDSHAKE_S, partial(self._open, *row))
         self._timeline.at(from_s + AHEAD_S, partial(self.start, from_s + AHEAD_S))
 
     def transmit(self, sender: str, peer: str, bundle: Bundle) -> None:
         end = self._ends[sender][peer]
         if end.pacer is None:
-            end.pacer = Pacer(self._world.fleet, sender, end.contact)
+            end.pacer = Pacer(self._fleet, sender, end.contact)
         ready_s = self._timeline.now_s + HANDLING_S
         size_bytes = overhead_bytes(bundle) + TRANSFER_BYTES
         self.control_bytes[end.key] += size_bytes
@@ -76,7 +86,7 @@ class Air:
             self._sever(end, FROZEN_PEER_S if frozen else HANDLING_S)
 
     def _open(self, a: str, b: str, start_s: float, end_s: float, mbps: float) -> None:
-        fleet, machines, key = self._world.fleet, self._world.machines, (a, b, start_s)
+        fleet, machines, key = self._fleet, self._machines, (a, b, start_s)
         back_mbps = fleet.ground_link.up_mbps if fleet.is_station(b) else mbps
         near = End(machines[a], Contact(b, start_s, end_s, mbps), key)
         far = End(machines[b], Contact(a, start_s, end_s, back_mbps), key)
@@ -136,7 +146,7 @@ class Air:
         sender, receiver = end.machine.name, end.far.machine.core
         for taken in pacer.take(wake_s):
             bundle = taken.loaded() if isinstance(taken, Parcel) else taken
-            if (delays_s := self._world.noise_delays_s()) is None:
+            if (delays_s := self._luck.delays_s()) is None:
                 receiver.receive(sender, bundle)
             elif isinstance(bundle, Parcel):
                 # A parcel that came twice or late would not fit its contact, so it is only ever lost.

@@ -51,8 +51,8 @@ class Injector:
         """Gives what lifts it."""
         world = self._world
         if fault.kind == "isolate":
-            world.isolated.append(frozenset(fault.nodes))
-            return partial(world.isolated.remove, frozenset(fault.nodes))
+            world.terrestrial.isolated.append(frozenset(fault.nodes))
+            return partial(world.terrestrial.isolated.remove, frozenset(fault.nodes))
         machine = world.machines[node]
         world.air.cut(node, frozen=fault.kind == "pause")
         if fault.kind == "blackout":
@@ -72,7 +72,7 @@ class Injector:
         self._world.cluster.settle()
 
     def _corrupt(self, fault: Fault, node: str) -> None:
-        if self._world.machines[node].disk.corrupt(self._world.chance):
+        if self._world.machines[node].disk.corrupt(self._world.luck.chance):
             self._log(fault, "end")
         else:
             self._timeline.after(CORRUPT_RETRY_S, partial(self._corrupt, fault, node))

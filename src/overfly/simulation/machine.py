@@ -2,15 +2,13 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING
 
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
 from overfly.model.ports import Planners, Records
 from overfly.simulation.disk import MemoryDisk
-
-if TYPE_CHECKING:
-    from overfly.simulation.world import World
+from overfly.simulation.timeline import Timeline
+from overfly.traffic.events import EventLog
 
 
 class Machine:
@@ -19,14 +17,24 @@ class Machine:
     planners: Planners
     letter_key: bytes | None = None
 
-    def __init__(self, world: "World", name: str, disk: MemoryDisk) -> None:
-        self._world = world
-        self._timeline = world.timeline
-        self._events = world.events
+    def __init__(
+        self,
+        name: str,
+        disk: MemoryDisk,
+        timeline: Timeline,
+        events: EventLog,
+        *,
+        transmit: Callable[[str, Bundle], None],
+        tell: Callable[[str, bytes], None],
+    ) -> None:
+        self._timeline = timeline
+        self._events = events
+        self.transmit = transmit
+        self.tell = tell
         self._deferred: list[Callable[[], None]] = []
         self.name = name
         self.disk = disk
-        self.speed = world.timeline.speed
+        self.speed = timeline.speed
         self.alive = True
         self.running = True
         """Alive, and not paused."""
@@ -43,12 +51,6 @@ class Machine:
 
     def reject(self, door: str, caller: str, why: str) -> None:
         self.log("rejected", door=door, caller=caller, why=why)
-
-    def transmit(self, peer: str, bundle: Bundle) -> None:
-        self._world.air.transmit(self.name, peer, bundle)
-
-    def tell(self, station: str, note: bytes) -> None:
-        self._world.tell(self.name, station, note)
 
     def call(self, callback: Callable[[], None]) -> None:
         """Run it now, on waking if this machine is paused, or never if it is dead."""

@@ -8,15 +8,15 @@ majority is lost altogether, nothing answers until every site is back.
 from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
 from overfly.simulation.machine import Machine
-
-if TYPE_CHECKING:
-    from overfly.simulation.world import World
+from overfly.simulation.noise import Luck
+from overfly.simulation.terrestrial import Terrestrial
+from overfly.simulation.timeline import Timeline
 
 T = TypeVar("T")
 
@@ -26,11 +26,16 @@ CATCH_UP_S = 240
 
 
 class Cluster:
-    def __init__(self, world: "World") -> None:
-        self._world = world
+    def __init__(
+        self, sites: Sequence[str], timeline: Timeline, machines: Mapping[str, Machine], network: Terrestrial
+    ) -> None:
+        self._sites = sites
+        self._timeline = timeline
+        self._machines = machines
+        self._network = network
         self._entries: dict[str, Entry] = {}
         self._revision = 0
-        self._caught_up_s = dict.fromkeys(world.fleet.sites, 0.0)
+        self._caught_up_s = dict.fromkeys(sites, 0.0)
         self._restarted: set[str] = set()
 
     def restarted(self, site: str) -> None:
@@ -38,25 +43,21 @@ class Cluster:
 
     def settle(self) -> None:
         """After any change: let restarted sites begin to catch up, if they may."""
-        world, sites = self._world, self._world.fleet.sites
+        sites = self._sites
         for site in sorted(self._restarted):
-            peers = [s for s in sites if world.machines[s].running and world.connected(site, s)]
+            peers = self._peers(site)
             voters = [s for s in peers if s not in self._restarted]
             if site in peers and (2 * len(voters) > len(sites) or len(peers) == len(sites)):
                 self._restarted.remove(site)
-                self._caught_up_s[site] = world.timeline.now_s + CATCH_UP_S
+                self._caught_up_s[site] = self._timeline.now_s + CATCH_UP_S
 
     def answers(self, site: str) -> bool:
-        world, sites = self._world, self._world.fleet.sites
-        voters = [
-            s
-            for s in sites
-            if world.machines[s].running
-            and s not in self._restarted
-            and self._caught_up_s[s] <= world.timeline.now_s
-            and world.connected(site, s)
-        ]
-        return site in voters and 2 * len(voters) > len(sites)
+        now_s = self._timeline.now_s
+        voters = [s for s in self._peers(site) if s not in self._restarted and self._caught_up_s[s] <= now_s]
+        return site in voters and 2 * len(voters) > len(self._sites)
+
+    def _peers(self, site: str) -> list[str]:
+        return [s for s in self._sites if self._machines[s].running and self._network.connected(site, s)]
 
     def get(self, key: str) -> Entry | None:
         return self._entries.get(key)
@@ -85,9 +86,10 @@ class Cluster:
 
 
 class SiteRecords:
-    def __init__(self, world: "World", machine: Machine) -> None:
-        self._world = world
-        self._cluster = world.cluster
+    def __init__(self, cluster: Cluster, machine: Machine, timeline: Timeline, luck: Luck) -> None:
+        self._cluster = cluster
+        self._timeline = timeline
+        self._luck = luck
         self._machine = machine
 
     def get(self, key: str) -> Future[Entry | None]:
@@ -108,10 +110,10 @@ class SiteRecords:
         return self._call(partial(self._cluster.commit, expect, put, delete))
 
     def _call(self, operation: Callable[[], T]) -> Future[T]:
-        world, machine = self._world, self._machine
+        machine = self._machine
         future: Future[T] = Future()
         reaches = self._cluster.answers(machine.name)
-        delays_s = world.noise_delays_s() if world.chance_of_hiccup() else None
+        delays_s = self._luck.records_delays_s()
 
         def apply() -> None:
             result = operation()
@@ -124,7 +126,7 @@ class SiteRecords:
             machine.at(machine.now() + TIMEOUT_S, lambda: future.fail(Unavailable("no majority")))
 
         if reaches:
-            world.timeline.after(ONE_WAY_S + max(delays_s or [0.0]), apply)
+            self._timeline.after(ONE_WAY_S + max(delays_s or [0.0]), apply)
         else:
             time_out()
         return future

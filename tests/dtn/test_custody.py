@@ -1,0 +1,181 @@
+"""The custody rules by example. Each test is the transcript of one node, B, with one piece.
+
+A ships the piece, and so is its anchor. It is to go from A to B to C, and from there to the ground.
+"""
+
+from msgspec.structs import replace
+
+from overfly.dtn.custody import Custody
+from overfly.dtn.links import Links
+from overfly.dtn.store import Held, Store, cut
+from overfly.model.bundles import Bundle, CustodySignal, Parcel, Waybill
+from overfly.model.contact import Contact
+from overfly.model.fleet import GROUND
+from overfly.model.messages import Detour
+from overfly.model.plan import Hop, Output, Route
+from overfly.simulation.disk import MemoryDisk
+from tests.dtn.samples import FLEET, STATION, A, B, C
+
+OUTPUT = Output("port-17", "ortho", 1)
+((PIECE, DATA),) = cut(OUTPUT, b"pixels", 1, 100, {"ortho": 1}, expires_s=9000)
+TO_A, TO_B, TO_C, DOWN = (Hop(node, opens_s=0, start_s=20, end_s=30) for node in (A, B, C, STATION))
+WAYBILL = Waybill(A, GROUND, (TO_B, TO_C, DOWN), needed_s=600, issued_s=5)
+
+
+class Node:
+    """B's custody, with all that surrounds it: its host, its router, and the core that it works for."""
+
+    name = B
+
+    def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
+        self.disk, self.now_s = disk or MemoryDisk(), boot_s
+        self.other_way: Route | None = None
+        self._transcript: list[str] = []
+        self._sent: dict[str, Parcel] = {}
+        self.links, self.store = Links(self, self), Store(self, on_corrupt=lambda _: None)
+        self.custody = Custody(self, FLEET, self.links, self.store, self)
+        self.store.load()
+        self.now_s += 10
+        for peer in (A, C, STATION):
+            self.links.opened(Contact(peer, 0, 600, 100))
+
+    # What happens to it. Each gives what it did in answer.
+
+    def gets(self, waybill: Waybill = WAYBILL, data: bytes = DATA, sender: str = A) -> list[str]:
+        self.custody.receive(sender, Parcel(PIECE, waybill, data, sequence=1))
+        return self.did()
+
+    def is_confirmed_by(self, peer: str) -> list[str]:
+        self.custody.signal(peer, CustodySignal(accepted=(self._sent[peer].sequence,)))
+        return self.did()
+
+    def is_refused_by(self, peer: str) -> list[str]:
+        self.custody.signal(peer, CustodySignal(refused=(self._sent[peer].sequence,)))
+        return self.did()
+
+    def loses(self, peer: str) -> list[str]:
+        self.links.closed(self.links.up[peer], broken=True)
+        self.custody.link_down(peer)
+        return self.did()
+
+    def did(self) -> list[str]:
+        transcript, self._transcript = self._transcript, []
+        return transcript
+
+    # What custody asks of it.
+
+    def now(self) -> float:
+        return self.now_s
+
+    def log(self, event: str, **_: object) -> None:
+        self._transcript.append(event)
+
+    def transmit(self, peer: str, bundle: Bundle) -> None:
+        if isinstance(bundle, Parcel):
+            self._sent[peer] = bundle
+            self._transcript.append(f"sent to {peer}")
+        elif bundle.accepted:
+            assert self.disk.after_crash().holds_pieces(), "confirmed before it was durable"
+            self._transcript.append(f"confirmed to {peer}")
+        else:
+            self._transcript.append(f"refused {peer}")
+
+    def route(self, *_: object) -> Route | None:
+        return self.other_way
+
+    def wants(self, job: str) -> bool:
+        return True
+
+    def arrived(self, held: Held) -> None:
+        self._transcript.append("rests here")
+
+    def saved(self, output: Output) -> None:
+        pass
+
+    def detoured(self, detour: Detour) -> None:
+        self._transcript.append("reported a detour" if detour.arrival_s else "reported no way on")
+
+
+TAKEN_AND_PASSED_ON = ["stored", f"confirmed to {A}", f"sent to {C}"]
+
+
+def test_a_relay_lets_go_once_it_knows_of_two_other_holders() -> None:
+    b = Node()
+    assert b.gets() == TAKEN_AND_PASSED_ON
+    assert b.is_confirmed_by(C) == ["released"]
+
+
+def test_an_anchor_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
+    b = Node()
+    (held,) = b.store.add([(PIECE, DATA)], source=None)
+    b.custody.ship([(held, replace(WAYBILL, anchor=B, route=(TO_C, DOWN)))])
+    assert b.did() == ["stored", f"sent to {C}"]
+    assert b.is_confirmed_by(C) == ["saved"]
+    assert b.store.holds(held)
+
+
+def test_a_piece_rests_at_the_end_of_its_route() -> None:
+    b = Node()
+    assert b.gets(replace(WAYBILL, destination=B, route=(TO_B,))) == [
+        "stored",
+        f"confirmed to {A}",
+        "rests here",
+    ]
+
+
+def test_bad_bytes_are_refused() -> None:
+    assert Node().gets(data=b"pixelz") == [f"refused {A}"]
+
+
+def test_a_relay_keeps_its_copy_if_the_next_holder_is_the_anchor() -> None:
+    b = Node()
+    assert b.gets(replace(WAYBILL, route=(TO_B, TO_A, DOWN)), sender=C)[-1] == f"sent to {A}"
+    assert b.is_confirmed_by(A) == ["rests here"]
+
+
+def test_a_relay_keeps_its_copy_if_the_anchor_has_gone_silent() -> None:
+    b = Node()
+    assert b.gets() == TAKEN_AND_PASSED_ON
+    assert b.loses(A) == []
+    assert b.is_confirmed_by(C) == ["rests here"]
+
+
+def test_a_relay_that_restarts_carries_on_but_no_longer_counts_on_the_anchor() -> None:
+    before = Node()
+    assert before.gets() == TAKEN_AND_PASSED_ON
+    b = Node(before.disk.after_crash(), boot_s=15)
+    b.custody.resume()
+    assert b.did() == ["kept", f"sent to {C}"]
+    assert b.is_confirmed_by(C) == ["rests here"]
+
+
+def test_a_piece_that_misses_its_contact_takes_a_detour() -> None:
+    b = Node()
+    b.other_way = (DOWN,)
+    assert b.gets() == TAKEN_AND_PASSED_ON
+    assert b.loses(C) == ["reported a detour", f"sent to {STATION}"]
+    assert b.is_confirmed_by(STATION) == ["released"]
+
+
+def test_a_piece_that_is_refused_and_has_no_other_way_stays() -> None:
+    b = Node()
+    assert b.gets() == TAKEN_AND_PASSED_ON
+    assert b.is_refused_by(C) == ["rests here", "reported no way on"]
+
+
+def test_two_relays_cannot_each_let_go_on_the_word_of_the_other() -> None:
+    """C sends the piece back, and lets go on B's word, while its own word to B is still on the way."""
+    b = Node()
+    assert b.gets() == TAKEN_AND_PASSED_ON
+    back = replace(WAYBILL, route=(TO_B, DOWN), detours=1)
+    assert b.gets(back, sender=C) == ["stored", f"confirmed to {C}", f"sent to {STATION}"]
+    assert b.is_confirmed_by(C) == []
+    assert b.is_confirmed_by(STATION) == ["released"]
+
+
+def test_word_of_a_journey_that_was_replaced_counts_for_nothing_even_when_it_comes_last() -> None:
+    b = Node()
+    b.gets()
+    b.gets(replace(WAYBILL, route=(TO_B, DOWN), detours=1), sender=C)
+    assert b.is_confirmed_by(STATION) == ["released"]
+    assert b.is_confirmed_by(C) == []

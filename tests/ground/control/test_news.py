@@ -1,0 +1,45 @@
+"""What the ground makes of reports that are lost, repeated or overtaken, and of word from the stations."""
+
+from overfly.ground.control.news import News
+from overfly.ground.network.notes import Arrival, Landed
+from overfly.model.job import Delivery
+from overfly.model.messages import Bulletin, Holding, Report
+from overfly.model.plan import Output
+
+OUTPUT = Output("port-17", "ortho", 1)
+PRODUCT = Delivery("ortho", {"cap": 1, "ortho": 1}, sha256="ab", size_mb=500)
+
+
+def holds(news: News, *pieces: int, at_s: float) -> bool:
+    report = Report("port-17", 1, True, (Holding(OUTPUT, pieces),), runs=(), saved=(), dropped=(), detours=())
+    return news.take(Bulletin("x", 0, at_s, (report,), silences=()), report)
+
+
+def landed(news: News, station: str, *pieces: int, at_s: float, whole: Delivery | None = None) -> None:
+    news.landed[station] = Landed(station, "port-17", at_s, (Arrival(OUTPUT, pieces, 2, whole),))
+
+
+def test_the_latest_report_is_the_whole_truth() -> None:
+    news = News()
+    assert holds(news, 0, 1, at_s=100)
+    assert holds(news, 1, at_s=300)
+    assert not holds(news, 0, 1, at_s=200)
+    assert news.heard["x"].held == {OUTPUT: {1: 100}}
+
+
+def test_a_product_may_come_down_at_several_stations() -> None:
+    news = News()
+    landed(news, "troll", 0, at_s=100)
+    assert not news.is_all_down(since_s=0)
+    landed(news, "dubai", 1, at_s=110)
+    assert news.is_all_down(since_s=0)
+
+
+def test_a_product_counts_only_on_fresh_word_from_two_sites_of_the_same_bytes() -> None:
+    news = News()
+    landed(news, "troll", 0, 1, at_s=100, whole=PRODUCT)
+    landed(news, "dubai", 0, 1, at_s=110, whole=Delivery("ortho", {"cap": 2, "ortho": 2}, "cd", 500))
+    assert news.whole_at(2, since_s=0) is None
+    landed(news, "oregon", 0, 1, at_s=120, whole=PRODUCT)
+    assert news.whole_at(2, since_s=0) == PRODUCT
+    assert news.whole_at(2, since_s=105) is None

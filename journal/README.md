@@ -1,0 +1,34 @@
+# Journal
+
+Why Overfly is as it is: each page has a problem, the options with their figures, and the guesses that were wrong.
+Figures and names are of their time. What is true today is in [`docs/`](../docs/architecture.md).
+
+| | |
+|---|---|
+| **Results** | |
+| [results](results.md) | the runs behind the README, and the targets that were missed |
+| [baseline](baseline.md) | the first version that ran the reference day |
+| [alternatives](alternatives.md) | against contact graph routing, and against sending raw captures down |
+| [real constellation](real-constellation.md) | Planet's orbits, from an element file |
+| [scale](scale.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; real gigabytes; real hosts |
+| **Planning** | |
+| [contact plan](contact-plan.md) | which windows become contacts |
+| [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |
+| [repair](repair.md) | what a failure costs a job, and what helps |
+| [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
+| **In orbit** | |
+| [custody](custody.md) | two holders, without receipts that travel |
+| [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
+| [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
+| [imaging](imaging.md) | real pixels, the same on every machine |
+| **On the ground** | |
+| [ground records](ground-records.md), [archive](archive.md) | etcd on disks that may be old or empty; keeping it small |
+| [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
+| [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
+| [security](security.md) | what closes each door, and what it costs |
+| **What people touch** | |
+| [ordering](ordering.md) | areas, dry runs and STAPI |
+| [console](console.md) | showing what only the leader knows |
+| [contact formats](contact-formats.md) | exports for ION and HDTN |
+| **Checking** | |
+| [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |

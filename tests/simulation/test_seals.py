@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.seals import LIFE_S, Seals, key_of
+from overfly.dtn.seals import DUPLICATES_EVERY_S, LIFE_S, Seals, key_of
 from overfly.ground.network.notes import Downlinked
 from overfly.model.bundles import Letter
 from overfly.model.fleet import GROUND
@@ -14,11 +14,12 @@ from overfly.simulation.air import Air
 from overfly.simulation.machine import Machine
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain
+from tests.swarm.trial import Event
 
 GROUND_KEY = bytes(range(32))
 
 
-def test_a_forged_or_replayed_letter_is_rejected_and_the_job_goes_on(
+def test_a_forged_letter_is_rejected_a_replayed_one_is_counted_and_the_job_goes_on(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def letter_key(machine: Machine) -> bytes:
@@ -42,14 +43,23 @@ def test_a_forged_or_replayed_letter_is_rejected_and_the_job_goes_on(
     order = next(letter for letter in letters if letter.destination == victim)
     report = next(letter for letter in letters if (letter.source, letter.destination) == (victim, GROUND))
 
-    def why_rejected(body: bytes, by: str) -> str:
-        before = len(stage.all("rejected"))
+    def logged(body: bytes, by: str) -> list[Event]:
+        before = len(stage.events)
         if by == victim:
             machines[victim].core.receive(relay, replace(order, body=body))
         else:
             leader.heed(Downlinked(body))
-        (line,) = stage.all("rejected")[before:]
+        return stage.events[before:]
+
+    def why_rejected(body: bytes, by: str) -> str:
+        (line,) = logged(body, by)
+        assert line["event"] == "rejected"
         return str(line["why"])
+
+    def duplicates(body: bytes, by: str) -> list[int]:
+        lines = logged(body, by)
+        assert all(line["event"] == "duplicate_letters" for line in lines)
+        return [line["count"] for line in lines]
 
     end, accusation = Dispatch(ended=("a",)), Bulletin(victim, 0, stage.now_s, (), (Silence(relay, 0),))
     relays = Seals(machines[relay], on_ground=False)
@@ -59,11 +69,13 @@ def test_a_forged_or_replayed_letter_is_rejected_and_the_job_goes_on(
     )
     assert why_rejected(order.body[:-1] + bytes([order.body[-1] ^ 1]), victim) == "the seal is forged"
     assert why_rejected(report.body, victim) == "the seal is forged"
-    assert why_rejected(order.body, victim) == "it has been opened before"
+    assert [duplicates(order.body, victim) for _ in range(3)] == [[1], [], []]
     assert why_rejected(relays.seal(victim, accusation), GROUND) == "the seal is forged"
     assert why_rejected(relays.seal(relay, accusation), GROUND) == f"{relay} writes in another's name"
     stage.until("delivered")
-    assert why_rejected(report.body, GROUND) == "it has been opened before"
+    assert duplicates(report.body, GROUND) == [1]
+    stage.run(DUPLICATES_EVERY_S)
+    assert duplicates(order.body, victim) == [3]
     stage.world.timeline.run_until(stage.now_s + LIFE_S)
     assert why_rejected(order.body, victim) == "it is too old"
     stage.keeps_every_promise()

@@ -4,11 +4,15 @@ A seal is an HMAC-SHA256 of the body, the satellite's name, the direction and th
 key of its own, which the control sites derive from theirs. A reader remembers each seal until it is too old, and so
 opens a letter once. It forgets when it restarts: `docs/security.md` says why that does no harm.
 
+A sender that is not sure that a letter has crossed sends it again, so genuine letters do come twice. A replay cannot
+be told from that, and achieves as little. Neither is a rejection: they are counted, in an event of their own.
+
 In a fleet without credentials there is no key, and bodies travel as they are.
 """
 
 import heapq
 import hmac
+import math
 from itertools import count
 
 from msgspec import DecodeError, Struct, msgpack
@@ -18,6 +22,9 @@ from overfly.model.ports import Host
 
 LIFE_S = 6 * 3600
 """From the sending of a letter. On any route, its ends have long since asked again."""
+
+DUPLICATES_EVERY_S = 600
+"""A node logs them at most this often, so that a relay cannot fill its disk."""
 
 _TAG_BYTES = 16
 
@@ -47,6 +54,8 @@ class Seals:
         self._serial = count()
         self._opened: set[bytes] = set()
         self._limits: list[tuple[float, bytes]] = []
+        self._duplicates = 0
+        self._counted_s = -math.inf
 
     def seal(self, satellite: str, message: Dispatch | Bulletin) -> bytes:
         """The body of a letter to or from that satellite."""
@@ -58,11 +67,12 @@ class Seals:
         return self._tag(key, satellite, content) + content
 
     def open_dispatch(self, data: bytes) -> Dispatch | None:
-        """None if it is turned away."""
+        """None if it is turned away, or is a duplicate."""
         if (key := self._host.letter_key) is None:
             return decode_dispatch(data)
         try:
-            return decode_dispatch(self._open(key, data).body)
+            sealed = self._open(key, data)
+            return decode_dispatch(sealed.body) if sealed else None
         except (_Rejected, DecodeError, UnicodeDecodeError) as error:
             self._host.reject("letter", "a relay", str(error))
             return None
@@ -71,7 +81,8 @@ class Seals:
         if (key := self._host.letter_key) is None:
             return decode_bulletin(data)
         try:
-            sealed = self._open(key, data)
+            if (sealed := self._open(key, data)) is None:
+                return None
             if (bulletin := decode_bulletin(sealed.body)).node != sealed.satellite:
                 raise _Rejected(f"{sealed.satellite} writes in another's name")
         except (_Rejected, DecodeError, UnicodeDecodeError) as error:
@@ -79,7 +90,7 @@ class Seals:
             return None
         return bulletin
 
-    def _open(self, key: bytes, data: bytes) -> Sealed:
+    def _open(self, key: bytes, data: bytes) -> Sealed | None:
         tag, content, now_s = data[:_TAG_BYTES], data[_TAG_BYTES:], self._host.now()
         while self._limits and self._limits[0][0] < now_s:
             self._opened.remove(heapq.heappop(self._limits)[1])
@@ -90,10 +101,17 @@ class Seals:
         if not abs(now_s - sealed.sent_s) <= LIFE_S:
             raise _Rejected("it is too old")
         if tag in self._opened:
-            raise _Rejected("it has been opened before")
+            self._count_duplicate()
+            return None
         self._opened.add(tag)
         heapq.heappush(self._limits, (sealed.sent_s + LIFE_S, tag))
         return sealed
+
+    def _count_duplicate(self) -> None:
+        self._duplicates += 1
+        if self._host.now() >= self._counted_s + DUPLICATES_EVERY_S:
+            self._host.log("duplicate_letters", count=self._duplicates)
+            self._duplicates, self._counted_s = 0, self._host.now()
 
     def _tag(self, key: bytes, satellite: str, content: bytes) -> bytes:
         return hmac.digest(key_of(key, satellite) if self._on_ground else key, content, "sha256")[:_TAG_BYTES]

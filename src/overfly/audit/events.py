@@ -42,6 +42,7 @@ class Failure(Logged):
     kind: str
     about: tuple[str, ...] = ()
     jobs: tuple[str, ...] = ()
+    step: object = None
     detail: object = None
 
 

@@ -1,23 +1,26 @@
 """Promise 5: a job is late, or fails, only after a failure that a real fault explains.
 
-A host's overrun may cost time and nothing else: it excuses a late job, never a failed one.
+A host's overrun may cost time and nothing else: it excuses a late job, never a failed one. A plug-in is the
+user's own code, which the contract does not know: one that fails excuses a failed job, never a late one.
 """
 
 import math
 
 from overfly.audit.case import Case
-from overfly.audit.events import Booked, Failure, Stored
+from overfly.audit.events import Booked, Failure, Ordered, Stored
 from overfly.audit.outages import STRIKES
 from overfly.audit.story import Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
+from overfly.imaging.registry import BUILT_IN
+from overfly.model.job import CAPTURE, DOWNLINK
 
 
 def check_feasibility(case: Case, story: Story) -> None:
     failed = story.ending == "failed"
     if not (failed or story.late(by_s=SKEW_S)) or explained(case, story):
         return
-    if not failed and overran(case, story):
+    if plug_in_failed(case, story) if failed else overran(case, story):
         return
     named = [
         f"{f.kind} about {', '.join(f.about) or 'nobody'} at {f.t:.1f} s" for f in case.setbacks[story.key]
@@ -40,6 +43,23 @@ def explained(case: Case, story: Story) -> bool:
         failure.t <= story.ended_s + SKEW_S and node in nodes and _had_fault(case, node, failure)
         for failure in case.setbacks[story.key]
         for node in failure.about
+    )
+
+
+def plug_in_failed(case: Case, story: Story) -> bool:
+    """A satellite with an order for the job said so, of a step whose operation is not built in."""
+    steps = (
+        [step.id for step in story.job.steps if step.op not in (CAPTURE, DOWNLINK, *BUILT_IN)]
+        if story.job
+        else []
+    )
+    ordered = {order.node for order in story.all(Ordered)}
+    return any(
+        failure.kind == "operation_failed"
+        and failure.step in steps
+        and failure.node in ordered
+        and failure.t <= story.ended_s + SKEW_S
+        for failure in case.setbacks[story.key]
     )
 
 

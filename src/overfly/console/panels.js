@@ -13,6 +13,7 @@ const KINDS = {
   station_silent: ["Station silent", "bad"],
   plan_broken: ["Plan broken", "warn"],
   copy_lost: ["Second copy lost", "warn"],
+  plug_in_failed: ["Plug-in failed", "bad"],
   late: ["Delivered late", "bad"],
   given_up: ["Job given up", "bad"],
 };

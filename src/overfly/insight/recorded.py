@@ -23,6 +23,7 @@ _FAILURES = {
     "missed_look": "{node} could not start a capture while its target was in view",
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
     "operation_failed": "{node} could not run a step",
+    "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
     "plan_broken": "{node} saw that the plan could no longer be kept ({about})",
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "corrupt": "{node} found a piece corrupt",

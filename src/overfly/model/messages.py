@@ -70,6 +70,13 @@ class Run(Struct, frozen=True, array_like=True):
     end_s: float
 
 
+class StepError(Struct, frozen=True, array_like=True):
+    """A plug-in has failed. It is a function of its inputs, so it would fail again."""
+
+    output: Output
+    why: str
+
+
 class Report(Struct, frozen=True, array_like=True):
     job: str
     revision: int
@@ -82,6 +89,7 @@ class Report(Struct, frozen=True, array_like=True):
     dropped: tuple[Output, ...]
     """Attempts that this satellite will never run."""
     detours: tuple[Detour, ...]
+    errors: tuple[StepError, ...]
 
 
 class Silence(Struct, frozen=True, array_like=True):

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from overfly.model.messages import Detour, DetourKey, Order
+from overfly.model.messages import Detour, DetourKey, Order, StepError
 from overfly.model.plan import Output, Shipment, Task
 
 
@@ -17,6 +17,7 @@ class Assignment:
     launched: set[Shipment] = field(default_factory=set)
     to_ship: list[Shipment] = field(default_factory=list)
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
+    errors: list[StepError] = field(default_factory=list)
     troubled: bool = False
     """Something has gone off plan here, at some time."""
 

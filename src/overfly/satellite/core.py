@@ -26,6 +26,7 @@ from overfly.model.messages import (
     Report,
     Run,
     Silence,
+    StepError,
 )
 from overfly.model.plan import Hop, Output, Shipment, Task, piece_count
 from overfly.model.ports import Host
@@ -41,6 +42,7 @@ REMIND_S = 1800
 """A job that has not been heard of for this long is reported again, in case word of its end was lost."""
 REMEMBER_END_S = 3 * 3600
 SPARE_WITHIN_S = 3 * 3600
+ERROR_CHARACTERS = 300
 GATHER_NEWS_S = 2
 """News that comes together leaves in one letter."""
 
@@ -187,6 +189,10 @@ class SatelliteCore(Agent):
             unit.pending.pop(task.output, None)
         self.behind(job)
 
+    def failed(self, task: Task, why: str) -> None:
+        self._assignments[task.output.job].errors.append(StepError(task.output, why[:ERROR_CHARACTERS]))
+        self.drop(task, "operation_failed", why)
+
     def _order_of(self, task: Task) -> Order:
         order = self._assignments[task.output.job].order
         assert order is not None
@@ -322,6 +328,7 @@ class SatelliteCore(Agent):
             saved=tuple(sorted(assignment.saved)),
             dropped=tuple(sorted(assignment.dropped)),
             detours=tuple(assignment.detours.values()),
+            errors=tuple(assignment.errors),
         )
 
     def _is_overdue(self, job: str, assignment: Assignment) -> bool:

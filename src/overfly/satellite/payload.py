@@ -24,8 +24,11 @@ class Owner(Protocol):
         self, task: Task, data: bytes | Draft, lineage: dict[str, int], event: str, **fields: object
     ) -> None: ...
 
-    def drop(self, task: Task, kind: str, detail: str = "") -> None:
+    def drop(self, task: Task, kind: str) -> None:
         """This attempt will never run."""
+
+    def failed(self, task: Task, why: str) -> None:
+        """Its plug-in has raised, or has returned rubbish."""
 
     def behind(self, job: str) -> None: ...
 
@@ -121,7 +124,7 @@ class Processor:
                     task.op, inputs, task.size_mb, product=self._owner.is_product(task)
                 )
             except OverflyError as error:
-                self._owner.drop(task, "operation_failed", str(error))
+                self._owner.failed(task, str(error))
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
             self._owner.made(task, data, lineage, "computed", start=execution.start_s, inputs=attempts)

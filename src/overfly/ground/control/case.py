@@ -17,6 +17,7 @@ from overfly.ground.records.books import Live
 from overfly.model.future import Future
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Bulletin, Dispatch, Order, Report
+from overfly.model.plan import Task
 from overfly.model.ports import sleep
 
 WHOLE_FRESH_WALL_S = 0.5
@@ -104,6 +105,10 @@ class Case:
             await self._fail(f"still not delivered {GRACE_S / 3600:.0f} hours after its deadline")
         elif self.news.is_all_down(self._office.landed_since_s()):
             self._collect()
+        elif self.news.errors and (
+            failed := [t for t in self.live.plan.tasks if t.output in self.news.errors]
+        ):
+            await self._fail_for_plug_in(failed[0])
         else:
             self._resend_s = math.inf
             if now_s >= self._repairer.due_s(self.live.plan):
@@ -212,6 +217,12 @@ class Case:
             or "an unknown cause"
         )
         await self._end(replace(self.record, status="failed", reason=f"{reason}; set back by {culprits}"))
+
+    async def _fail_for_plug_in(self, task: Task) -> None:
+        """No repair would help."""
+        setback = self._repairer.log_failure("plug_in_failed", [task.node], self.record.key)
+        reason = f"step {task.output.step}: {self.news.errors[task.output]}"
+        await self._end(replace(self.record, status="failed", reason=reason, setback=setback))
 
     async def _end(self, record: JobRecord) -> None:
         now_s = self._host.now()

@@ -26,6 +26,7 @@ class News:
     saved: set[Output] = field(default_factory=set)
     dropped: set[Output] = field(default_factory=set)
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
+    errors: dict[Output, str] = field(default_factory=dict)
     landed: dict[str, Landed] = field(default_factory=dict)
 
     def take(self, bulletin: Bulletin, report: Report) -> bool:
@@ -42,6 +43,7 @@ class News:
         self.made.update(run.output for run in report.runs if run.end_s <= bulletin.at_s)
         self.saved.update(report.saved)
         self.dropped.update(report.dropped)
+        self.errors.update((error.output, error.why) for error in report.errors)
         for detour in report.detours:
             key = detour.key
             if key not in self.detours or self.detours[key].at_s < detour.at_s:

@@ -9,7 +9,7 @@ day's record in about a minute, and a small one in well under a second, since ev
 | question | the reading taken |
 |---|---|
 | What is saved? | What really had two holders. A node's `saved` is checked against that. |
-| When has word of a loss arrived? | Once the releasing node has logged a `failure` about the lost holder, or at a station after an hour. |
+| When has word of a loss arrived? | Once the releasing node has logged a `failure` about the lost holder, or has taken in an order from a repair that was about it, or at a station after an hour. |
 | How soon is a second copy made again? | Within 3 hours, not counting time when the survivor or ground control is out, if the survivor had 3 contacts. |
 | "Saved if this one was" | `superseded` of an output that has two holders right then needs another saved attempt. |
 | Two ground sites | Any two stations, so that a fleet with one control site can comply. |

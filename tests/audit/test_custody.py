@@ -44,6 +44,20 @@ def test_a_destroyed_copy_counts_until_word_of_it_arrives(draft: Draft) -> None:
     draft.breaks(Rule.TWO_HOLDERS, "e-023 let go")
 
 
+def test_an_order_from_a_repair_is_word_from_the_ground(draft: Draft) -> None:
+    make_a_third_copy(draft)
+    draft.fault(255, "dropout", CAMERA)
+    draft.drop("released", node=CAMERA)
+    draft.event("released", node=SPARE)["t"] = 315
+    draft.log(260, "alpha", "replanned", job="j", about=[CAMERA], revision=2)
+    draft.log(310, SPARE, "ordered", job="j", revision=1)
+    draft.passes()
+    draft.event("ordered", node=SPARE)["revision"] = 2
+    draft.breaks(Rule.TWO_HOLDERS, "e-023 let go")
+    draft.event("replanned")["t"] = 250  # about earlier trouble
+    draft.passes()
+
+
 def test_only_a_copy_that_is_corrupt_may_go_as_corrupt(draft: Draft) -> None:
     draft.event("released", node=CAMERA).update(t=250, why="corrupt")
     draft.breaks(Rule.TWO_HOLDERS, "e-001 let go")

@@ -2,8 +2,11 @@
 
 from pathlib import Path
 
+import pytest
+
 from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, Parcel, Waybill
+from overfly.model.messages import Dispatch, Order, encode
 from overfly.model.plan import Hop, Output
 from tests.simulation.stage import Stage, chain
 
@@ -35,3 +38,21 @@ def test_spares_take_only_the_share_that_plans_leave_free(tmp_path: Path) -> Non
     answers, used_mb = offer(tmp_path, 6, spare=True)
     assert [n for answer in answers for n in answer.refused] == [4, 5]
     assert used_mb == 400
+
+
+@pytest.mark.parametrize(("blamed_s", "keeps"), [(95, True), (85, False)])
+def test_a_relay_keeps_its_copy_once_the_ground_has_blamed_the_anchor(
+    tmp_path: Path, blamed_s: float, keeps: bool
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="tight")
+    stage.run(100)
+    machine = stage.world.machines["s-000"]
+    relay, sent = machine.core, []
+    onward = next(contact for contact in relay.links.up.values() if contact.peer.startswith("s-"))
+    machine.transmit = lambda _, bundle: sent.append(bundle)
+    route = Hop(machine.name, 0, 90, 100), Hop(onward.peer, onward.start_s, 100, 110)
+    ((piece, data),) = cut(Output("x", "cap", 1), b"1", 1, 100, {"cap": 1}, 9000)
+    relay.custody.receive("anchor", Parcel(piece, Waybill("anchor", onward.peer, route, 110, 90), data, 1))
+    relay.read_letter(encode(Dispatch(Order("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s}))))
+    relay.receive(onward.peer, CustodySignal(accepted=(sent[-1].sequence,)))
+    assert bool(relay.store.pieces(piece.output)) == keeps

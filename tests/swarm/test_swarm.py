@@ -27,6 +27,7 @@ FOUND = {
     "a waking site admitted a submission that had been refused": 708,
     "a job without a second keeper never ended": 719,
     "a new leader sent orders through a site that it knew was silent": 1340,
+    "a relay counted on an anchor that the ground had given up": 172,
     "the nemesis erased a second of three sites before the first had caught up": 6510,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""

@@ -1,8 +1,10 @@
 """What every rule is given: the record, what was done to the nodes, and where to report."""
 
 from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
 
-from overfly.audit.events import Failure
+from overfly.audit.events import Failure, JobEvent, Ordered, Replanned
 from overfly.audit.outages import Outages
 from overfly.audit.record import Record
 from overfly.audit.tolerance import Tolerance
@@ -10,6 +12,11 @@ from overfly.audit.verdict import Verdict
 
 RUN_LIMIT_S = 12 * 3600
 """After the last submission, a run may stop whatever is left."""
+
+
+class Word(NamedTuple):
+    dated_s: float
+    heard_s: float
 
 
 class Case:
@@ -21,16 +28,27 @@ class Case:
         self.outages = Outages(record)
         self.verdict = Verdict()
         self.flag = self.verdict.flag
-        self.noticed: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
-        """When a node logged failures about another."""
+        self.noticed: defaultdict[tuple[str, str], list[Word]] = defaultdict(list)
+        """When a node had word of trouble at another."""
         self.setbacks: defaultdict[str, list[Failure]] = defaultdict(list)
         """The failures that name each job."""
         for failure in record.failures:
             for other in failure.about:
-                self.noticed[failure.node, other].append(failure.t)
+                self.noticed[failure.node, other].append(Word(failure.t, failure.t))
             for key in failure.jobs:
                 self.setbacks[key].append(failure)
+        for events in record.job_events.values():
+            self._follow_repairs(events)
         self.overruns_s = [failure.t for failure in record.failures if failure.kind == "overrun"]
         last_s = max((line.at_s for line in record.workload), default=0.0)
         self.ran_out = record.end_s >= last_s + RUN_LIMIT_S - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
+
+    def _follow_repairs(self, events: Sequence[JobEvent]) -> None:
+        """An order brings word of the nodes that its plan, and each plan before it, was made to get round."""
+        repairs = [event for event in events if isinstance(event, Replanned)]
+        for order in (event for event in events if repairs and isinstance(event, Ordered)):
+            for repair in repairs:
+                if repair.revision is not None and repair.revision <= (order.revision or 0):
+                    for other in repair.about:
+                        self.noticed[order.node, other].append(Word(repair.t, order.t))

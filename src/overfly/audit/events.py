@@ -61,7 +61,7 @@ class JobEvent(Logged):
 class Booked(JobEvent):
     nodes: tuple[str, ...]
     revision: int | None = None
-    """Counts a job's plans from 1, and is the attempt of each step that it adds. No rule relies on it."""
+    """Counts a job's plans from 1, and is the attempt of each step that it adds. A record may lack it."""
 
 
 class Ordered(JobEvent):
@@ -70,6 +70,7 @@ class Ordered(JobEvent):
 
 class Replanned(JobEvent):
     about: tuple[str, ...] = ()
+    revision: int | None = None
 
 
 class Delivered(JobEvent):

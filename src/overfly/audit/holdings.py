@@ -20,7 +20,8 @@ from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 
 WORD_OF_LOSS_S = 3600
-"""A record cannot show when word of a loss arrives. It has once the node says so, or at a station after this long.
+"""Word of a loss has reached a node once it says so, or takes in an order from a repair that was about that loss.
+A station has it after this long in any case.
 
 A satellite hears nothing but what crosses its contacts, so for it no time is long enough.
 """
@@ -96,7 +97,10 @@ def believed_holders(case: Case, part: Part, time_s: float, believer: str) -> se
         if holding.until_s > time_s or (
             holding.end == "destroyed"
             and (believer not in case.stations or time_s < holding.until_s + WORD_OF_LOSS_S)
-            and not any(holding.until_s < t < time_s for t in case.noticed.get((believer, holding.node), ()))
+            and not any(
+                holding.until_s < word.dated_s and word.heard_s < time_s
+                for word in case.noticed.get((believer, holding.node), ())
+            )
         ):
             holders.add(holding.node)
     return holders

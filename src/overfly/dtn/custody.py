@@ -5,13 +5,14 @@ lets go when the next holder confirms that the piece is durable, since it then k
 and the anchor. So a signal never has to travel further than the contact that carried the parcel.
 
 A relay keeps its copy after all when it cannot count on the anchor as one of two: when the next holder *is* the
-anchor, when it has found the anchor silent since the shipment was planned, or when it may have forgotten doing so.
+anchor, when since the shipment was planned it has found the anchor silent or the ground has blamed it, or when it
+may have forgotten either.
 
 Two relays cannot each let go on the word of the other. Taking a piece in again replaces the relay's earlier
 transit, and a signal for a replaced transit counts for nothing.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
@@ -67,6 +68,7 @@ class Custody:
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
         self._spares: dict[str, Held] = {}
+        self._blamed_s: dict[str, float] = {}
 
     def resume(self) -> None:
         """Carry on with what was in custody before a restart."""
@@ -86,6 +88,11 @@ class Custody:
             held, waybill = transit.held, transit.waybill
             if held.piece.output.job == job and waybill.anchor == self._host.name and unwanted(held, waybill):
                 self._strike_off(transit)
+
+    def doubt(self, blamed_s: Mapping[str, float]) -> None:
+        """Word from the ground: what these nodes held before these times may be lost."""
+        for node, at_s in blamed_s.items():
+            self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
 
     def has_copied(self, output: Output) -> bool:
         return output in self._copied
@@ -212,8 +219,9 @@ class Custody:
 
     def _anchor_holds(self, waybill: Waybill, peer: str) -> bool:
         """Whether the anchor can be counted as a holder other than this node and the peer."""
-        doubted_s = max(self._boot_s, self._links.silent_s.get(waybill.anchor, self._boot_s))
-        return waybill.anchor not in (peer, self._host.name) and waybill.issued_s >= doubted_s
+        anchor = waybill.anchor
+        doubted_s = max(self._boot_s, self._links.silent_s.get(anchor, 0.0), self._blamed_s.get(anchor, 0.0))
+        return anchor not in (peer, self._host.name) and waybill.issued_s >= doubted_s
 
     def _rest(self, held: Held) -> None:
         held.resting = True

@@ -24,6 +24,8 @@ class Order(Struct, frozen=True, array_like=True):
     """For the step of each task, all steps of the job that read it."""
     product: str
     expires_s: float
+    blamed: dict[str, float]
+    """The nodes that the job's repairs were about, and when. Their copies from before then may be gone."""
 
 
 class Holding(Struct, frozen=True, array_like=True):

@@ -98,6 +98,7 @@ class SatelliteCore(Agent):
             return
         self.host.log("ordered", job=order.job, revision=order.revision)
         assignment.order = order
+        self.custody.doubt(order.blamed)
         assignment.dropped.update(task.output for task in order.tasks if task.issued_s < self.boot_s)
         assignment.to_ship = [
             s for s in order.shipments if s.issued_s >= self.boot_s and s not in assignment.launched

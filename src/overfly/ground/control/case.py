@@ -167,8 +167,9 @@ class Case:
         )
         self._office.booker.issued(plan)
         expires_s = self.record.due_s + EXPIRY_S
-        nothing = Order(job.key, plan.revision, (), (), {}, job.product, expires_s)
-        orders = dict.fromkeys(self._orders, nothing) | orders_of(job, plan, expires_s)
+        blamed = {node: chapter.at_s for chapter in self.live.chapters for node in chapter.about}
+        nothing = Order(job.key, plan.revision, (), (), {}, job.product, expires_s, blamed)
+        orders = dict.fromkeys(self._orders, nothing) | orders_of(job, plan, expires_s, blamed)
         for node, order in orders.items():
             old = self._orders.get(node)
             if (

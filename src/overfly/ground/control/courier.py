@@ -18,14 +18,16 @@ ANSWER_SLACK_S = 90
 NO_WAY_RETRY_S = 600
 
 
-def orders_of(job: Job, plan: Plan, expires_s: float) -> dict[str, Order]:
+def orders_of(job: Job, plan: Plan, expires_s: float, blamed: dict[str, float]) -> dict[str, Order]:
     """The plan, cut up by the satellite that must act."""
     orders = {}
     for node in sorted({task.node for task in plan.tasks} | {shipment.source for shipment in plan.shipments}):
         tasks = tuple(task for task in plan.tasks if task.node == node)
         shipments = tuple(shipment for shipment in plan.shipments if shipment.source == node)
         readers = {task.output.step: job.readers[task.output.step] for task in tasks}
-        orders[node] = Order(job.key, plan.revision, tasks, shipments, readers, job.product, expires_s)
+        orders[node] = Order(
+            job.key, plan.revision, tasks, shipments, readers, job.product, expires_s, blamed
+        )
     return orders
 
 

@@ -5,6 +5,10 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.site import SiteCore
+from overfly.ground.control.news import News
+from overfly.ground.network.notes import Arrival, Landed
+from overfly.model.job import Delivery
+from overfly.model.plan import Output
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.noise import Noise
 from overfly.traffic.faults import Fault, Kind
@@ -89,6 +93,13 @@ def test_a_lost_copy_of_a_product_is_made_again(tmp_path: Path, shape: str, kind
     stage.until("stored", job="a")
     assert len(shelves(stage, "a")) >= 2
     assert stage.keeps_every_promise().figures["product_copies_remade"] == 1
+
+
+def test_a_product_is_not_accepted_on_the_word_of_a_keeper_that_has_restarted_since() -> None:
+    whole = Arrival(Output("a", "cap", 1), (0,), 1, Delivery("cap", {"cap": 1}, "0" * 64, 100))
+    news = News(landed={site: Landed(site, "a", 50, (whole,)) for site in ("first", "second")})
+    assert news.whole_at(2, 0, {"first": 0, "second": 49}.get) == whole.whole
+    assert news.whole_at(2, 0, {"first": 0, "second": 51}.get) is None
 
 
 def test_a_rolled_back_site_keeps_its_pieces_until_the_product_has_two_copies(tmp_path: Path) -> None:

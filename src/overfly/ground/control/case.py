@@ -96,7 +96,8 @@ class Case:
     async def _tend(self) -> None:
         now_s = self._host.now()
         sites = min(2, len(self._office.fleet.keepers))
-        delivery = self.news.whole_at(sites, now_s - self._office.wall(WHOLE_FRESH_WALL_S))
+        fresh_s = now_s - self._office.wall(WHOLE_FRESH_WALL_S)
+        delivery = self.news.whole_at(sites, fresh_s, self._office.health.boot_s)
         if delivery is not None:
             await self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._cancelling:

@@ -1,5 +1,6 @@
 """All that has been heard of one job, from orbit and from the stations. It is never stored: a new leader asks."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -62,12 +63,15 @@ class News:
                     pieces.setdefault(arrival.output, set()).update(arrival.pieces)
         return pieces
 
-    def whole_at(self, sites: int, since_s: float) -> Delivery | None:
-        """A product that this many control sites have said is whole on their disks, since then."""
+    def whole_at(self, sites: int, since_s: float, boot_s: Callable[[str], float]) -> Delivery | None:
+        """A product that this many control sites have said is whole on their disks, since then.
+
+        One that has restarted since it said so may have another disk now.
+        """
         claims = [
             a.whole
             for landed in self.landed.values()
-            if landed.at_s >= since_s
+            if landed.at_s >= max(since_s, boot_s(landed.station))
             for a in landed.arrivals
             if a.whole
         ]

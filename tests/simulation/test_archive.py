@@ -75,6 +75,24 @@ def test_a_site_that_cannot_complete_its_archive_is_not_sure(tmp_path: Path, kin
     assert stage.ask(site, "status", "a").record.status == "delivered"
 
 
+def test_an_archive_that_no_site_has_is_reported_and_one_backup_brings_it_back(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    away, *holders = stage.world.fleet.sites
+    stage.strike("pause", away, for_s=7200)
+    until_archived(stage)
+    backup = stage.world.machines[holders[0]].disk.after_crash()
+    stage.strike("dropout", *holders, for_s=100)
+    stage.run(3 * 3600)
+    assert len(stage.all("failure", kind="archive_lost")) == 3
+    assert stage.all("failure", kind="product_lost") == []  # Nobody knows any more that there was one.
+    assert {stage.ask(away, "status", key).code for key in "ab"} == {503}
+    stage.world.machines[holders[0]].kill()
+    stage.world.restart(holders[0], backup)
+    stage.world.cluster.settle()
+    stage.run(1800)
+    assert [stage.ask(away, "product", key).code for key in "ab"] == [200, 404]
+
+
 def test_a_segment_stays_in_the_records_until_most_disks_have_it(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("delivered")

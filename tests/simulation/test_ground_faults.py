@@ -4,9 +4,10 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.site import SiteCore
 from overfly.ground.control.news import News
+from overfly.ground.delivery.stocktaking import ROUND_S
 from overfly.ground.network.notes import Arrival, Landed
+from overfly.ground.site import SiteCore
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import PRODUCTS
@@ -93,6 +94,33 @@ def test_a_lost_copy_of_a_product_is_made_again(tmp_path: Path, shape: str, kind
     stage.until("stored", job="a")
     assert len(shelves(stage, "a")) >= 2
     assert stage.keeps_every_promise().figures["product_copies_remade"] == 1
+
+
+@pytest.mark.parametrize("for_s", [100, None], ids=["replaced", "gone for good"])
+def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
+    tmp_path: Path, for_s: float | None
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("archived")
+    stage.run(600)
+    holders = sorted(shelves(stage, "a"))
+    site = min(set(stage.world.fleet.sites) - set(holders))
+    stage.strike("dropout", *holders, for_s=for_s)
+    stage.run(3 * ROUND_S)
+    kind = "product_lost" if for_s else "product_out_of_reach"
+    (failure,) = stage.all("failure", kind=kind)
+    assert (failure["jobs"], sorted(failure["about"])) == (["a"], [] if for_s else holders)
+    cores = [
+        machine.core for machine in map(stage.world.machines.get, stage.world.fleet.sites) if machine.alive
+    ]
+    assert [key for core in cores for key in core.stocktaking.missing] == ["a"]
+    assert not any(core.stocktaking._lacking for core in cores)  # or the rest of the archive is never read
+    entries = stage.world.machines[stage.leader()].core.leader.office.logbook.entries
+    assert [entry.jobs for entry in entries if entry.kind == kind] == [("a",)]
+    answer = stage.ask(site, "product", "a")
+    assert answer.code == 503
+    assert all(words in answer.reason for words in (["is lost"] if for_s else holders))
+    assert stage.ask(site, "status", "a").record.status == "delivered"
 
 
 def test_a_product_is_not_accepted_on_the_word_of_a_keeper_that_has_restarted_since() -> None:

@@ -102,6 +102,8 @@ class Trial:
         # Noise is no fault of the contract's, so nothing that it delays can name a faulty node.
         excused = (Rule.LATE, Rule.FAILED) if self._noise else ()
         problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
+        alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
+        problems += [f"alarm: within the promises, {event}" for event in alarms]
         if not self.faults and not self._noise:
             upsets = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             problems += [f"calm: with no fault, {event}" for event in upsets]

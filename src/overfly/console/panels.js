@@ -14,6 +14,9 @@ const KINDS = {
   plan_broken: ["Plan broken", "warn"],
   copy_lost: ["Second copy lost", "warn"],
   plug_in_failed: ["Plug-in failed", "bad"],
+  product_out_of_reach: ["Product out of reach", "warn"],
+  product_lost: ["Product lost", "bad"],
+  archive_lost: ["Archive lost", "bad"],
   late: ["Delivered late", "bad"],
   given_up: ["Job given up", "bad"],
 };

@@ -163,8 +163,20 @@ class Desk:
         if record.delivery.parts is not None:
             return Answer(200, record)
         if (data := await self.part(record, 0)) is None:
-            return Answer(503, reason="no site that holds this product can be reached; ask again")
+            return await self.why_no_product(record)
         return Answer(200, record, product=data)
+
+    async def why_no_product(self, record: JobRecord) -> Answer:
+        """Always 503, since even a lost product can come back from a backup."""
+        assert record.delivery is not None
+        absence = await self._vault.absence(record.key, record.delivery)
+        if absence is None:
+            reason = "no site that holds this product can be reached; ask again"
+        elif absence.silent:
+            reason = f"no site within reach has this product, and {', '.join(absence.silent)} cannot be asked"
+        else:
+            reason = "this product is lost: no site has a copy. Restore a backup, or submit the job under a new key"
+        return Answer(503, reason=reason)
 
     async def _cancel(self, record: JobRecord) -> Answer:
         if record.ended:

@@ -9,6 +9,7 @@ from overfly.ground.network.notes import (
     Admit,
     Cancel,
     DryRun,
+    Finding,
     Heartbeat,
     Hold,
     Lend,
@@ -40,11 +41,12 @@ class SiteCore(StationCore):
 
     def __init__(self, host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self.archive = Archive(host, self.roll, self.calls)
+        self.archive = Archive(host, fleet, self.roll, self.calls)
         self.registry = Registry(host, self.archive)
         catalogue = Catalogue(host.records, self.archive)
         self.desk = Desk(host, fleet, self.roll, self.calls, self.vault, self.registry, catalogue)
         self.operators = OperatorsDesk(host, fleet, self.roll, self.calls)
+        self.stocktaking = Stocktaking(host, fleet, self.roll, self.vault, self.archive, self._report)
         self._contacts = contacts
         self._leader: Leader | None = None
         self._rival = (0, 0.0)
@@ -66,8 +68,8 @@ class SiteCore(StationCore):
     def start(self) -> None:
         super().start()
         spawn(self._stand())
-        spawn(Archivist(self.host, self.fleet, self.roll, self.calls, self.archive).work())
-        spawn(Stocktaking(self.host, self.fleet, self.roll, self.vault, self.archive).work())
+        spawn(Archivist(self.host, self.fleet, self.roll, self.calls, self.archive, self._report).work())
+        spawn(self.stocktaking.work())
 
     def jobs(self) -> list[str]:
         return list(self.leader.cases) if self.leader else super().jobs()
@@ -90,6 +92,10 @@ class SiteCore(StationCore):
             return super().heartbeat()
         office = self.leader.office
         return Heartbeat(self.host.name, self.boot_s, self.linked_s, office.pen.term, office.health.down)
+
+    def _report(self, finding: Finding) -> None:
+        self.host.log("failure", kind=finding.kind, about=finding.about, jobs=finding.jobs)
+        self._tell_leader(finding)
 
     async def _hold(self, hold: Hold) -> None:
         try:

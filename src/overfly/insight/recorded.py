@@ -26,6 +26,8 @@ _FAILURES = {
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
     "plan_broken": "{node} saw that the plan could no longer be kept ({about})",
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
+    "product_lost": "{node} found that no site has a copy of the product any more",
+    "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} silent)",
     "corrupt": "{node} found a piece corrupt",
 }
 

@@ -51,6 +51,11 @@ class Metrics:
         for name, words, read in (
             ("leader", "1 if this site leads.", lambda: site.leads),
             ("leader_known", "1 if this site hears a leader.", lambda: site.serving),
+            (
+                "products_missing",
+                "Delivered, but on no disk within reach.",
+                lambda: len(site.stocktaking.missing),
+            ),
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),
             ("jobs_under_way", "Admitted and not yet wound up.", of_leader(lambda leader: len(leader.cases))),

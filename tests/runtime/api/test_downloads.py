@@ -17,6 +17,9 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
             assert parts is not None
             return None if index in lost else PRODUCT[parts.start_byte(index) : parts.start_byte(index + 1)]
 
+        async def why_no_product(_: JobRecord) -> Answer:
+            return Answer(503, reason="it is lost")
+
         async def get(asked: str, **more: str) -> tuple[int, str | None, bytes]:
             async with session.get(f"{url}/v1/jobs/k/product", headers={"Range": asked, **more}) as response:
                 return response.status, response.headers.get("Content-Range"), await response.read()
@@ -33,7 +36,9 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
         assert await get("bytes=90-", **{"If-Range": '"other"'}) == (200, None, PRODUCT)
         if parts:
             lost.add(3)
-            assert (await get("bytes=45-"))[0] == 503
+            desk.why_no_product = why_no_product
+            code, _, body = await get("bytes=45-")
+            assert code == 503 and b"it is lost" in body
             with pytest.raises(aiohttp.ClientPayloadError):
                 await get("")
 

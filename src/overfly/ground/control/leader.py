@@ -15,6 +15,7 @@ from overfly.ground.network.notes import (
     Downlinked,
     DryRun,
     Ended,
+    Finding,
     Heartbeat,
     Landed,
     MissedPass,
@@ -98,6 +99,8 @@ class Leader:
                     self._read(bulletin)
             case MissedPass():
                 self._accuse(note.station, note.silence)
+            case Finding():
+                self.office.logbook.finding(note)
             case Heartbeat():
                 if self._hear(note.station, note.boot_s, note.linked_s):
                     self._changed(note.station)

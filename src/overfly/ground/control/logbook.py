@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Iterable
 
 from overfly.ground.control.news import News
+from overfly.ground.network.notes import Finding
 from overfly.model.messages import Bulletin, Report, Silence
 from overfly.model.overview import Failure
 from overfly.model.ports import Host
@@ -27,6 +28,9 @@ class Logbook:
 
     def silence(self, witness: str, silence: Silence) -> None:
         self._add("missed_contact", [silence.peer], [], witness, silence.at_s)
+
+    def finding(self, finding: Finding) -> None:
+        self._add(finding.kind, finding.about, finding.jobs, finding.station, finding.at_s)
 
     def restart(self, node: str, boot_s: float) -> None:
         self._add("restarted", [node], [], node, boot_s)

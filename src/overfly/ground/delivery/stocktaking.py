@@ -7,18 +7,22 @@ control site also sees to the share of the plain stations, which cannot read the
 The work of a routine round does not grow with history: it reads the products of the jobs that are still in the
 records, and those of the next few thousand in the archive, in turn. Only when a keeper comes or goes, and every
 share changes, is the whole archive gone through; and that reads no product that is in its place.
+
+A product that no keeper within reach has is *missing*. Its first keeper says so, once, and asks for it again only in
+the next round that would have looked at it anyway.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from overfly.ground.delivery.vault import Vault
+from overfly.ground.delivery.vault import Absence, Vault
+from overfly.ground.network.notes import Finding
 from overfly.ground.network.roll import SILENT_WALL_S, Roll
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.books import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
-from overfly.model.job import JobRecord
+from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import SiteHost, sleep
 
 ROUND_S = 2 * 3600
@@ -27,10 +31,20 @@ ARCHIVED_JOBS_READ = 4096
 """In each routine round, give or take a segment."""
 BREATH_WALL_S = 0.005
 """Between two segments, so that ground control has the loop."""
+MOST_NAMED = 200
+"""Jobs in one finding. Two lost disks can take a tenth of all history."""
 
 
 class Stocktaking:
-    def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, vault: Vault, archive: Archive) -> None:
+    def __init__(
+        self,
+        host: SiteHost,
+        fleet: Fleet,
+        roll: Roll,
+        vault: Vault,
+        archive: Archive,
+        report: Callable[[Finding], None],
+    ) -> None:
         self._host = host
         self._fleet = fleet
         self._roll = roll
@@ -42,22 +56,36 @@ class Stocktaking:
         """Those of them in which something could not be put right."""
         self._read = 0
         """The last segment whose products were read."""
+        self._report = report
+        self._roster: dict[str, float] = {}
+        """As it was when the latest round began."""
+        self.missing: dict[str, Absence] = {}
+        self._reported: set[tuple[str, str]] = set()
 
     async def work(self) -> None:
         host = self._host
-        checked: dict[str, float] = {}
         due_s = 0.0
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
-            roster = self._roll.roster()
-            if roster != checked or self._vault.has_lost_one:
+            checked, self._roster = self._roster, self._roll.roster()
+            if self._roster != checked or self._vault.has_lost_one:
                 self._counted, self._vault.has_lost_one, due_s = 0, False, -math.inf
             if host.now() >= due_s:
                 # A product that was being delivered as a site went is not in the records yet, so look again soon.
-                settled = await self._round() and roster == checked
+                settled = await self._round() and self._roster == checked
                 gap_s = LEAST_GAP_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
-                checked = roster
+                self._report_missing()
+
+    def _report_missing(self) -> None:
+        fresh: dict[Absence, list[str]] = {}
+        for key, absence in self.missing.items():
+            if (key, absence.kind) not in self._reported:
+                fresh.setdefault(absence, []).append(key)
+        self._reported = {(key, absence.kind) for key, absence in self.missing.items()}
+        for absence, keys in fresh.items():
+            about = list(absence.silent)
+            self._report(Finding(self._host.name, absence.kind, about, keys[:MOST_NAMED], self._host.now()))
 
     async def _round(self) -> bool:
         """False if something is left to do. The records come first, since jobs move from there to the archive."""
@@ -96,12 +124,20 @@ class Stocktaking:
     async def _secure(self, records: Iterable[JobRecord], *, reading: bool) -> bool:
         complete = True
         for record in records:
-            if record.delivery is None:
-                continue
-            for keeper in self._roll.keepers(record.key)[:2]:
-                is_here = keeper == self._host.name
-                if keeper not in self._fleet.sites or (
-                    is_here and (reading or not self._vault.has(record.key))
-                ):
-                    complete &= await self._vault.secure_at(keeper, record.key, record.delivery)
+            if record.delivery is not None:
+                complete &= await self._secure_one(record.key, record.delivery, reading=reading)
         return complete
+
+    async def _secure_one(self, key: str, delivery: Delivery, *, reading: bool) -> bool:
+        """False if it is worth trying again soon."""
+        name, keepers, secured = self._host.name, self._roll.keepers(key)[:2], True
+        for keeper in keepers:
+            if keeper not in self._fleet.sites or (keeper == name and (reading or not self._vault.has(key))):
+                secured &= await self._vault.secure_at(keeper, key, delivery)
+        absence = None if secured else await self._vault.absence(key, delivery)
+        if absence is not None and keepers[0] == name:
+            self.missing[key] = absence
+        else:
+            self.missing.pop(key, None)
+        # A keeper that is silent now must be one whose return will start a round.
+        return secured or (absence is not None and self._roster.keys().isdisjoint(absence.silent))

@@ -1,6 +1,8 @@
 """Delivered products at one station. They stay for good: nothing here deletes one that is intact."""
 
 import hashlib
+from functools import partial
+from typing import NamedTuple
 
 from msgspec import msgpack
 
@@ -16,6 +18,17 @@ from overfly.model.ports import PRODUCTS, Host
 FETCH_WALL_S = 2.0
 
 _decode = msgpack.Decoder(Delivery).decode
+
+
+class Absence(NamedTuple):
+    """Every keeper that can be heard has said that it does not have a product."""
+
+    silent: tuple[str, ...]
+    """The others."""
+
+    @property
+    def kind(self) -> str:
+        return "product_out_of_reach" if self.silent else "product_lost"
 
 
 def _matches(data: bytes, delivery: Delivery) -> bool:
@@ -83,6 +96,15 @@ class Vault:
                 if answer.product is not None and _matches(answer.product, delivery):
                     return site, answer.product
         return None
+
+    async def absence(self, key: str, delivery: Delivery) -> Absence | None:
+        """For when a fetch has failed. None if a keeper has the product after all, or is slow to say."""
+        question = partial(Fetch, self._host.name, key=key, delivery=delivery)
+        asked = {site: self._calls.ask(site, question, FETCH_WALL_S) for site in self._roll.roster()}
+        for answer in asked.values():
+            if (await answer).code != 404:
+                return None
+        return Absence(tuple(site for site in self._fleet.keepers if site not in asked))
 
     async def secure(self, key: str, delivery: Delivery) -> bool:
         """Whether the product is intact here, after fetching it if need be."""

@@ -42,6 +42,16 @@ class MissedPass(_Note, frozen=True):
     silence: Silence
 
 
+class Finding(_Note, frozen=True):
+    """For the leader's failure log: a site has looked for something that should be on the ground, in vain."""
+
+    station: str
+    kind: str
+    about: list[str]
+    jobs: list[str]
+    at_s: float
+
+
 class Forward(_Note, frozen=True):
     """A piece of a product, for one of the two sites that collect it."""
 
@@ -191,6 +201,7 @@ Note = (
     | Uplink
     | Downlinked
     | MissedPass
+    | Finding
     | Forward
     | Offer
     | Want

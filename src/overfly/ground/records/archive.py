@@ -14,6 +14,7 @@ from overfly.ground.network.notes import Lend
 from overfly.ground.network.roll import Roll
 from overfly.ground.records.books import SEGMENT, decode_record, encode
 from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
@@ -25,6 +26,10 @@ _SEGMENTS = "segments"
 _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
 _DIGEST_BYTES = 32
+
+
+class SegmentLost(Unavailable):
+    """Every site has said that it does not have it."""
 
 
 class Filed(Struct, frozen=True, array_like=True):
@@ -63,9 +68,10 @@ _decode_spine = msgpack.Decoder(_Spine).decode
 
 
 class Archive:
-    def __init__(self, host: SiteHost, roll: Roll, calls: Calls) -> None:
+    def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls) -> None:
         self._host = host
         self._disk = host.disk
+        self._sites = fleet.sites
         self._roll = roll
         self._calls = calls
         self._fetching: Future[None] | None = None
@@ -135,12 +141,17 @@ class Archive:
         """From the records while it is still there, and after that from any site that has it."""
         entry = await self._host.records.get(SEGMENT + str(number))
         segment = _opened(entry.value if entry else None, number)
+        answered = {self._host.name}
         for site in self._roll.sites_by_leisure():
             if segment is None and site != self._host.name:
                 answer = await self._calls.ask(
                     site, lambda ticket: Lend(self._host.name, ticket, number), LEND_WALL_S
                 )
                 segment = _opened(answer.product, number)
+                if answer.code == 200:
+                    answered.add(site)
+        if segment is None and answered.issuperset(self._sites):
+            raise SegmentLost(f"no site has segment {number} of the archive")
         if segment is None:
             raise Unavailable(f"no site that holds segment {number} of the archive can be reached")
         return segment

@@ -21,10 +21,12 @@ Why promise 1 holds:
 Only one segment is in the records at a time. If too few sites can take it, sealing waits, and nothing else does.
 """
 
+from collections.abc import Callable
+
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import Hold
+from overfly.ground.network.notes import Finding, Hold
 from overfly.ground.network.roll import Roll
-from overfly.ground.records.archive import Archive, Filed, Segment
+from overfly.ground.records.archive import Archive, Filed, Segment, SegmentLost
 from overfly.ground.records.books import HEAD, JOB, LIVE, SEGMENT, STORY, Head, decode_record, encode, head_of
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -41,7 +43,15 @@ SEGMENT_BYTES = 1_000_000
 
 
 class Archivist:
-    def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls, archive: Archive) -> None:
+    def __init__(
+        self,
+        host: SiteHost,
+        fleet: Fleet,
+        roll: Roll,
+        calls: Calls,
+        archive: Archive,
+        report: Callable[[Finding], None],
+    ) -> None:
         self._host = host
         self._fleet = fleet
         self._roll = roll
@@ -49,6 +59,8 @@ class Archivist:
         self._archive = archive
         self._after_s = fleet.settings.archive_after_h * 3600
         self._look_s = 0.0
+        self._report = report
+        self._is_lost = False
 
     async def work(self) -> None:
         """Every site keeps its own copy whole. The one with the most leisure also seals and prunes."""
@@ -56,9 +68,14 @@ class Archivist:
         while True:
             try:
                 await self._archive.catch_up(head_of(await host.records.get(HEAD)).count)
+                self._is_lost = False
                 if host.now() >= self._look_s and self._roll.sites_by_leisure()[:1] == [host.name]:
                     await self._move_old_jobs()
                     self._look_s = host.now() + max(self._after_s / LOOKS, LEAST_LOOK_GAP_WALL_S * host.speed)
+            except SegmentLost:
+                if not self._is_lost:
+                    self._is_lost = True
+                    self._report(Finding(host.name, "archive_lost", [], [], host.now()))
             except Unavailable:
                 pass  # the next round starts from what the records say then
             await sleep(host, ROUND_WALL_S * host.speed)

@@ -12,6 +12,7 @@ from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 from starlette.types import Send
 
+from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery, Parts
 
 _TIFF = "image/tiff"
@@ -21,15 +22,11 @@ _CHUNK_BYTES = 1 << 20
 ReadPart = Callable[[int], Awaitable[bytes | None]]
 
 
-class _Lost(Exception):
-    """No site that holds the next part can be reached."""
-
-
 class _Stream(StreamingResponse):
     async def stream_response(self, send: Send) -> None:
         try:
             await super().stream_response(send)
-        except _Lost:
+        except Unavailable:
             return  # The server then hangs up, and the client sees that the body is short.
 
 
@@ -39,6 +36,7 @@ def send_whole(product: bytes, delivery: Delivery, asked: Mapping[str, str]) -> 
 
 
 async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Mapping[str, str]) -> Response:
+    """Raises `Unavailable` if the first part cannot be had."""
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
     async def chunks() -> AsyncIterator[bytes]:
@@ -47,7 +45,7 @@ async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Ma
             if stop <= span.start or start >= span.stop:
                 continue
             if (data := await read(index)) is None:
-                raise _Lost
+                raise Unavailable
             end = min(stop, span.stop) - start
             for offset in range(max(0, span.start - start), end, _CHUNK_BYTES):
                 yield data[offset : min(offset + _CHUNK_BYTES, end)]
@@ -59,10 +57,7 @@ async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Ma
             yield chunk
 
     body = chunks()
-    try:
-        first = await anext(body)
-    except _Lost:
-        raise HTTPException(503, "no site that holds this product can be reached; ask again") from None
+    first = await anext(body)
     return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, _TIFF)
 
 

@@ -5,6 +5,7 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.ground.desk import Desk
+from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.downloads import send_parts, send_whole
@@ -38,9 +39,15 @@ def job_routes(desk: Desk) -> APIRouter:
             return respond(answer)
         if delivery.parts is None:
             return send_whole(answer.product or b"", delivery, request.headers)
-        return await send_parts(
-            lambda index: awaited(spawn(desk.part(record, index))), delivery, delivery.parts, request.headers
-        )
+        try:
+            return await send_parts(
+                lambda index: awaited(spawn(desk.part(record, index))),
+                delivery,
+                delivery.parts,
+                request.headers,
+            )
+        except Unavailable:
+            return respond(await awaited(spawn(desk.why_no_product(record))))
 
     @routes.get("/v1/jobs/{key}/story")
     async def story(request: Request, key: str) -> Response:

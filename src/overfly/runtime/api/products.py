@@ -5,7 +5,6 @@ import asyncio
 from fastapi import APIRouter, Request, Response
 
 from overfly.ground.desk import Desk
-from overfly.ground.network.calls import UNSURE
 from overfly.imaging.product import HEAD_BYTES, quicklook
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
@@ -26,7 +25,7 @@ def product_routes(desk: Desk) -> APIRouter:
         head = b""
         for index in range(record.delivery.parts.count):
             if (part := await awaited(spawn(desk.part(record, index)))) is None:
-                return UNSURE
+                return await awaited(spawn(desk.why_no_product(record)))
             head += part
             if len(head) >= HEAD_BYTES:
                 break

@@ -25,6 +25,7 @@ _LEVELS = {
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
+_GRAVE = ("crash", "product_lost", "archive_lost")
 
 
 class NotableLog:
@@ -40,7 +41,7 @@ class NotableLog:
             return  # every neighbour of a node that is down says this, at every contact
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
-            "level": "error" if fields.get("kind") == "crash" else level,
+            "level": "error" if fields.get("kind") in _GRAVE else level,
             "t": round(self._now(), 3),
             "node": self._node,
             "event": event,

@@ -85,7 +85,8 @@ class Air:
         for end in list(self._ends[node].values()):
             self._sever(end, FROZEN_PEER_S if frozen else HANDLING_S)
 
-    def _open(self, a: str, b: str, start_s: float, end_s: float, mbps: float) -> None:
+    def _open(self, a: str, b: str, start_s: float, end_s: float, mbps: float, first: bool = True) -> None:
+        """A contact that does not come up is reported broken, but may yet. One that was cut never comes back."""
         fleet, machines, key = self._fleet, self._machines, (a, b, start_s)
         back_mbps = fleet.ground_link.up_mbps if fleet.is_station(b) else mbps
         near = End(machines[a], Contact(b, start_s, end_s, mbps), key)
@@ -97,8 +98,10 @@ class Air:
             or b in self.blacked_out
         ):
             for end in (near, far):
-                if end.machine.running:
+                if first and end.machine.running:
                     end.machine.at(start_s + NEVER_UP_S, partial(self._tell_down, end, broken=True))
+            if (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
+                self._timeline.at(again_s, partial(self._open, a, b, start_s, end_s, mbps, first=False))
             return
         self._ends[a][b], self._ends[b][a] = near, far
         self.control_bytes[key] += SESSION_BYTES

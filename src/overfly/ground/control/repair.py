@@ -26,7 +26,9 @@ from overfly.model.plan import Output, Plan, PlanRequest, Refusal, Task
 from overfly.model.story import Cause, Chapter
 
 MOST_RERUNS = 8
-MOST_REVISIONS = 60
+"""Repairs that run a step again. A job has more to lose with each further capture, and gets one more for it."""
+MANY_REVISIONS = 30
+"""From this many on, a job is repaired only when it must be, and the more seldom the more it has had."""
 GRACE_S = 4 * 3600
 """A late product is better than none, up to this long after the deadline."""
 KEEP_TRYING_S = 3600
@@ -149,14 +151,13 @@ class Repairer:
         self.about = sorted(belief.blamed | (belief.suspects & troubled) or troubled or belief.suspects)
         cause: Cause = "plan_broken" if delayed else "copy_lost"
         setback = self.log_failure(cause, self.about, record.key)
-        if live.reruns >= MOST_RERUNS or live.plan.revision >= MOST_REVISIONS:
-            self._rest(RETRY_S)
-            return GivenUp(f"given up after {live.plan.revision - 1} repairs") if delayed else None
+        if delayed and live.reruns >= MOST_RERUNS + sum(t.target is not None for t in live.plan.tasks) - 1:
+            return GivenUp(f"given up after {live.reruns} repairs that ran a step again")
         request = partial(self._request, record, live, live.plan, afresh=False)
         plan = await self._office.booker.obtain(REPAIR, request)
         self._spares.unplanned = isinstance(plan, Refusal)
         if not isinstance(plan, Refusal):
-            self._rest(BETWEEN_REPAIRS_S)
+            self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
             return self._revise(live, plan, cause, setback)
         if delayed and self._host.now() > record.due_s + KEEP_TRYING_S:
             return GivenUp(f"no new plan could be found ({plan.reason})")
@@ -170,7 +171,7 @@ class Repairer:
         foreseen = self._believe(live, live.plan, leaving)
         if not foreseen.is_delayed and not foreseen.lacks_second_copy:
             return None
-        if live.reruns + 1 >= MOST_RERUNS or 2 * live.plan.revision > MOST_REVISIONS:
+        if live.reruns + 1 >= MOST_RERUNS or live.plan.revision > MANY_REVISIONS:
             return None
         self._look_ahead_s = self._host.now() + RETRY_S
         request = partial(self._request, record, live, live.plan, afresh=False)
@@ -186,7 +187,7 @@ class Repairer:
         self._hopeful = False
         delivery_s = live.plan.delivery_s
         least_s = max(self._first_delivery_s + WORTHWHILE_S, self._host.now() + TOO_LATE_TO_IMPROVE_S)
-        if delivery_s < least_s or 2 * live.plan.revision > MOST_REVISIONS or 2 * live.reruns > MOST_RERUNS:
+        if delivery_s < least_s or live.plan.revision > MANY_REVISIONS or 2 * live.reruns > MOST_RERUNS:
             return None
         for basis in (self._with_former_attempts(live.plan), live.plan):
             if basis is not None:
@@ -230,11 +231,11 @@ class Repairer:
 
     def _may_have_run(self, task: Task) -> bool:
         """Only these count against the budget. A look missed on a slow host must cost time and nothing else."""
-        if task.output in self._news.ends_s or (task.target is None and task.output in self._news.dropped):
+        if task.output in self._news.ends_s:
             return True
-        return task.start_s < self._host.now() and self._office.health.was_out(
-            task.node, task.start_s, task.end_s
-        )
+        dropped = task.target is None and task.output in self._news.dropped
+        was_out = self._office.health.was_out(task.node, task.start_s, task.end_s)
+        return task.start_s < self._host.now() and (dropped or was_out)
 
     def _rest(self, seconds: float, *, then_review: bool = False) -> None:
         self._rest_until_s = self._host.now() + seconds

@@ -45,13 +45,14 @@ class Agent(ABC):
         self.custody.review()
 
     def link_down(self, contact: Contact, unsent: Sequence[Letter | Parcel], *, broken: bool) -> None:
+        cut_until_s = contact.end_s if contact.peer in self.links.up else 0
         self.links.closed(contact, broken=broken)
         self.post.review([bundle for bundle in unsent if isinstance(bundle, Letter)])
         jobs = self.custody.link_down(contact.peer)
         if broken and contact.start_s >= self.boot_s:
             about = [contact.peer, self.host.name]
             self.host.log("failure", kind="missed_contact", about=about, jobs=sorted(jobs))
-            self.witnessed(Silence(contact.peer, self.host.now()))
+            self.witnessed(Silence(contact.peer, self.host.now(), cut_until_s))
 
     def receive(self, peer: str, bundle: Bundle) -> None:
         if isinstance(bundle, Letter):

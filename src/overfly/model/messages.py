@@ -99,6 +99,8 @@ class Silence(Struct, frozen=True, array_like=True):
 
     peer: str
     at_s: float
+    cut_until_s: float = 0
+    """The end of the window, if it had been up. Such a one stays dead, even if both its ends are well."""
 
 
 class Bulletin(Struct, frozen=True, array_like=True):

@@ -3,7 +3,7 @@
 from overfly.ground.control.news import News
 from overfly.ground.network.notes import Arrival, Landed
 from overfly.model.job import Delivery
-from overfly.model.messages import Bulletin, Holding, Report
+from overfly.model.messages import Bulletin, Detour, Holding, Report
 from overfly.model.plan import Output
 
 OUTPUT = Output("port-17", "ortho", 1)
@@ -25,6 +25,16 @@ def test_the_latest_report_is_the_whole_truth() -> None:
     assert holds(news, 1, at_s=300)
     assert not holds(news, 0, 1, at_s=200)
     assert news.heard["x"].held == {OUTPUT: {1: 100}}
+
+
+def test_a_second_detour_replaces_the_first_but_not_its_cause() -> None:
+    news = News()
+    for holder, silent, at_s in (("x", "dead", 100), ("y", "busy", 200)):
+        detour = Detour(OUTPUT, 0, "joiner", 50, at_s, at_s + 300, about=(silent, holder))
+        report = Report("port-17", 1, False, held=(), runs=(), saved=(), dropped=(), detours=(detour,))
+        news.take(Bulletin(holder, 0, at_s, (report,), silences=()), report)
+    assert [detour.arrival_s for detour in news.detours.values()] == [500]
+    assert "dead" in news.missed
 
 
 def test_a_product_may_come_down_at_several_stations() -> None:

@@ -51,7 +51,7 @@ class Belief:
         self._shipments: list[Shipment] = []
         self.blamed: set[str] = set()
         """Nodes that are known to have broken the plan."""
-        self.suspects: set[str] = set()
+        self.suspects = set(news.missed)
         """Nodes on a part of the plan that broke for no known reason."""
         self._follow_timetable()
 
@@ -94,7 +94,6 @@ class Belief:
             if copy.output in self._counts:
                 self._expect(copy.output, copy.pieces, copy.node, copy.ready_s, copy.ready_s + UNHEARD_S)
         for detour in self._news.detours.values():
-            self.suspects.update(detour.about)
             if detour.output in self._counts and detour.arrival_s is not None:
                 arrival_s = detour.arrival_s + DETOUR_DOUBT_S
                 self._expect(
@@ -117,6 +116,9 @@ class Belief:
             restarted = self._health.boot_s(node) > task.issued_s
             if output in self._news.dropped or restarted or self._health.down.get(node, math.inf) < end_s:
                 self.blamed.add(node)
+                if output in self._news.dropped and (way := self._plan.orders.get(node)):
+                    # The order may have come late.
+                    self.suspects.update((way.station, *(hop.to for hop in way.route)))
                 return
             if output not in self._news.ends_s:
                 missed = heard is not None and heard.at_s > task.start_s + ON_TIME_S

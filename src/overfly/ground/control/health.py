@@ -2,7 +2,8 @@
 
 Nothing in orbit sends heartbeats. A node is *accused* when a contact with it carries nothing, but that may be the
 witness's own fault, or just a missed window. It is *down* once two witnesses agree. Any later word from the node
-itself clears it.
+itself clears it. But a window that was cut stays dead, and planners know nodes and not windows: so a satellite at
+one end of it is kept out of new plans until it would have closed.
 """
 
 import copy
@@ -40,12 +41,14 @@ class Health:
         """The nodes that are down, and since when."""
         self.accused: dict[str, None] = dict.fromkeys(down)
         """Those, and the nodes that only one witness has found silent."""
+        self._cut_until_s: dict[str, float] = {}
 
     def accuse(self, witness: str, silence: Silence) -> bool:
         """True if this shows that the peer is down."""
         node = self._node(silence.peer)
         node.troubled_s = max(node.troubled_s, silence.at_s)
         self._node(witness).troubled_s = max(self._node(witness).troubled_s, silence.at_s)
+        self._cut_until_s[silence.peer] = max(silence.cut_until_s, self._cut_until_s.get(silence.peer, 0))
         if (
             silence.peer in self.down
             or silence.at_s <= node.heard_s
@@ -82,6 +85,11 @@ class Health:
             if not node.accusations:
                 del self.accused[name]
         return restarted or back
+
+    def cut(self, now_s: float) -> list[str]:
+        """The nodes whose witnesses have lost a window with them that is still open."""
+        self._cut_until_s = {name: until_s for name, until_s in self._cut_until_s.items() if until_s > now_s}
+        return list(self._cut_until_s)
 
     def supposing(self, down: dict[str, float]) -> "Health":
         """To be read only: how things would be if these nodes also went down, at these times."""

@@ -98,7 +98,8 @@ class Leader:
                 if (bulletin := self.office.seals.open_bulletin(note.body)) is not None:
                     self._read(bulletin)
             case MissedPass():
-                self._accuse(note.station, note.silence)
+                if self._accuse(note.station, note.silence):
+                    self._changed(note.silence.peer)
             case Finding():
                 self.office.logbook.finding(note)
             case Heartbeat():
@@ -223,7 +224,9 @@ class Leader:
     # News
 
     def _read(self, bulletin: Bulletin) -> None:
-        changed = self._hear(bulletin.node, bulletin.boot_s, bulletin.at_s)
+        """Silences first: a report may start a repair at once, which must know whom to blame and to avoid."""
+        changed = [bulletin.node] if self._hear(bulletin.node, bulletin.boot_s, bulletin.at_s) else []
+        changed += [silence.peer for silence in bulletin.silences if self._accuse(bulletin.node, silence)]
         unknown = []
         for report in bulletin.reports:
             case = self.cases.get(report.job)
@@ -231,10 +234,8 @@ class Leader:
                 unknown.append(report.job)
             else:
                 case.reported(bulletin, report)
-        if changed:
-            self._changed(bulletin.node)
-        for silence in bulletin.silences:
-            self._accuse(bulletin.node, silence)
+        for node in changed:
+            self._changed(node)
         if unknown:
             self._start(lambda: self._tell_ended(bulletin.node, unknown))
 
@@ -266,12 +267,12 @@ class Leader:
             if case := self.cases.get(key):
                 case.outage_planned()
 
-    def _accuse(self, witness: str, silence: Silence) -> None:
+    def _accuse(self, witness: str, silence: Silence) -> bool:
         if silence.peer not in self.office.health.down:
             self.office.logbook.silence(witness, silence)
-        if self.office.health.accuse(witness, silence):
+        if is_down := self.office.health.accuse(witness, silence):
             self.office.logbook.conclude("node_down", [silence.peer], [])
-            self._changed(silence.peer)
+        return is_down
 
     def _changed(self, node: str) -> None:
         for key in self.office.reliance.jobs(node):

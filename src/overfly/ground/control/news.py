@@ -27,6 +27,8 @@ class News:
     saved: set[Output] = field(default_factory=set)
     dropped: set[Output] = field(default_factory=set)
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
+    missed: set[str] = field(default_factory=set)
+    """The ends of every contact that a piece has missed. One miss leads to others, and it is the first that tells."""
     errors: dict[Output, str] = field(default_factory=dict)
     landed: dict[str, Landed] = field(default_factory=dict)
 
@@ -46,6 +48,7 @@ class News:
         self.dropped.update(report.dropped)
         self.errors.update((error.output, error.why) for error in report.errors)
         for detour in report.detours:
+            self.missed.update(detour.about)
             key = detour.key
             if key not in self.detours or self.detours[key].at_s < detour.at_s:
                 self.detours[key] = detour

@@ -70,7 +70,8 @@ class Office:
 
     def avoid(self) -> frozenset[str]:
         """Nodes that nothing new should rely on."""
-        return frozenset(self.cut_off().union(self.health.accused))
+        cut = (node for node in self.health.cut(self.host.now()) if not self.fleet.is_station(node))
+        return frozenset(self.cut_off().union(self.health.accused, cut))
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Those of these nodes, and of the control sites, that something is known to have gone wrong with."""

@@ -1,0 +1,101 @@
+"""What the ground makes of a lost contact: whom it names, what it plans round, and when it gives a job up."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.control import repair
+from overfly.ground.control.leader import Leader
+from overfly.model.messages import Bulletin, Detour, Report, Silence
+from overfly.model.plan import PlanRequest
+from overfly.simulation.planners import TimedPlanners
+from tests.simulation.stage import Stage, chain, job
+
+
+def leader_of(stage: Stage) -> Leader:
+    return stage.world.machines[stage.leader()].core.leader
+
+
+def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    requests: list[PlanRequest] = []
+    plan = TimedPlanners.plan
+    monkeypatch.setattr(TimedPlanners, "plan", lambda self, r: requests.append(r) or plan(self, r))
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("captured")
+    shipment = stage.plan("a").shipments[0]
+    source, relay, now_s = shipment.source, shipment.route[0].to, stage.now_s
+    lost = Detour(shipment.output, 0, "ground", shipment.issued_s, now_s, None, (relay, source))
+    report = Report("a", 1, False, (), (), (), (), (lost,))
+    leader = leader_of(stage)
+    leader._read(Bulletin(source, 0, now_s, (report,), (Silence(relay, now_s),)))
+    assert requests[-1].progress is not None
+    assert relay in requests[-1].avoid
+
+
+def test_a_missed_look_names_the_relay_that_held_the_order_up(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    camera = stage.plan("a").tasks[0]
+    station, now_s = stage.plan("a").orders[camera.node].station, stage.now_s
+    other = next(s.name for s in stage.world.fleet.satellites if s.name not in stage.plan("a").nodes())
+    leader = leader_of(stage)
+    leader._read(Bulletin(other, 0, now_s, (), (Silence(station, now_s),)))
+    leader._read(
+        Bulletin(camera.node, 0, now_s, (Report("a", 1, False, (), (), (), (camera.output,), ()),), ())
+    )
+    assert station in stage.until("replanned")["about"]
+
+
+def test_nothing_new_is_planned_over_a_window_that_was_cut(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.run(1000)
+    machines, fleet = stage.world.machines, stage.world.fleet
+    crosslinks = (
+        (contact.end_s, satellite.name, contact.peer)
+        for satellite in fleet.satellites
+        for contact in machines[satellite.name].core.links.up.values()
+        if not fleet.is_station(contact.peer)
+    )
+    end_s, one, other = max(crosslinks)
+    stage.strike("blackout", one, for_s=1)
+    stage.run(end_s - stage.now_s - 1)
+    assert not {one, other} & leader_of(stage).office.health.accused.keys()
+    assert {one, other} & leader_of(stage).office.avoid()
+    stage.run(1800)
+    assert not leader_of(stage).office.avoid()
+
+
+def test_a_window_that_never_opened_comes_up_when_its_peer_does(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    contact = next(c for c in stage.world.contacts.of("s-000", 1000, 5000) if c.start_s > 1000)
+    stage.run(contact.start_s - 5)
+    stage.strike("reboot", "s-000", for_s=40)
+    stage.run(60)
+    assert stage.world.machines["s-000"].core.links.up[contact.peer] == contact
+
+
+def test_no_number_of_repairs_that_run_nothing_again_fails_a_job(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="dense")
+    stage.until("ordered")
+    while stage.plan("a").revision <= 70:
+        stage.run(10)
+        stage.strike("reboot", stage.plan("a").tasks[0].node, for_s=1)
+        stage.until("replanned")
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"
+
+
+def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(repair, "MOST_RERUNS", -1)
+    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"))
+    waits["steps"][1] |= {"lat": 5, "lon": 160, "min_sun_elevation_deg": 60}  # It holds the join up.
+    stage = Stage(tmp_path, waits | {"deadline_s": 30000})
+    maker = stage.until("saved")
+    stage.run(600)
+    stage.strike("dropout", *stage.holders("a", maker["step"]) - {maker["node"]})
+    stage.until("failure", kind="copy_lost")
+    assert stage.until("replanned")

@@ -27,7 +27,7 @@ def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
     shipment = stage.plan("a").shipments[0]
     source, relay, now_s = shipment.source, shipment.route[0].to, stage.now_s
     lost = Detour(shipment.output, 0, "ground", shipment.issued_s, now_s, None, (relay, source))
-    report = Report("a", 1, False, (), (), (), (), (lost,))
+    report = Report("a", 1, False, (), (), (), (), (lost,), ())
     leader = leader_of(stage)
     leader._read(Bulletin(source, 0, now_s, (report,), (Silence(relay, now_s),)))
     assert requests[-1].progress is not None
@@ -43,7 +43,7 @@ def test_a_missed_look_names_the_relay_that_held_the_order_up(tmp_path: Path) ->
     leader = leader_of(stage)
     leader._read(Bulletin(other, 0, now_s, (), (Silence(station, now_s),)))
     leader._read(
-        Bulletin(camera.node, 0, now_s, (Report("a", 1, False, (), (), (), (camera.output,), ()),), ())
+        Bulletin(camera.node, 0, now_s, (Report("a", 1, False, (), (), (), (camera.output,), (), ()),), ())
     )
     assert station in stage.until("replanned")["about"]
 

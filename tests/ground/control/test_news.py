@@ -11,7 +11,9 @@ PRODUCT = Delivery("ortho", {"cap": 1, "ortho": 1}, sha256="ab", size_mb=500)
 
 
 def holds(news: News, *pieces: int, at_s: float) -> bool:
-    report = Report("port-17", 1, True, (Holding(OUTPUT, pieces),), runs=(), saved=(), dropped=(), detours=())
+    report = Report(
+        "port-17", 1, True, (Holding(OUTPUT, pieces),), runs=(), saved=(), dropped=(), detours=(), errors=()
+    )
     return news.take(Bulletin("x", 0, at_s, (report,), silences=()), report)
 
 
@@ -31,7 +33,9 @@ def test_a_second_detour_replaces_the_first_but_not_its_cause() -> None:
     news = News()
     for holder, silent, at_s in (("x", "dead", 100), ("y", "busy", 200)):
         detour = Detour(OUTPUT, 0, "joiner", 50, at_s, at_s + 300, about=(silent, holder))
-        report = Report("port-17", 1, False, held=(), runs=(), saved=(), dropped=(), detours=(detour,))
+        report = Report(
+            "port-17", 1, False, held=(), runs=(), saved=(), dropped=(), detours=(detour,), errors=()
+        )
         news.take(Bulletin(holder, 0, at_s, (report,), silences=()), report)
     assert [detour.arrival_s for detour in news.detours.values()] == [500]
     assert "dead" in news.missed
@@ -49,7 +53,7 @@ def test_a_product_counts_only_on_fresh_word_from_two_sites_of_the_same_bytes() 
     news = News()
     landed(news, "troll", 0, 1, at_s=100, whole=PRODUCT)
     landed(news, "dubai", 0, 1, at_s=110, whole=Delivery("ortho", {"cap": 2, "ortho": 2}, "cd", 500))
-    assert news.whole_at(2, since_s=0) is None
+    assert news.whole_at(2, since_s=0, boot_s=lambda _: 0) is None
     landed(news, "oregon", 0, 1, at_s=120, whole=PRODUCT)
-    assert news.whole_at(2, since_s=0) == PRODUCT
-    assert news.whole_at(2, since_s=105) is None
+    assert news.whole_at(2, since_s=0, boot_s=lambda _: 0) == PRODUCT
+    assert news.whole_at(2, since_s=105, boot_s=lambda _: 0) is None

@@ -17,6 +17,8 @@ from overfly.planning.work import Strand
 
 SCENE_DEG = 1.5
 _SAME_OVERFLIGHT_S = 600
+_OVERLAP_S = 300
+"""Between spans of looks, to get whole any look that the last span cut short."""
 
 
 class Overflights(NamedTuple):
@@ -50,6 +52,10 @@ class Scene:
         self.first_s, self.covered_s = int(firsts_s.min()), int(firsts_s.max())
         return self.strands[int(firsts_s.argmax())].capture if self.covered_s == NEVER else None
 
+    def handy_s(self, until_s: int) -> int:
+        """That time, or the end of what is known if it is so near that going on would mostly repeat work."""
+        return self._known_s if 0 < until_s - self._known_s < _OVERLAP_S else until_s
+
     def overflights(self, until_s: int) -> Overflights:
         self._learn(until_s)
         satellite, start_s, end_s, strand = self._looks[:, np.lexsort(self._looks[1::-1])]
@@ -65,8 +71,7 @@ class Scene:
         if until_s <= self._known_s:
             return
         fleet = self._situation.fleet
-        # The overlap gets whole any look that the last span cut short.
-        from_s = max(self._from_s, self._known_s - _SAME_OVERFLIGHT_S // 2)
+        from_s = max(self._from_s, self._known_s - _OVERLAP_S)
         found = self._sky.looks_at([strand.capture for strand in self.strands], from_s, until_s)
         satellite = np.concatenate([looks.satellite for looks in found]).astype(np.int64)
         start_s = np.ceil(np.concatenate([looks.start_s for looks in found]))

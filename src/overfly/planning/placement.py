@@ -15,13 +15,13 @@ from overfly.planning.draft import Draft, Sketch, alike
 from overfly.planning.overflights import Scene
 from overfly.planning.search import EVERYWHERE
 from overfly.planning.situation import NEAR_NODES, TUNED_FOR_SATELLITES, WIDE_NODES, Effort
-from overfly.planning.strands import SurveyedScene
+from overfly.planning.strands import Scope, SurveyedScene
 from overfly.planning.survey import LINKS, PASSES, come_down, run_trunk, spread
 from overfly.planning.timeline import NEVER, Ints
 from overfly.planning.work import Work
 
 _SLACK_S = 900
-"""A joiner that gathers this much later than the best is not expected to make up for it. Less in a dense fleet."""
+"""A joiner that gathers this much later than the best is not expected to make up for it."""
 _DOWN_SLACK_S = 600
 _MOVING_S = 240
 """A repair moves the trunk only for a gain of more than this."""
@@ -104,15 +104,11 @@ class Placement:
         return max(holders.get(node, 0) for holders in self._stock[step]) + self._draft.situation.hop_guard_s
 
     def _candidates(self, looks_s: int, gather_by_s: int) -> list[Candidate]:
-        draft, effort = self._draft, self._effort
+        draft = self._draft
         goal = EVERYWHERE if self._trunk else self._ground
-        alone = len(self._scenes) == 1 and not self._wanted
-        brief_s = int(_SLACK_S * min(1.0, TUNED_FOR_SATELLITES / self._ground) ** 0.25)
-        slack_s = (brief_s if alone and not effort.thorough else NEVER) if self._trunk else 0
-        most_nodes = NEVER if not alone else WIDE_NODES if effort.thorough else NEAR_NODES
         gathered_s, air_s = np.zeros((2, self._ground + 1), np.int64)
         for scene in self._scenes:
-            scene.survey(goal, looks_s, gather_by_s if self._trunk else draft.limit_s, slack_s, most_nodes)
+            scene.survey(goal, looks_s, gather_by_s if self._trunk else draft.limit_s, self._scope())
             if not scene.enough_slots:
                 return []
             gathered_s = np.maximum(gathered_s, scene.soonest_s)
@@ -131,6 +127,17 @@ class Placement:
             chosen_s, paid_s = scene.choose(self._patience)
             gathered_s, tolls_s = np.maximum(gathered_s, chosen_s[:-1]), tolls_s + paid_s[:-1]
         return self._rank(gathered_s, tolls_s)
+
+    def _scope(self) -> Scope:
+        """Only a scene by itself may keep to its neighbourhood. A dense fleet has as much choice in a smaller one."""
+        if not self._trunk:
+            return Scope(slack_s=0)
+        if len(self._scenes) > 1 or self._wanted:
+            return Scope()
+        if self._effort.thorough:
+            return Scope(WIDE_NODES)
+        near = min(1.0, TUNED_FOR_SATELLITES / self._ground) ** 0.25
+        return Scope(int(NEAR_NODES * near), int(_SLACK_S * near), int(self._effort.gather_s * near**3))
 
     def _expect(self, gathered_s: int) -> None:
         """Sets patience and breadth by the wait that the soonest gathering promises."""

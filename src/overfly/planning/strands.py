@@ -5,6 +5,7 @@ estimate goes back in the queue, once, with its real time.
 """
 
 import heapq
+from typing import NamedTuple
 
 import numpy as np
 
@@ -28,19 +29,29 @@ _EARLY_SLOTS_EACH = 2
 """Later looks are not worked out once this many slots per strand are ready before any of theirs could be."""
 
 
+class Scope(NamedTuple):
+    """Where a survey gives up."""
+
+    most_nodes: int = NEVER
+    slack_s: int = NEVER
+    """Behind the node that gathers first."""
+    travel_s: int = NEVER
+    """From a slot to a node."""
+
+
 class SurveyedScene:
     def __init__(self, draft: Draft, scene: Scene, effort: Effort) -> None:
         self._draft, self._scene, self._strands, self._effort = draft, scene, scene.strands, effort
         self._looks: dict[int, dict[int, tuple[int, int]]] = {}
 
-    def survey(self, goal: int, looks_s: int, limit_s: int, slack_s: int, most_nodes: int) -> None:
+    def survey(self, goal: int, looks_s: int, limit_s: int, scope: Scope) -> None:
         """Looks are taken from the first `looks_s`, and from more of the effort's span only if they are needed."""
         draft, typical, count = self._draft, self._typical(), len(self._strands)
         strand_s = typical.capture_s + int(typical.steps_s.sum())
         last_s = min(limit_s, self._scene.covered_s + self._effort.looks_s)
         wanted = self._effort.breadth * (_EARLY_SLOTS_EACH * count + 4)
         while True:
-            until_s = min(self._scene.covered_s + looks_s, last_s)
+            until_s = min(self._scene.handy_s(self._scene.covered_s + looks_s), last_s)
             self._flights = open_to(draft.situation, self._scene.overflights(until_s))
             slots = find_slots(draft.net, draft.books, self._flights, typical, limit_s, draft.shortages)
             if until_s == last_s or np.count_nonzero(slots[:, READY] <= until_s + strand_s) >= wanted:
@@ -49,9 +60,17 @@ class SurveyedScene:
         self.enough_slots = len(slots) >= count
         surveyed = self._effort.breadth * (SLOTS_EACH * count + 8)
         self._slots = slots[: _KEPT_SLOTS * surveyed].tolist()
-        net = draft.net._replace(most_nodes=min(most_nodes, draft.net.most_nodes))
+        net = draft.net._replace(most_nodes=min(scope.most_nodes, draft.net.most_nodes))
         self._gathering = gather(
-            net, draft.books, self._flights, typical, slots[:surveyed], goal, limit_s, slack_s
+            net,
+            draft.books,
+            self._flights,
+            typical,
+            slots[:surveyed],
+            goal,
+            limit_s,
+            scope.slack_s,
+            scope.travel_s,
         )
         self.soonest_s = self._gathering.soonest_s
 

@@ -116,8 +116,9 @@ def gather(
     goal: int,
     limit_s: int,
     slack_s: int,
+    travel_s: int,
 ) -> Gathering:
-    """What cannot come within `slack_s` of the best node so far is left at NEVER."""
+    """What takes over `travel_s`, or cannot come within `slack_s` of the best node so far, is left at NEVER."""
     nodes, wanted = len(net.tree), flights.start_s.shape[1]
     arrivals_s, tolls_s = (
         np.empty((nodes + 1, len(slots)), np.int64),
@@ -132,7 +133,7 @@ def gather(
         if ready_s > limit_s:
             break
         source, leaves_s = flights.satellite[flight : flight + 1], np.full(1, ready_s + net.hop_guard_s)
-        search(net, books, source, leaves_s, goal, block_mb, limit_s, 0)
+        search(net, books, source, leaves_s, goal, block_mb, min(limit_s, ready_s + travel_s), 0)
         for node in net.reached[1 : 1 + net.reached[0]]:
             if goal not in (EVERYWHERE, node):
                 continue

@@ -28,6 +28,7 @@ OPENS_S, START_S, ARRIVAL_S, COST_S, LATEST_S = range(COLUMNS)
 OPEN_GUARD_S, CLOSE_GUARD_S, HOP_GUARD_S, HOP_CHARGE_S = range(4)
 
 _READ_AHEAD_S = 600.0
+_WALK_S = 3000.0
 _ROUNDING_S = 1e-6
 
 
@@ -79,7 +80,14 @@ def search(
             if goal == EVERY_SATELLITE and wanted == 0:
                 return node
             since_s = times[node, ARRIVAL_S] - longest_s
-            labels[node, NEXT_ROW] = first_row_from(start_s, first[node], first[node + 1], since_s)
+            # The last search left off a few rows on. Walking back reads far less memory than bisecting does.
+            row = labels[node, NEXT_ROW]
+            if first[node] < row < first[node + 1] and 0 <= start_s[row] - since_s < _WALK_S:
+                while row > first[node] and start_s[row - 1] >= since_s:
+                    row -= 1
+            else:
+                row = first_row_from(start_s, first[node], first[node + 1], since_s)
+            labels[node, NEXT_ROW] = row
 
         hops, row = labels[node, HOPS], labels[node, NEXT_ROW]
         ready_s = times[node, ARRIVAL_S] + (guards[HOP_GUARD_S] if hops else 0.0)
@@ -90,7 +98,7 @@ def search(
             to = np.int64(peer[row]).item()
             if labels[to, MARK] != settled and (to < satellites or goal in (ANY_STATION, to)):
                 leaves_s = max(ready_s, start_s[row] + guards[OPEN_GUARD_S])
-                arrives_s = leaves_s + megabits / mbps[row]
+                arrives_s = leaves_s + megabits / mbps[row] if megabits else leaves_s
                 cost_s = arrives_s + (hops + 1) * guards[HOP_CHARGE_S]
                 fits = arrives_s <= min(end_s[row] - guards[CLOSE_GUARD_S], until_s)
                 if cone and (labels[to, CONE] != cone or arrives_s > times[to, LATEST_S] + _ROUNDING_S):

@@ -1,4 +1,4 @@
-# `make demo` and `make test` need only Python 3.11+ and make. They install into .venv, and nowhere else.
+# `make demo` and `make test` need only Python 3.11+ and make. They install into .venv, and an etcd into ~/.cache.
 
 PYTHON ?= python3
 BIN := .venv/bin

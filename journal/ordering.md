@@ -33,6 +33,11 @@ again in the answer. Only one filter is understood here, so it is taken out befo
 of 900 pixels and 5 MB, for 0.1 s of imaging in all. Most tests fly `small.toml`, and would pay for a hundred times
 the bytes, so the tutorial has a fleet file of its own.
 
+1000 was too sharp for speed 120. Real work on an output comes after its step's booked time, and took 1 to 6 mission
+seconds, which adds up along a processor's steps. On a busy host 16 of 20 orders were set back with no fault.
+Wider hop and look guards left it at 6 of 10. At 4000 it was 0 of 10, and the quick look is as large,
+since it is made from an overview.
+
 **Fuzzing.** schemathesis found no server error in 2,105 cases on the native API, nor in 10,428 on STAPI. It did
 find that STAPI's 422 had a string where its description promised a list. It seldom gets past STAPI's `datetime`, so
 4,500 more requests had good dates, with areas at the poles and the antimeridian, and odd keys: 307 were admitted.

@@ -1,4 +1,4 @@
-"""How responsive the console is with a day's jobs: `python benchmarks/console.py DATA`, beside `overfly up`.
+"""How responsive the console is with a day's jobs: `python -m benchmarks.console DATA`, beside `overfly up`.
 
 The fleet, its overview and the page are real. A day takes too long to wait for, so the list of jobs and the
 stream of changes are stood in for, from a seed.

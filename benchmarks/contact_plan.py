@@ -1,6 +1,6 @@
 """How long a contact plan takes to make, how fast data can move on it, and what a look or a route costs.
 
-python benchmarks/contact_plan.py examples/kestrel.toml [--hours 24] [--tune pass_s=180 ...]
+python -m benchmarks.contact_plan examples/kestrel.toml [--hours 24] [--tune pass_s=180 ...]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """How long a node waits for its disk while a whole fleet of them syncs.
 
-python benchmarks/disk_sync.py FOLDER [--nodes 494] [--rate 3000] [--seconds 8]
+python -m benchmarks.disk_sync FOLDER [--nodes 494] [--rate 3000] [--seconds 8]
 """
 
 import argparse

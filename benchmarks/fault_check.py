@@ -1,6 +1,6 @@
 """Clients of its own against real processes, while ground control is attacked and satellites churn.
 
-    python benchmarks/fault_check.py OUT [SEED]
+    python -m benchmarks.fault_check OUT [SEED]
 
 Three clients race to submit each job, others clash with its key, cancel it, poll, list and fetch at all five sites.
 The faults are aimed at the leader of the moment. `fault_verdict.py` then judges what the clients saw, and OUT is
@@ -21,8 +21,8 @@ from pathlib import Path
 from typing import Any
 
 import aiohttp
-from fault_verdict import ENDINGS, Exchange, judge
 
+from benchmarks.fault_verdict import ENDINGS, Exchange, judge
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector

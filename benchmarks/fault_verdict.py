@@ -1,6 +1,6 @@
 """Holds what the clients of `fault_check.py` saw against the promises. It shares nothing with Overfly or its check.
 
-    python benchmarks/fault_verdict.py OUT
+    python -m benchmarks.fault_verdict OUT
 
 All calls are timed on one clock, so their order is judged with no tolerance.
 """

@@ -1,4 +1,4 @@
-"""Microseconds per step, for tiles of the reference day's size. Run: python benchmarks/imaging.py"""
+"""Microseconds per step, for tiles of the reference day's size. Run: python -m benchmarks.imaging"""
 
 import timeit
 from collections.abc import Callable

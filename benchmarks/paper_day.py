@@ -1,6 +1,6 @@
 """Plans a workload on paper: each job in turn, booked until its delivery, with no nodes and no faults.
 
-python benchmarks/paper_day.py examples/kestrel.toml day.jsonl.gz --hours 6
+python -m benchmarks.paper_day examples/kestrel.toml day.jsonl.gz --hours 6
 """
 
 import argparse

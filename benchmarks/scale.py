@@ -1,7 +1,7 @@
 """Simulates and checks Kestrel at 1, 3 and 10 times its satellites, stations and jobs, and plots the figures.
 
-python benchmarks/scale.py run FOLDER --times 1 3 10
-python benchmarks/scale.py plot FOLDER docs/images/scale.png
+python -m benchmarks.scale run FOLDER --times 1 3 10
+python -m benchmarks.scale plot FOLDER docs/images/scale.png
 
 Every size gets the same map of demand, so at ten times a hot place has ten times the jobs. Churn goes on for an
 hour after the last arrival.

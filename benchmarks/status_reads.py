@@ -1,6 +1,6 @@
 """Status reads at a fixed rate against a running fleet, and what they do to admission.
 
-    python benchmarks/status_reads.py DIR        # of `overfly up --data DIR` or `overfly run --out DIR`
+    python -m benchmarks.status_reads DIR        # of `overfly up --data DIR` or `overfly run --out DIR`
 
 The load is open: each read is due at a time that was drawn beforehand, and its latency counts from then, however
 late this program or the fleet is. Reads go to random sites, for random jobs among the newest few thousand. Each

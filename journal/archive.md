@@ -34,7 +34,7 @@ Looking up a record takes 18 µs, and a page of 100 takes 0.7 ms. A filter that 
 
 ## Seven simulated days
 
-`python benchmarks/weeks.py`: the small fleet, 300 jobs a day, 5% churn. All 2,100 were delivered in time, and the
+`python -m benchmarks.weeks`: the small fleet, 300 jobs a day, 5% churn. All 2,100 were delivered in time, and the
 check passed. Means of hourly looks:
 
 | day | 1 | 2 | 3 | 4 | 5 | 6 | 7 |

@@ -26,7 +26,7 @@ One run on 32 cores, of which other work took about 20:
 A whole day takes a quarter of an hour, so versions are compared on three busy hours of it, with churn:
 
 ```
-python benchmarks/main_job.py --workload day.jsonl.gz --faults churn.jsonl --checkout PATH
+python -m benchmarks.main_job --workload day.jsonl.gz --faults churn.jsonl --checkout PATH
 ```
 
 It uses only the command line and the record, so `--checkout` can name any version, the baseline included.

@@ -7,8 +7,8 @@ theirs. The plan time does not: it is 2.5 times Kestrel's**, down from five time
 ![Waits and planning time at one, three and ten times Kestrel](../docs/images/scale.png)
 
 ```
-python benchmarks/scale.py run out/scale && python benchmarks/scale.py plot out/scale docs/images/scale.png
-python benchmarks/contact_plan.py examples/kestrel-x10.toml
+python -m benchmarks.scale run out/scale && python -m benchmarks.scale plot out/scale docs/images/scale.png
+python -m benchmarks.contact_plan examples/kestrel-x10.toml
 ```
 
 ## The figures

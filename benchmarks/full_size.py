@@ -19,7 +19,8 @@ import psutil
 from sgp4.api import jday
 from sgp4.propagation import gstime
 
-from overfly.audit.check import check, render
+from overfly.audit.check import check
+from overfly.audit.verdict import render
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.workload import Submission, write_workload
 

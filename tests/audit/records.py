@@ -16,8 +16,8 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from overfly.audit.check import Verdict, check
-from overfly.audit.verdict import Rule
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule, Verdict
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.fleet_file import parse_fleet

@@ -4,8 +4,8 @@ import gzip
 
 import pytest
 
-from overfly.audit.check import check, render
-from overfly.audit.verdict import Rule
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule, render
 from overfly.model.errors import InputError
 from tests.audit.records import CAMERA, SPARE, Draft
 

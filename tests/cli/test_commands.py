@@ -3,7 +3,6 @@ import json
 import subprocess
 import sys
 from importlib.metadata import version
-from pathlib import Path
 
 import pytest
 from rich.console import Console
@@ -14,8 +13,7 @@ from overfly.cli.display import progress
 from overfly.traffic.generate import make_workload
 from overfly.traffic.scenario import Pulse, Tally
 from overfly.traffic.workload import read_workload
-
-KESTREL = Path(__file__).parents[2] / "examples/kestrel.toml"
+from tests.fleets import KESTREL
 
 
 def overfly(*arguments):

@@ -5,7 +5,6 @@ import json
 import socket
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
-from pathlib import Path
 from urllib.parse import unquote
 
 import pytest
@@ -15,9 +14,10 @@ from overfly.cli.app import app
 from overfly.client import Client
 from overfly.model.errors import NoAnswer
 from overfly.model.job import Quote
+from tests.fleets import EXAMPLES
 
-JOB = str(Path(__file__).parents[2] / "examples/job.json")
-ORDER = ("order", "change", "--aoi", Path(JOB).with_name("port.geojson"))
+JOB = str(EXAMPLES / "job.json")
+ORDER = ("order", "change", "--aoi", EXAMPLES / "port.geojson")
 QUOTE = dict.fromkeys(Quote.__struct_fields__, 600) | {"satellites": ["a-007"]}
 DELIVERY = {"step": "ortho", "attempts": {}, "sha256": hashlib.sha256(b"pixels").hexdigest(), "size_mb": 1}
 

@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from benchmarks.full_size import FAULTS, crossings, events, play
-from overfly.audit.check import check, render
+from overfly.audit.check import check
+from overfly.audit.verdict import render
 
 SIZE_MB = 240
 

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from overfly.audit.check import check, render
+from overfly.audit.check import check
+from overfly.audit.verdict import render
 from overfly.client import Client
 from overfly.model.errors import NoAnswer
 from overfly.runtime.cluster.kits import Kit

@@ -7,7 +7,8 @@ from typing import Any
 
 import pytest
 
-from overfly.audit.check import check, render
+from overfly.audit.check import check
+from overfly.audit.verdict import render
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_workload
 from overfly.traffic.workload import write_workload

@@ -18,9 +18,10 @@ from overfly.imaging.raster import Shot
 from overfly.imaging.registry import GROUP, find_operation
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
+from tests.fleets import EXAMPLES
 from tests.imaging.scenes import FARMLAND, capture, fleet_with, step
 
-EXAMPLE = Path(__file__).parents[2] / "examples" / "ndvi"
+EXAMPLE = EXAMPLES / "ndvi"
 FAULTY = """
 from msgspec.structs import replace
 def raises(inputs, context): return 1 / 0

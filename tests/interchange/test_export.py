@@ -1,7 +1,6 @@
 import json
 import random
 from itertools import pairwise
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -15,8 +14,7 @@ from overfly.interchange.standing import fleet_schedule
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Router
-
-SMALL = Path(__file__).parents[2] / "examples/small.toml"
+from tests.fleets import SMALL
 
 
 @pytest.mark.parametrize("name", ["plan.ionrc", "plan.json", "plan.csv"])

@@ -1,7 +1,6 @@
 import json
 import math
 import random
-from pathlib import Path
 
 import pytest
 from hypothesis import given, settings
@@ -19,8 +18,8 @@ from overfly.model.job_format import (
     parse_job,
     product_file,
 )
+from tests.fleets import EXAMPLES
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
 FLEET = load_fleet(EXAMPLES / "kestrel.toml")
 
 

@@ -4,7 +4,6 @@ import hashlib
 import heapq
 import itertools
 import json
-from pathlib import Path
 
 import pytest
 
@@ -16,8 +15,8 @@ from overfly.model.job_format import parse_job, product_file
 from overfly.traffic.analysts import Analysts
 from overfly.traffic.record import Record
 from overfly.traffic.workload import Submission, write_workload
+from tests.fleets import EXAMPLES
 
-EXAMPLES = Path(__file__).parents[2] / "examples"
 FLEET = load_fleet(EXAMPLES / "kestrel.toml")
 TAKES_S = 3000
 

@@ -1,15 +1,14 @@
 import gzip
 import json
-from pathlib import Path
 
 import pytest
 
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
 from overfly.traffic.faults import read_faults
 from overfly.traffic.workload import Submission, read_workload, write_workload
+from tests.fleets import kestrel
 
-FLEET = load_fleet(Path(__file__).parents[2] / "examples/kestrel.toml")
+FLEET = kestrel()
 
 
 @pytest.mark.parametrize("name", ["day.jsonl", "day.jsonl.gz"])

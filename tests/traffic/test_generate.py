@@ -1,14 +1,13 @@
 from collections import Counter
-from pathlib import Path
 
 import pytest
 
-from overfly.model.fleet_file import load_fleet
 from overfly.model.job_format import parse_job
 from overfly.traffic.faults import read_faults, write_faults
 from overfly.traffic.generate import make_churn, make_workload
+from tests.fleets import kestrel
 
-FLEET = load_fleet(Path(__file__).parents[2] / "examples/kestrel.toml")
+FLEET = kestrel()
 
 
 def hottest_cell(workload):

@@ -1,6 +1,5 @@
 import json
 import math
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,8 +10,8 @@ from overfly.traffic.generate import make_workload
 from overfly.traffic.record import Record
 from overfly.traffic.summary import nearest_rank
 from overfly.traffic.workload import read_workload, write_workload
+from tests.fleets import KESTREL
 
-KESTREL = Path(__file__).parents[2] / "examples/kestrel.toml"
 WORKLOAD = make_workload(1, 2, 1)
 COST = {"speed": 120, "wall_s": 1, "cpu_s": 1, "peak_memory_mb": 1}
 

@@ -27,11 +27,9 @@ from overfly.audit.status import check_status
 from overfly.audit.stores import Stores
 from overfly.audit.story import Story, gather_stories
 from overfly.audit.tolerance import SIZE_MB
-from overfly.audit.verdict import Rule, Verdict, render
+from overfly.audit.verdict import Rule, Verdict
 from overfly.model.job import DOWNLINK, Job
 from overfly.model.job_format import output_sizes_mb
-
-__all__ = ["Verdict", "check", "render"]
 
 
 def check(folder: Path) -> Verdict:

@@ -67,7 +67,7 @@ def check(
     import msgspec
 
     from overfly.audit.check import check as audit
-    from overfly.audit.check import render
+    from overfly.audit.verdict import render
     from overfly.cli.display import print_json
 
     verdict = audit(folder)

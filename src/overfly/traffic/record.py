@@ -20,8 +20,6 @@ from overfly.traffic.lines import read_plain, write_plain
 from overfly.traffic.summary import EVENTS, Cost, Summary, summarize
 from overfly.traffic.workload import read_workload
 
-__all__ = ["EventLog", "Record", "Summary"]
-
 FLEET = "fleet.toml"
 WORKLOAD = "workload.jsonl.gz"
 FAULTS = "faults.jsonl"

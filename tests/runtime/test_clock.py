@@ -86,9 +86,12 @@ def test_slowing_and_stopping_move_time_on_without_a_jump_back(tmp_path: Path) -
 
 
 SLEEPER = """
-import sys
+import sys, threading, time
 from pathlib import Path
-from overfly.runtime.clock import MissionClock
+from overfly.runtime.clock import MissionClock, hold_sigcont
+hold_sigcont()
+for _ in range(4):  # as a node has
+    threading.Thread(target=time.sleep, args=[600], daemon=True).start()
 clock = MissionClock.open(Path(sys.argv[1]))
 clock.notice_freezes(float(sys.argv[2]))
 before_s = clock.frozen_s
@@ -115,12 +118,13 @@ def test_a_process_counts_all_the_time_that_it_was_frozen(
 
         frozen_s()
         time.sleep(NOTICE_WALL_S)
-        before_s = frozen_s()
-        if stopped:
-            node.send_signal(signal.SIGSTOP)
-        time.sleep(away_wall_s)
-        if stopped:
-            node.send_signal(signal.SIGCONT)
-        lost_s = frozen_s() - before_s
-        node.kill()
-    assert lost_s >= 120 * away_wall_s if is_frozen else lost_s == 0
+        for _ in range(50 if stopped else 1):
+            before_s = frozen_s()
+            if stopped:
+                node.send_signal(signal.SIGSTOP)
+            time.sleep(away_wall_s)
+            print(file=node.stdin, flush=True)  # It reads the clock the moment that it can.
+            if stopped:
+                node.send_signal(signal.SIGCONT)
+            lost_s = float(node.stdout.readline()) - before_s
+            assert lost_s >= 120 * away_wall_s if is_frozen else lost_s == 0

@@ -57,8 +57,8 @@ def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
         await stall()
         assert (len(lags), named) == (3, [["a"], ["b"]])
 
-    handler = signal.getsignal(signal.SIGCONT)
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
     try:
         uvloop.run(story())
     finally:
-        signal.signal(signal.SIGCONT, handler)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)

@@ -37,6 +37,11 @@ _COURSE = struct.Struct("dddd")
 """The monotonic and the mission time of the latest change of pace, and the pace before and after it."""
 
 
+def hold_sigcont() -> None:
+    """Before there are threads. A handler may run on any of them, and so only after the clock has been read again."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+
+
 def _standing(speed: float, start_s: float) -> bytes:
     return _HEAD.pack(speed, start_s, 0) + 2 * _COURSE.pack(0, start_s, 0, 0)
 
@@ -48,7 +53,7 @@ class MissionClock:
         self._page = page or bytearray(_standing(speed, start_s))
         self._latest_s = start_s
         self._frozen_s = 0.0
-        self._longest_gap_s = math.inf
+        self._least_gap_s = self._longest_gap_s = math.inf
         self._woken_s = -math.inf
         self._timers: list[tuple[float, int, float, Callable[[], None]]] = []
         self._order = itertools.count()
@@ -103,13 +108,11 @@ class MissionClock:
         return self._course()[3] or self._full_speed
 
     def now(self) -> float:
-        turn_wall_s, turn_s, before, after = self._course()
-        wall_s = time.monotonic() - turn_wall_s
-        now_s = turn_s + wall_s * (after if wall_s > 0 else before)
-        if (gap_s := now_s - self._latest_s) > 0:
+        now_s = self._read()
+        if now_s - self._latest_s > self._least_gap_s:
+            self._cross_gap(now_s)
+        elif now_s > self._latest_s:
             self._latest_s = now_s
-            if gap_s > self._longest_gap_s:
-                self._frozen_s += gap_s
         return self._latest_s
 
     @property
@@ -118,15 +121,9 @@ class MissionClock:
         return self._frozen_s
 
     def notice_freezes(self, beat_wall_s: float) -> None:
-        """For a process that reads the clock at least this often."""
+        """For a process that has called `hold_sigcont`, and reads the clock at least this often."""
+        self._least_gap_s = TICK_WALL_S * self._full_speed
         self._longest_gap_s = beat_wall_s * self._full_speed + max(STALL_S, STALL_WALL_S * self._full_speed)
-        signal.signal(signal.SIGCONT, self._woken)
-
-    def _woken(self, *_: object) -> None:
-        # Python runs this before any more of the code that was stopped, so the latest reading is from before.
-        frozen_s, ran_s = self._frozen_s, self._latest_s
-        self._woken_s = self.now()
-        self._frozen_s = frozen_s + (self._woken_s - ran_s)
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         if time_s < math.inf:
@@ -137,6 +134,19 @@ class MissionClock:
     def watch(self, tolerance_s: float, on_late: Callable[[float], None]) -> None:
         """Before a timer fires more than `tolerance_s` late, say when it should have. A stop does not count."""
         self._tolerance_s, self._on_late = tolerance_s, on_late
+
+    def _read(self) -> float:
+        turn_wall_s, turn_s, before, after = self._course()
+        wall_s = time.monotonic() - turn_wall_s
+        return turn_s + wall_s * (after if wall_s > 0 else before)
+
+    def _cross_gap(self, now_s: float) -> None:
+        if stopped := signal.SIGCONT in signal.sigpending():
+            signal.sigwait([signal.SIGCONT])
+            now_s = self._woken_s = max(now_s, self._read())  # The stop may have come after that reading.
+        if stopped or now_s - self._latest_s > self._longest_gap_s:
+            self._frozen_s += now_s - self._latest_s
+        self._latest_s = now_s
 
     def _course(self) -> tuple[float, float, float, float]:
         return _COURSE.unpack_from(self._page, _HEAD.size + self._page[_IN_FORCE] * _COURSE.size)

@@ -22,6 +22,7 @@ from overfly.planning.planner import Planner
 from overfly.runtime.api import make_api, serve
 from overfly.runtime.api.operators import operator_routes
 from overfly.runtime.bridge import awaited
+from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
@@ -48,6 +49,7 @@ class NodeProcess:
 
     def run(self, planner: Planner, *, founding: bool) -> None:
         """`founding` is true on the very first start of a fleet, and never again."""
+        hold_sigcont()
         if self._name in self._fleet.sites:
             keeper = fork_keeper(planner)
             # gRPC does not survive a fork, and loading it later would stall the loop.

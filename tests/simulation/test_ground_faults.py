@@ -4,7 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from overfly.dtn.store import cut
 from overfly.ground.control.news import News
+from overfly.ground.delivery.bulky_vault import output_of
 from overfly.ground.delivery.stocktaking import ROUND_S
 from overfly.ground.network.notes import Arrival, Landed
 from overfly.ground.site import SiteCore
@@ -121,6 +123,19 @@ def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
     assert answer.code == 503
     assert all(words in answer.reason for words in (["is lost"] if for_s else holders))
     assert stage.ask(site, "status", "a").record.status == "delivered"
+
+
+def test_a_piece_that_came_late_goes_with_a_corrupt_product(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    stage.run(600)
+    machine, delivery = stage.world.machines[min(shelves(stage, "a"))], stage.record("a").delivery
+    data = machine.disk.get(PRODUCTS, "a")
+    machine.core.store.add(cut(output_of("a", delivery), data, 2, delivery.size_mb, {}, 9000)[:1], None)
+    machine.disk.put(PRODUCTS, "a", machine.disk.label(PRODUCTS, "a"), data[:-1])
+    assert machine.core.vault.read("a", delivery) is None
+    assert stage.all("released", why="corrupt", size_mb=delivery.size_mb)
+    assert not machine.core.store.jobs  # The record says that it holds none of it.
 
 
 def test_a_product_is_not_accepted_on_the_word_of_a_keeper_that_has_restarted_since() -> None:

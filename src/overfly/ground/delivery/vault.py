@@ -77,6 +77,7 @@ class Vault:
             return data
         self._log("released", key, delivery, why="corrupt")
         self._host.disk.delete(PRODUCTS, key)
+        self._store.remove(list(self._store.pieces(output_of(key, delivery)).values()))  # released with it
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
         self._lost_one()
         return None

@@ -115,3 +115,24 @@ and a core on each host from time to time after it. The 73 overruns made no job 
 
 The record was merged and checked on an Intel processor, which worked out the contact plan again, and every crossing
 fitted it. Nothing yet makes sure that two kinds of processor always round to the same plan.
+
+## The systemd unit
+
+It has never run under systemd. `systemd-analyze verify` (252) finds no fault in it, and the rest was done by hand on
+Debian 12. Overfly was installed as `docs/operations.md` says, and the unit's command line was run as the user `overfly`
+with the unit's environment, no new privileges, a read-only root, no home and a private `/tmp`. That host had a third of
+the small fleet, with one of its three control sites.
+
+| what was done | what happened |
+|---|---|
+| a first start, with no etcd and no compiled kernels | both went to `/var/cache/overfly`, and a job was delivered |
+| SIGTERM to the main process alone, as `KillMode=mixed` sends it | exit 0 in 0.5 s, and no process left |
+| the same while kernels were compiling | exit 0 within 2 s; three compilers were left, which systemd would kill |
+| SIGKILL to the main process | no process left after 2 s; started again, it served within 4 s |
+| SIGKILL to the control site; to the process that forks the nodes | the site was started again; exit 1, and no process left |
+| backup, erase and restore, as root | **failed**: the new `disks/` was root's. The procedure now ends with a `chown`, and works |
+
+Reading it again found a second fault: `cp -r KIT /etc/overfly` puts a new kit *inside* the old one, which stays in use.
+
+Not tried: systemd's own restart, ordering at boot and `StateDirectory`; `OOMPolicy` and `TasksMax`; and `LimitNOFILE`,
+which could not be raised on that machine.

@@ -12,6 +12,7 @@ Two relays cannot each let go on the word of the other. Taking a piece in again 
 transit, and a signal for a replaced transit counts for nothing.
 """
 
+import math
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -65,6 +66,8 @@ class Custody:
         self._boot_s = host.now()
         self._sequence = 0
         self._waiting: list[Transit] = []
+        self._first_opens_s = math.inf
+        """Of the contacts that they wait for. Until then, there is nothing to review."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
         self._spares: dict[str, Held] = {}
@@ -103,14 +106,17 @@ class Custody:
         self._spares = {key: held for key, held in self._spares.items() if held.piece.output.job != job}
 
     def review(self) -> None:
-        if self._waiting:
-            waiting, self._waiting = self._waiting, []
+        if self._is_due():
+            waiting, self._waiting, self._first_opens_s = self._waiting, [], math.inf
             self._move(waiting)
 
     def link_down(self, peer: str) -> set[str]:
         """Find other ways for what was to cross to this peer. Gives the jobs that it belongs to."""
         cut_off = [n for n, transit in self._unconfirmed.items() if transit.waybill.route[0].to == peer]
-        self._waiting += [self._unconfirmed.pop(n) for n in cut_off]
+        for sequence in cut_off:
+            self._wait(self._unconfirmed.pop(sequence))
+        if not self._is_due():
+            return set()
         jobs = {
             transit.held.piece.output.job
             for transit in self._waiting
@@ -142,9 +148,10 @@ class Custody:
     def signal(self, peer: str, signal: CustodySignal) -> None:
         for transit in self._answered(peer, signal.accepted):
             self._hand_over(transit, peer)
-        # A bulky piece went unchecked, and may have been refused because it has gone bad here.
-        refused = self._answered(peer, signal.refused)
-        self._detour([t for t in refused if not self._is_bulky(t.held) or self._is_sound(t)])
+        if signal.refused:
+            # A bulky piece went unchecked, and may have been refused because it has gone bad here.
+            refused = self._answered(peer, signal.refused)
+            self._detour([t for t in refused if not self._is_bulky(t.held) or self._is_sound(t)])
 
     def _is_bulky(self, held: Held) -> bool:
         return self._fleet.settings.is_bulky(held.piece.output_mb)
@@ -153,13 +160,14 @@ class Custody:
         return self._stands(transit) and self._store.read(transit.held) is not None
 
     def _answered(self, peer: str, sequences: Iterable[int]) -> list[Transit]:
-        sent = [
-            n
-            for n in sequences
-            if n in self._unconfirmed and self._unconfirmed[n].waybill.route[0].to == peer
-        ]
-        transits = (self._unconfirmed.pop(n, None) for n in sent)
-        return [transit for transit in transits if transit is not None and self._stands(transit)]
+        answered = []
+        for sequence in sequences:
+            transit = self._unconfirmed.get(sequence)
+            if transit is not None and transit.waybill.route[0].to == peer:
+                del self._unconfirmed[sequence]
+                if self._stands(transit):
+                    answered.append(transit)
+        return answered
 
     def _has_room(self, parcel: Parcel) -> bool:
         piece = parcel.piece
@@ -183,6 +191,13 @@ class Custody:
     def _strike_off(self, transit: Transit) -> None:
         transit.held.waybills = [w for w in transit.held.waybills if w is not transit.waybill]
 
+    def _wait(self, transit: Transit) -> None:
+        self._waiting.append(transit)
+        self._first_opens_s = min(self._first_opens_s, transit.waybill.route[0].opens_s)
+
+    def _is_due(self) -> bool:
+        return self._host.now() >= self._first_opens_s
+
     def _move(self, transits: Iterable[Transit]) -> None:
         stranded = []
         for transit in transits:
@@ -190,7 +205,7 @@ class Custody:
             if self._links.is_open(hop):
                 self._send(transit)
             elif not self._links.is_gone(hop):
-                self._waiting.append(transit)
+                self._wait(transit)
             elif self._stands(transit):
                 stranded.append(transit)
         if stranded:

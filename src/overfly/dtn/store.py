@@ -5,7 +5,6 @@ before the delete. Deletes are not synced: a piece that comes back after a crash
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from itertools import groupby
 
 import google_crc32c
 from msgspec import Struct, msgpack
@@ -42,11 +41,11 @@ def cut(
     output: Output, data: bytes, count: int, size_mb: float, lineage: dict[str, int], expires_s: float
 ) -> list[tuple[Piece, bytes]]:
     """Cut a new output into its pieces."""
-    parts = (data[len(data) * i // count : len(data) * (i + 1) // count] for i in range(count))
-    return [
-        (Piece(output, i, count, size_mb, lineage, google_crc32c.value(part), expires_s), part)
-        for i, part in enumerate(parts)
-    ]
+    parts = []
+    for i in range(count):
+        part = data[len(data) * i // count : len(data) * (i + 1) // count]
+        parts.append((Piece(output, i, count, size_mb, lineage, google_crc32c.value(part), expires_s), part))
+    return parts
 
 
 def log_span(
@@ -76,22 +75,21 @@ class Store:
         outputs = self.jobs.get(output.job)
         return outputs.get(output, _NOTHING) if outputs else _NOTHING
 
-    def of_job(self, job: str) -> Iterator[Held]:
-        for pieces in self.jobs.get(job, {}).values():
-            yield from pieces.values()
+    def of_job(self, job: str) -> list[Held]:
+        return [held for pieces in self.jobs.get(job, {}).values() for held in pieces.values()]
+
+    def resting(self, output: Output) -> set[int]:
+        return {index for index, held in self.pieces(output).items() if held.resting}
 
     def holdings(self, job: str) -> tuple[Holding, ...]:
         """What rests here, and so can be planned with."""
-        holdings = (
-            Holding(output, tuple(sorted(i for i, held in pieces.items() if held.resting)))
-            for output, pieces in self.jobs.get(job, {}).items()
-        )
-        return tuple(holding for holding in holdings if holding.pieces)
+        resting = ((output, self.resting(output)) for output in self.jobs.get(job, ()))
+        return tuple(Holding(output, tuple(sorted(pieces))) for output, pieces in resting if pieces)
 
     def label(self, output: Output) -> Piece | None:
         """The label of one of the output's pieces, if all of them rest here."""
         pieces = self.pieces(output)
-        if 0 in pieces and len(pieces) == pieces[0].piece.count and all(h.resting for h in pieces.values()):
+        if 0 in pieces and len(pieces) == pieces[0].piece.count == len(self.resting(output)):
             return pieces[0].piece
         return None
 
@@ -174,14 +172,15 @@ class Store:
     def remove(self, pieces: Iterable[Held]) -> None:
         """Delete without a word: the bytes have been logged as released, or live on on another shelf."""
         for held in pieces:
-            output = held.piece.output
-            outputs = self.jobs[output.job]
-            del outputs[output][held.piece.index]
-            if not outputs[output]:
-                del outputs[output]
-            if not outputs:
-                del self.jobs[output.job]
-            self.used_mb -= held.piece.size_mb
+            piece = held.piece
+            outputs = self.jobs[piece.output.job]
+            siblings = outputs[piece.output]
+            del siblings[piece.index]
+            if not siblings:
+                del outputs[piece.output]
+                if not outputs:
+                    del self.jobs[piece.output.job]
+            self.used_mb -= piece.size_mb
             self._disk.delete(PIECES, held.key)
 
     def _index(self, held: Held) -> None:
@@ -191,8 +190,13 @@ class Store:
 
     def _log(self, event: str, pieces: Sequence[Held], **more: object) -> None:
         """One line for each run of neighbouring pieces."""
-        runs = groupby(enumerate(pieces), lambda p: (p[1].piece.output, p[1].piece.index - p[0]))
-        for (output, _), run in runs:
-            first, *rest = (held.piece for _, held in run)
-            size_mb = first.size_mb
-            log_span(self._host, event, output, first.index * size_mb, (1 + len(rest)) * size_mb, **more)
+        runs: list[list[Piece]] = []
+        for held in pieces:
+            piece = held.piece
+            if runs and runs[-1][-1].index + 1 == piece.index and runs[-1][-1].output == piece.output:
+                runs[-1].append(piece)
+            else:
+                runs.append([piece])
+        for run in runs:
+            first, size_mb = run[0], run[0].size_mb
+            log_span(self._host, event, first.output, first.index * size_mb, len(run) * size_mb, **more)

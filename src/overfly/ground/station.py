@@ -88,7 +88,7 @@ class StationCore(Agent):
             case Want():
                 self._hand_out(note)
             case Resend():
-                self._forward(list(self.store.of_job(note.job)))
+                self._forward(self.store.of_job(note.job))
                 self._mention(note.job)
             case Ended():
                 spawn(self._let_go(note))

@@ -8,7 +8,7 @@ from overfly.model.fleet import GROUND
 from overfly.model.job import Job
 
 
-class Output(Struct, frozen=True, array_like=True, order=True, gc=False):
+class Output(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
     """The result of one execution. `attempt` is the revision of the plan that first ordered it."""
 
     job: str

@@ -1,5 +1,7 @@
 """What a satellite remembers of one job. None of it is on disk: after a restart the ground says it again."""
 
+import math
+from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
 from overfly.model.messages import Detour, DetourKey, Order, StepError
@@ -15,7 +17,9 @@ class Assignment:
     saved: set[Output] = field(default_factory=set)
     dropped: set[Output] = field(default_factory=set)
     launched: set[Shipment] = field(default_factory=set)
-    to_ship: list[Shipment] = field(default_factory=list)
+    to_ship: dict[Output, list[Shipment]] = field(default_factory=dict)
+    ship_by_s: float = math.inf
+    """The first slot of any of those."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
     errors: list[StepError] = field(default_factory=list)
     troubled: bool = False
@@ -29,6 +33,31 @@ class Assignment:
         return [
             task for task in self.tasks if task.output not in self.made and task.output not in self.dropped
         ]
+
+    def expect(self, shipments: Iterable[Shipment]) -> None:
+        """Make these the shipments that wait for their pieces, but for any that has left already."""
+        self.to_ship = {}
+        for shipment in shipments:
+            if shipment not in self.launched:
+                self.to_ship.setdefault(shipment.output, []).append(shipment)
+        self._find_first_slot()
+
+    def launch(self, output: Output, pieces: Set[int]) -> list[Shipment]:
+        """The shipments that can leave, now that these pieces are here."""
+        ready: list[Shipment] = []
+        waiting: list[Shipment] = []
+        for shipment in self.to_ship.pop(output):
+            (ready if pieces >= set(shipment.pieces) else waiting).append(shipment)
+        if waiting:
+            self.to_ship[output] = waiting
+        if ready:
+            self.launched.update(ready)
+            self._find_first_slot()
+        return ready
+
+    def _find_first_slot(self) -> None:
+        slots_s = (shipment.route[0].start_s for waiting in self.to_ship.values() for shipment in waiting)
+        self.ship_by_s = min(slots_s, default=math.inf)
 
     def unneeded(self) -> list[Output]:
         """Outputs made here whose every reader is saved, or is itself unneeded, and that are not shipped."""

@@ -100,15 +100,13 @@ class SatelliteCore(Agent):
         assignment.order = order
         self.custody.doubt(order.blamed)
         assignment.dropped.update(task.output for task in order.tasks if task.issued_s < self.boot_s)
-        assignment.to_ship = [
-            s for s in order.shipments if s.issued_s >= self.boot_s and s not in assignment.launched
-        ]
+        assignment.expect(s for s in order.shipments if s.issued_s >= self.boot_s)
         wanted = {(s.output, i, s.route) for s in order.shipments for i in s.pieces}
         self.custody.recall(
             order.job, lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route) not in wanted
         )
         self._assign(order.job, assignment.to_run())
-        self._ship(assignment)
+        self._ship(assignment, *assignment.to_ship)
 
     def _assign(self, job: str, tasks: list[Task]) -> None:
         self._camera.assign(job, [task for task in tasks if task.target is not None])
@@ -177,7 +175,7 @@ class SatelliteCore(Agent):
         output = task.output
         if (self._processor if task.target is None else self._camera).is_idle_for(output.job):
             self._tell(output.job)
-        self._ship(assignment)
+        self._ship(assignment, output)
         self._processor.advance()
 
     def drop(self, task: Task, kind: str, detail: str = "") -> None:
@@ -201,17 +199,15 @@ class SatelliteCore(Agent):
 
     # Pieces
 
-    def _ship(self, assignment: Assignment) -> None:
+    def _ship(self, assignment: Assignment, *outputs: Output) -> None:
         consignments: list[tuple[Held, Waybill]] = []
-        shipments, assignment.to_ship = assignment.to_ship, []
-        for shipment in shipments:
-            here = self.store.pieces(shipment.output)
-            if all(i in here and here[i].resting for i in shipment.pieces):
-                assignment.launched.add(shipment)
-                consignments += [(here[i], self._waybill(shipment)) for i in shipment.pieces]
-            else:
-                assignment.to_ship.append(shipment)
-        self.custody.ship(consignments)
+        for output in outputs:
+            if output in assignment.to_ship and (resting := self.store.resting(output)):
+                here = self.store.pieces(output)
+                for shipment in assignment.launch(output, resting):
+                    consignments += [(here[i], self._waybill(shipment)) for i in shipment.pieces]
+        if consignments:
+            self.custody.ship(consignments)
 
     def _waybill(self, shipment: Shipment) -> Waybill:
         destination = GROUND if self.fleet.is_station(shipment.destination) else shipment.destination
@@ -248,7 +244,7 @@ class SatelliteCore(Agent):
         return job not in self._ended_s
 
     def arrived(self, held: Held) -> None:
-        self._ship(self._assignment(held.piece.output.job))
+        self._ship(self._assignment(held.piece.output.job), held.piece.output)
         self._processor.advance()
 
     def saved(self, output: Output) -> None:
@@ -257,8 +253,8 @@ class SatelliteCore(Agent):
         running = self._processor.running
         in_use = running.task.inputs if running else ()
         for unneeded in assignment.unneeded():
-            if unneeded not in in_use:
-                self.store.release(self.store.pieces(unneeded).values())
+            if unneeded not in in_use and (pieces := self.store.pieces(unneeded)):
+                self.store.release(pieces.values())
         if output.attempt > 1:
             self._tell(output.job)
 
@@ -307,12 +303,13 @@ class SatelliteCore(Agent):
             self.host.at(self.host.now() + GATHER_NEWS_S, self._write)
 
     def _write(self) -> None:
-        reports = tuple(self._report(job) for job in self._news)
+        overdue = self._overdue()
+        reports = tuple(self._report(job, overdue=job in overdue) for job in self._news)
         bulletin = Bulletin(self.host.name, self.boot_s, self.host.now(), reports, tuple(self._silences))
         self._writing, self._news, self._silences = False, {}, []
         self.post.send(GROUND, self._seals.seal(self.host.name, bulletin))
 
-    def _report(self, job: str) -> Report:
+    def _report(self, job: str, *, overdue: bool) -> Report:
         assignment = self._assignment(job)
         assignment.mentioned_s = self.host.now()
         soon_s = self.host.now() + ON_TIME_S
@@ -323,7 +320,7 @@ class SatelliteCore(Agent):
         return Report(
             job,
             revision=assignment.order.revision if assignment.order else 0,
-            on_plan=not (assignment.troubled or assignment.dropped or self._is_overdue(job, assignment)),
+            on_plan=not (assignment.troubled or assignment.dropped or overdue),
             held=self.store.holdings(job),
             runs=tuple(runs),
             saved=tuple(sorted(assignment.saved)),
@@ -332,9 +329,11 @@ class SatelliteCore(Agent):
             errors=tuple(assignment.errors),
         )
 
-    def _is_overdue(self, job: str, assignment: Assignment) -> bool:
-        first_slot_s = min((s.route[0].start_s for s in assignment.to_ship), default=math.inf)
-        return self.host.now() > first_slot_s + ON_TIME_S or bool(self._processor.late(job))
+    def _overdue(self) -> set[str]:
+        """The jobs with a step or a shipment that has missed its slot."""
+        now_s = self.host.now()
+        unshipped = {job for job, a in self._assignments.items() if now_s > a.ship_by_s + ON_TIME_S}
+        return unshipped | self._processor.late_jobs()
 
     def _sweep(self, count: int) -> None:
         """Whatever a lost letter or a sleep has left undone is picked up here."""
@@ -343,16 +342,16 @@ class SatelliteCore(Agent):
         if count % SWEEPS_PER_SCRUB == 0:
             self.store.scrub()
             self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
+        overdue = self._overdue()
         for job in self.jobs():
             assignment = self._assignment(job)
-            held = next(self.store.of_job(job), None)
-            dated = assignment.order or (held.piece if held else None)
+            dated = assignment.order or next((held.piece for held in self.store.of_job(job)), None)
             if dated is None and job not in self._news:
                 del self._assignments[job]
                 self.custody.forget(job)
             elif dated is not None and now_s > dated.expires_s:
                 self._end(job)
-            elif now_s - assignment.mentioned_s > REMIND_S or self._is_overdue(job, assignment):
+            elif now_s - assignment.mentioned_s > REMIND_S or job in overdue:
                 self._tell(job)
         self.post.review()
         self.custody.review()

@@ -79,9 +79,9 @@ class Unit:
     def is_idle_for(self, job: str) -> bool:
         return all(output.job != job for output in self.pending)
 
-    def late(self, job: str) -> list[Task]:
+    def late_jobs(self) -> set[str]:
         now_s = self._host.now()
-        return [t for t in self.pending.values() if t.output.job == job and now_s > t.start_s + ON_TIME_S]
+        return {task.output.job for task in self.pending.values() if now_s > task.start_s + ON_TIME_S}
 
     def advance(self) -> None:
         if self.running is not None or not self.pending:

@@ -113,6 +113,7 @@ class Air:
         near.carrying = near.far.carrying = False
         for end in (near, near.far):
             end.machine.call(partial(self._tell_down, end, broken=False))
+        del near.far.far  # or the pair would wait for the garbage collector
 
     def _sever(self, near: End, notice_s: float) -> None:
         if near.carrying:

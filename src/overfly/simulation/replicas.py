@@ -4,18 +4,16 @@ A plan follows from the request and the bookings made before it, and from nothin
 result with any number of processes.
 """
 
-import gc
-import multiprocessing
-import signal
 import time
 from collections.abc import Callable
-from multiprocessing.connection import Connection
+from functools import partial
 from typing import Literal, NamedTuple, Protocol
 
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
+from overfly.simulation.aide import Aide
 
 
 class Change(NamedTuple):
@@ -59,65 +57,28 @@ class InlineReplicas:
 
 
 class ForkedReplicas:
-    """Requests go to the processes in turn. Each is sent nothing while it works, so no pipe can fill both ways."""
+    """Requests go to the processes in turn, each with the changes that it has not had yet."""
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan, processes: int) -> None:
-        self._workers: list[_Worker] = []
-        for _ in range(processes):
-            self._workers.append(_Worker(InlineReplicas(fleet, contacts), self._workers))
+        answer = partial(_catch_up_and_plan, InlineReplicas(fleet, contacts))
+        self._workers = [(Aide(answer), list[Change]()) for _ in range(processes)]
 
     def change(self, change: Change) -> None:
-        for worker in self._workers:
-            worker.changes.append(change)
+        for _, changes in self._workers:
+            changes.append(change)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        self._workers.append(self._workers.pop(0))
-        return self._workers[-1].start(site, request)
+        aide, changes = self._workers.pop(0)
+        self._workers.append((aide, []))
+        return aide.ask((changes, site, request))
 
     def close(self) -> None:
-        for worker in self._workers:
-            worker.process.kill()
-            worker.process.join()
-            worker.line.close()
+        for aide, _ in self._workers:
+            aide.close()
 
 
-class _Worker:
-    def __init__(self, replicas: InlineReplicas, elders: list["_Worker"]) -> None:
-        self.changes: list[Change] = []
-        self.line, theirs = multiprocessing.Pipe()
-        inherited = [self.line, *(worker.line for worker in elders)]
-        context = multiprocessing.get_context("fork")
-        self.process = context.Process(target=_work, args=(replicas, theirs, inherited), daemon=True)
-        self.process.start()
-        theirs.close()
-        self._collect: Callable[[], object] = lambda: None
-
-    def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        self._collect()
-        self.line.send((self.changes, site, request))
-        self.changes = []
-        results: list[Result] = []
-
-        def collect() -> Result:
-            if not results:
-                results.append(self.line.recv())
-            return results[0]
-
-        self._collect = collect
-        return collect
-
-
-def _work(replicas: InlineReplicas, line: Connection, inherited: list[Connection]) -> None:
-    """Until the line closes, which it does however the simulation ends."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    gc.freeze()
-    for other in inherited:
-        other.close()
-    try:
-        while True:
-            changes, site, request = line.recv()
-            for change in changes:
-                replicas.change(change)
-            line.send(replicas.start(site, request)())
-    except (EOFError, ConnectionError):
-        return
+def _catch_up_and_plan(replicas: InlineReplicas, errand: tuple[list[Change], str, PlanRequest]) -> Result:
+    changes, site, request = errand
+    for change in changes:
+        replicas.change(change)
+    return replicas.start(site, request)()

@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -15,6 +16,7 @@ from overfly.imaging.imager import check_ops
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
+from overfly.simulation.aide import Aide
 from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.replicas import ForkedReplicas
@@ -28,6 +30,7 @@ from overfly.traffic.workload import read_workload
 
 STRIDE_S = 120
 LONGEST_TAIL_S = 12 * 3600
+CONTACTS_AHEAD_S = 3 * 3600
 MOST_PLANNING_PROCESSES = 4
 """These keep up with the one process that runs every node."""
 
@@ -37,7 +40,7 @@ def simulate(scenario: Scenario, seed: int, on_pulse: Callable[[Pulse], None] = 
         contacts = ContactPlan(load_fleet(scenario.fleet_path), Path(cache))
         simulation = Simulation(scenario, seed, contacts=contacts)
         timeline = simulation.world.timeline
-        with _planning_aside(simulation.world):
+        with _on_other_cores(simulation):
             simulation.start()
             while timeline.now_s < simulation.limit_s and not simulation.settled:
                 timeline.run_until(timeline.now_s + STRIDE_S)
@@ -46,16 +49,28 @@ def simulate(scenario: Scenario, seed: int, on_pulse: Callable[[Pulse], None] = 
 
 
 @contextmanager
-def _planning_aside(world: World) -> Iterator[None]:
-    """Plans are worked out on other cores, where there are some and processes can be forked."""
+def _on_other_cores(simulation: "Simulation") -> Iterator[None]:
+    """Contacts and plans are worked out on other cores, where there are some and processes can be forked."""
     spare_cores = len(os.sched_getaffinity(0)) - 1 if sys.platform == "linux" else 0
     if not spare_cores:
         yield
         return
     warm_up()
+    world = simulation.world
     processes = min(spare_cores, workers_wanted(world.fleet), MOST_PLANNING_PROCESSES)
-    with closing(ForkedReplicas(world.fleet, world.contacts, processes)) as world.replicas:
+    with (
+        closing(Aide(partial(_plan_contacts, world.contacts))) as almanac,
+        closing(ForkedReplicas(world.fleet, world.contacts, processes)) as world.replicas,
+    ):
+        almanac.ask(simulation.last_submission_s + CONTACTS_AHEAD_S)
         yield
+
+
+def _plan_contacts(contacts: ContactPlan, until_s: float) -> None:
+    """Into the cache, where the other processes then find them."""
+    at_s = 0.0
+    while at_s < until_s:
+        at_s = contacts.near(at_s).renew_s
 
 
 class Simulation:
@@ -79,7 +94,8 @@ class Simulation:
         self.analysts = Analysts(
             world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products
         )
-        self.limit_s = (workload[-1].at_s if workload else 0) + LONGEST_TAIL_S
+        self.last_submission_s = workload[-1].at_s if workload else 0
+        self.limit_s = self.last_submission_s + LONGEST_TAIL_S
 
     def start(self) -> None:
         self.world.start()

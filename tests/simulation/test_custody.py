@@ -6,7 +6,7 @@ import pytest
 
 from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, Parcel, Waybill
-from overfly.model.messages import Dispatch, Order, encode
+from overfly.model.messages import Dispatch, Holding, Order, encode
 from overfly.model.plan import Hop, Output
 from tests.simulation.stage import Stage, chain
 
@@ -56,3 +56,20 @@ def test_a_relay_keeps_its_copy_once_the_ground_has_blamed_the_anchor(
     relay.read_letter(encode(Dispatch(Order("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s}))))
     relay.receive(onward.peer, CustodySignal(accepted=(sent[-1].sequence,)))
     assert bool(relay.store.pieces(piece.output)) == keeps
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_a_spare_goes_to_a_neighbour_that_was_silent_only_if_it_is_back(
+    tmp_path: Path, is_back: bool
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="tight")
+    stage.run(100)
+    core, output = stage.world.machines["s-000"].core, Output("x", "cap", 1)
+    contact = next(contact for contact in core.links.up.values() if contact.peer.startswith("s-"))
+    core.links.silent_s = dict.fromkeys(stage.world.fleet.names, 100.0)
+    stage.run(1)
+    if is_back:
+        core.links.opened(contact)
+    (held,) = core.store.add(cut(output, b"1", 1, 10, {"cap": 1}, 9000), "s-001")
+    core.read_letter(encode(Dispatch(spare=(Holding(output, (0,)),))))
+    assert [waybill.destination for waybill in held.waybills] == [contact.peer] * is_back

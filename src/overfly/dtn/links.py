@@ -23,9 +23,11 @@ class Links:
         self.up: dict[str, Contact] = {}
         self.silent_s: dict[str, float] = {}
         """When each peer was last found silent."""
+        self._opened_s: dict[str, float] = {}
 
     def opened(self, contact: Contact) -> None:
         self.up[contact.peer] = contact
+        self._opened_s[contact.peer] = self._host.now()
 
     def closed(self, contact: Contact, *, broken: bool) -> None:
         if self.up.get(contact.peer) == contact:
@@ -33,6 +35,10 @@ class Links:
         self._last[contact.peer] = contact
         if broken:
             self.silent_s[contact.peer] = self._host.now()
+
+    def is_still_silent(self, peer: str, since_s: float) -> bool:
+        """Whether it was found silent since then, and no contact with it has come up after that."""
+        return self.silent_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))
 
     def is_open(self, hop: Hop) -> bool:
         contact = self.up.get(hop.to)

@@ -226,10 +226,7 @@ class SatelliteCore(Agent):
         ]
         for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S):
             peer, opens_s = contact.peer, contact.start_s
-            if (
-                self.fleet.is_station(peer)
-                or self.links.silent_s.get(peer, -math.inf) > now_s - SPARE_WITHIN_S
-            ):
+            if self.fleet.is_station(peer) or self.links.is_still_silent(peer, now_s - SPARE_WITHIN_S):
                 continue
             room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) / 2
             route = (Hop(peer, opens_s, opens_s, contact.end_s),)

@@ -35,6 +35,13 @@ def diamond(key: str = "a") -> Json:
     return job(key, ("cap", "capture"), *sides, ("join", "mosaic", "left", "right"))
 
 
+def slow_join() -> Json:
+    """Its first capture waits long for the second."""
+    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"))
+    waits["steps"][1] |= {"lat": 5, "lon": 160, "min_sun_elevation_deg": 60}
+    return waits | {"deadline_s": 30000}
+
+
 class Stage(Trial):
     def __init__(self, folder: Path, *jobs: Json, shape: str = "five-sites", gap_s: float = 0) -> None:
         super().__init__(

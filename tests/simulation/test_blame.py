@@ -4,24 +4,30 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.control import repair
+from overfly.ground.control import booking, repair
 from overfly.ground.control.leader import Leader
 from overfly.model.messages import Bulletin, Detour, Report, Silence
 from overfly.model.plan import PlanRequest
 from overfly.simulation.planners import TimedPlanners
-from tests.simulation.stage import Stage, chain, job
+from tests.simulation.stage import Stage, chain, slow_join
 
 
 def leader_of(stage: Stage) -> Leader:
     return stage.world.machines[stage.leader()].core.leader
 
 
-def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    requests: list[PlanRequest] = []
+@pytest.fixture
+def requests(monkeypatch: pytest.MonkeyPatch) -> list[PlanRequest]:
+    """All that the planners are asked."""
+    asked: list[PlanRequest] = []
     plan = TimedPlanners.plan
-    monkeypatch.setattr(TimedPlanners, "plan", lambda self, r: requests.append(r) or plan(self, r))
+    monkeypatch.setattr(TimedPlanners, "plan", lambda self, r: asked.append(r) or plan(self, r))
+    return asked
+
+
+def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
+    tmp_path: Path, requests: list[PlanRequest]
+) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("captured")
     shipment = stage.plan("a").shipments[0]
@@ -91,11 +97,31 @@ def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(repair, "MOST_RERUNS", -1)
-    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"))
-    waits["steps"][1] |= {"lat": 5, "lon": 160, "min_sun_elevation_deg": 60}  # It holds the join up.
-    stage = Stage(tmp_path, waits | {"deadline_s": 30000})
+    stage = Stage(tmp_path, slow_join())
     maker = stage.until("saved")
     stage.run(600)
     stage.strike("dropout", *stage.holders("a", maker["step"]) - {maker["node"]})
     stage.until("failure", kind="copy_lost")
     assert stage.until("replanned")
+
+
+def test_a_saved_attempt_that_was_given_up_for_lost_gets_its_second_copy(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, slow_join())
+    saved = stage.until("saved")
+    stage.strike("dropout", saved["node"])  # So soon that the ground takes the copy not to have left.
+    figures = stage.keeps_every_promise().figures
+    assert stage.record("a").delivery.attempts[saved["step"]] > 1
+    assert figures["second_copies_remade"] == 1
+
+
+@pytest.mark.parametrize("behind", [False, True])
+def test_good_news_takes_no_planner_while_they_are_behind(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, requests: list[PlanRequest], behind: bool
+) -> None:
+    if behind:
+        monkeypatch.setattr(booking, "BEHIND_PER_WORKER", -1)
+    stage = Stage(tmp_path, slow_join())
+    stage.strike("blackout", stage.until("captured")["node"], for_s=900)
+    stage.keeps_every_promise()
+    assert stage.all("replanned")
+    assert any(request.afresh for request in requests) != behind

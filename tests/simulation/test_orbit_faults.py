@@ -7,7 +7,7 @@ import pytest
 from overfly.ground.control.repair import MOST_RERUNS
 from overfly.satellite.payload import Camera
 from overfly.traffic.faults import Fault
-from tests.simulation.stage import Stage, chain, diamond, job
+from tests.simulation.stage import Stage, chain, diamond, job, slow_join
 
 
 def test_a_missed_window_costs_no_rerun_and_touches_no_other_job(tmp_path: Path) -> None:
@@ -85,9 +85,7 @@ def test_a_corrupt_piece_is_never_used(tmp_path: Path) -> None:
 
 
 def test_a_second_copy_is_made_again(tmp_path: Path) -> None:
-    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"))
-    waits["steps"][1] |= {"lat": 5, "lon": 160, "min_sun_elevation_deg": 60}  # It holds the join up.
-    stage = Stage(tmp_path, waits | {"deadline_s": 30000})
+    stage = Stage(tmp_path, slow_join())
     maker = stage.until("saved")
     stage.run(600)
     stage.strike("dropout", *stage.holders("a", maker["step"]) - {maker["node"]})

@@ -27,6 +27,8 @@ _HANDICAP_WALL_S = (0.0, 0.25, 1.0, 3.0)
 LEAST_AT_ONCE = 4
 """With fewer workers than this, a request waits at them for less than it takes to go stale."""
 SATELLITES_PER_WORKER = 150
+BEHIND_PER_WORKER = 4
+"""One node's loss or return queues about this many requests at once."""
 MOST_QUEUED = 2000
 MOST_QUOTING = 2
 """Under way or queued, so that dry runs can never take all the planners from real jobs."""
@@ -61,6 +63,10 @@ class Booker:
     def close(self) -> None:
         """The workers belong to the next term now."""
         self._open = False
+
+    @property
+    def is_behind(self) -> bool:
+        return len(self._queue) > BEHIND_PER_WORKER * max(LEAST_AT_ONCE, self._host.planners.workers)
 
     def load(self, contacts: ContactPlan) -> Load:
         return load_of(self._fleet, contacts, self._ledger, self._host.now())

@@ -83,7 +83,7 @@ class Case:
         if not self.record.ended:
             self._issue(inherited=inherited)
             if inherited:
-                self._repairer.inherited(self.record)
+                self._repairer.inherited()
         while not self.record.ended and self._office.in_term:
             wakeup = self._wakeup = Future()
             await self._tend()

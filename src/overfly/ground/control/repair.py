@@ -2,7 +2,7 @@
 
 A repair never waits for a lost node. But most come back within minutes, with what they held, and by then the
 repair may have cost half an hour. So good news is a reason to plan again too, and that plan is taken only if it
-is clearly sooner.
+is clearly sooner. Most such tries gain nothing, so they are put off while the planners are behind.
 
 A planned outage is met the same way, but ahead of time: the job is repaired as if the node were sure to go down.
 """
@@ -69,20 +69,22 @@ class Repairer:
         """The last plan whose captures a repair gave up for lost."""
         self._replaced: set[Output] = set()
         self._superseded: set[Output] = set()
+        self._stuck = False
+        """The last search for a repair found none."""
         self._hopeful = False
         self._in_doubt = False
         self.look_ahead(first)
 
-    def inherited(self, record: JobRecord) -> None:
+    def inherited(self) -> None:
         self._in_doubt = True
-        if record.setback:
-            self._spares.troubled(self._host.now())
 
     def reported(self, bulletin: Bulletin, report: Report, plan: Plan) -> None:
         # What an earlier leader replaced is known only from those who still hold it.
         held = {holding.output for holding in report.held} - self._superseded
         self._replaced |= held.difference(task.output for task in plan.tasks)
-        if spare := self._spares.wanted(bulletin.node, report, plan, self._host.now()):
+        unplanned = held if self._stuck else self._replaced
+        holdings = (holding for holding in report.held if holding.output in unplanned)
+        if spare := self._spares.wanted(bulletin.node, holdings, self._host.now()):
             self._office.courier.send(bulletin.node, Dispatch(spare=spare))
         if not report.on_plan:
             self._in_doubt = True
@@ -116,7 +118,8 @@ class Repairer:
                 return moved
             if self._host.now() >= live.plan.delivery_s + OVERDUE_S:
                 self._rest(BETWEEN_REPAIRS_S)
-            return await self._improve(record, live) if self._hopeful else None
+            may_improve = self._hopeful and not self._office.booker.is_behind
+            return await self._improve(record, live) if may_improve else None
         except Unavailable:
             self._rest(BETWEEN_REPAIRS_S, then_review=True)
             return None
@@ -146,7 +149,6 @@ class Repairer:
         return f"{kind} about {nodes}, logged by {self._host.name} at {self._host.now():.0f} s"
 
     async def _mend(self, record: JobRecord, live: Live, belief: Belief) -> Revision | GivenUp | None:
-        self._spares.troubled(self._host.now())
         delayed, troubled = belief.is_delayed, self.troubled(record, live)
         self.about = sorted(belief.blamed | (belief.suspects & troubled) or troubled or belief.suspects)
         cause: Cause = "plan_broken" if delayed else "copy_lost"
@@ -155,7 +157,7 @@ class Repairer:
             return GivenUp(f"given up after {live.reruns} repairs that ran a step again")
         request = partial(self._request, record, live, live.plan, afresh=False)
         plan = await self._office.booker.obtain(REPAIR, request)
-        self._spares.unplanned = isinstance(plan, Refusal)
+        self._stuck = isinstance(plan, Refusal)
         if not isinstance(plan, Refusal):
             self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
             return self._revise(live, plan, cause, setback)

@@ -25,3 +25,26 @@ from where the piece was going. `journal/repair.md` has what that costs.
   transit, so the late confirmation frees nothing.
 - A relay that has found the anchor silent must not count it. It forgets that in a reboot, so it also keeps every
   piece whose shipment was planned before it started.
+
+## Outputs that lost every copy
+
+The main job on real processes lost 5 saved outputs. That record was not kept, so we traced the same day simulated, at
+`1554bce`. It lost one. No relay had let go: both holders were erased, 33 minutes apart. But the second copy should have been
+made in that time. The maker died 3 s after the save, the ground took the last piece not to have left, and ordered a new
+capture. The old attempt was still needed, and got a spare only in a job that had been stalled for 90 minutes.
+
+| saved outputs left with one holder by a loss | count | median, min | longest | in all |
+|---|---|---|---|---|
+| copied again | 369 | 10 | 29 | 3,774 |
+| not needed for long enough to be | 112 | 5 | 21 | 585 |
+| replaced by a repair, and never copied again | 8 | 23 | 40 | 193 |
+
+That is 76 hours with one holder, and 1.25% of satellites are erased each hour. So one loss a day is to be expected, and
+tiles that share their two holders go together. No product lost its last copy on the way down.
+
+Two holes were closed. A replaced attempt now gets its spare as soon as its holder reports it, which also did away with the
+notion of a stalled job; 3,000 seeds of the swarm held. And a job that had used up its budget of repairs got no second copies
+at all, which we found by reading.
+
+Spares themselves stay. A plan holds one attempt of each step, so the planner cannot guard a replaced one, nor anything
+while it finds no plan. Superseding an attempt sooner is not allowed: its successor must be saved first.

@@ -40,18 +40,28 @@ def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
     assert relay in requests[-1].avoid
 
 
-def test_a_missed_look_names_the_relay_that_held_the_order_up(tmp_path: Path) -> None:
+def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
-    camera = stage.plan("a").tasks[0]
-    station, now_s = stage.plan("a").orders[camera.node].station, stage.now_s
-    other = next(s.name for s in stage.world.fleet.satellites if s.name not in stage.plan("a").nodes())
-    leader = leader_of(stage)
-    leader._read(Bulletin(other, 0, now_s, (), (Silence(station, now_s),)))
-    leader._read(
-        Bulletin(camera.node, 0, now_s, (Report("a", 1, False, (), (), (), (camera.output,), (), ()),), ())
-    )
-    assert station in stage.until("replanned")["about"]
+    capture = stage.plan("a").tasks[0]
+    way = stage.plan("a").orders[capture.node]
+    report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
+    leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
+    assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
+
+
+def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("captured")
+    plan = stage.plan("a")
+    route = {hop.to for hop in plan.shipments[0].route}
+    bystander = plan.orders[plan.tasks[0].node].station
+    leader_of(stage).office.health.accuse(bystander, Silence(bystander, stage.now_s))
+    relay = stage.world.machines[plan.shipments[0].route[0].to].core
+    relay.custody._move = lambda _: None  # It sits on what it is given, and says nothing.
+    about = stage.until("replanned")["about"]
+    assert route <= set(about)
+    assert bystander not in about
 
 
 def test_nothing_new_is_planned_over_a_window_that_was_cut(tmp_path: Path) -> None:

@@ -50,9 +50,7 @@ class Belief:
         self._waiting: set[str] = set()
         self._shipments: list[Shipment] = []
         self.blamed: set[str] = set()
-        """Nodes that are known to have broken the plan."""
-        self.suspects = set(news.missed)
-        """Nodes on a part of the plan that broke for no known reason."""
+        """Nodes that are known to have broken the plan, and all those on a part that broke for no known reason."""
         self._follow_timetable()
 
     @property
@@ -116,15 +114,15 @@ class Belief:
             restarted = self._health.boot_s(node) > task.issued_s
             if output in self._news.dropped or restarted or self._health.down.get(node, math.inf) < end_s:
                 self.blamed.add(node)
-                if output in self._news.dropped and (way := self._plan.orders.get(node)):
+                if output in self._news.dropped and not restarted and (way := self._plan.orders.get(node)):
                     # The order may have come late.
-                    self.suspects.update((way.station, *(hop.to for hop in way.route)))
+                    self.blamed.update((way.station, *(hop.to for hop in way.route)))
                 return
             if output not in self._news.ends_s:
                 missed = heard is not None and heard.at_s > task.start_s + ON_TIME_S
                 if missed or not all(self._is_whole(source, node, task.start_s) for source in task.inputs):
                     if missed:
-                        self.suspects.add(node)
+                        self.blamed.add(node)
                     if task.target is None and node not in self._health.down:
                         self._waiting.add(output.step)
                     return
@@ -151,7 +149,7 @@ class Belief:
                 continue
             due_s = max(shipment.arrival_s + ON_TIME_S, shipment.needed_s)
             if on_its_way and not self._expect(output, (piece,), destination, shipment.arrival_s, due_s):
-                self.suspects.update((shipment.source, *(hop.to for hop in shipment.route)))
+                self.blamed.update((shipment.source, *(hop.to for hop in shipment.route)))
                 kept = False
         if kept:
             self._shipments.append(shipment)

@@ -150,7 +150,8 @@ class Repairer:
 
     async def _mend(self, record: JobRecord, live: Live, belief: Belief) -> Revision | GivenUp | None:
         delayed, troubled = belief.is_delayed, self.troubled(record, live)
-        self.about = sorted(belief.blamed | (belief.suspects & troubled) or troubled or belief.suspects)
+        missed = self._news.missed
+        self.about = sorted(belief.blamed | (missed & troubled) or troubled or missed)
         cause: Cause = "plan_broken" if delayed else "copy_lost"
         setback = self.log_failure(cause, self.about, record.key)
         if delayed and live.reruns >= MOST_RERUNS + sum(t.target is not None for t in live.plan.tasks) - 1:

@@ -7,7 +7,7 @@ import pytest
 from overfly.ground.control import booking, repair
 from overfly.ground.control.leader import Leader
 from overfly.model.messages import Bulletin, Detour, Report, Silence
-from overfly.model.plan import PlanRequest
+from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.simulation.planners import TimedPlanners
 from tests.simulation.stage import Stage, chain, slow_join
 
@@ -100,6 +100,24 @@ def test_no_number_of_repairs_that_run_nothing_again_fails_a_job(tmp_path: Path)
         stage.strike("reboot", stage.plan("a").tasks[0].node, for_s=1)
         stage.until("replanned")
     stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"
+
+
+def test_one_search_that_finds_nothing_does_not_fail_a_job_that_is_long_overdue(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
+    stage.until("ordered")
+    obtain, refusals = booking.Booker.obtain, [Refusal("the stores are full")]
+
+    async def refuse_once(booker: booking.Booker, *asked: object, **more: object) -> Plan | Refusal:
+        return refusals.pop() if refusals else await obtain(booker, *asked, **more)
+
+    monkeypatch.setattr(booking.Booker, "obtain", refuse_once)
+    stage.strike("dropout", stage.plan("a").tasks[0].node)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=2 * repair.KEEP_TRYING_S)
+    stage.keeps_every_promise()
+    assert not refusals
     assert stage.record("a").status == "delivered"
 
 

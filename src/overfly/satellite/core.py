@@ -5,7 +5,6 @@ it has run. Across incarnations it refuses any attempt that was first planned be
 earlier incarnation may have run that one.
 """
 
-import math
 from collections.abc import Collection
 
 from msgspec.structs import replace

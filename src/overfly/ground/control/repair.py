@@ -32,7 +32,7 @@ MANY_REVISIONS = 30
 GRACE_S = 4 * 3600
 """A late product is better than none, up to this long after the deadline."""
 KEEP_TRYING_S = 3600
-"""When no repair can be found, lost satellites may yet return: try until this long after the deadline."""
+"""When no repair can be found, satellites may yet return and stores empty: try for this long past the deadline."""
 RETRY_S = 300
 BETWEEN_REPAIRS_S = 45
 OVERDUE_S = 75
@@ -69,8 +69,8 @@ class Repairer:
         """The last plan whose captures a repair gave up for lost."""
         self._replaced: set[Output] = set()
         self._superseded: set[Output] = set()
-        self._stuck = False
-        """The last search for a repair found none."""
+        self._stuck_s = math.inf
+        """Since when no search for a repair has found one."""
         self._hopeful = False
         self._in_doubt = False
         self.look_ahead(first)
@@ -82,7 +82,7 @@ class Repairer:
         # What an earlier leader replaced is known only from those who still hold it.
         held = {holding.output for holding in report.held} - self._superseded
         self._replaced |= held.difference(task.output for task in plan.tasks)
-        unplanned = held if self._stuck else self._replaced
+        unplanned = held if self._stuck_s < math.inf else self._replaced
         holdings = (holding for holding in report.held if holding.output in unplanned)
         if spare := self._spares.wanted(bulletin.node, holdings, self._host.now()):
             self._office.courier.send(bulletin.node, Dispatch(spare=spare))
@@ -114,6 +114,7 @@ class Repairer:
             if belief.is_delayed or belief.lacks_second_copy:
                 self._look_ahead_s = math.inf  # a repair keeps clear of planned outages too
                 return await self._mend(record, live, belief)
+            self._stuck_s = math.inf
             if self._host.now() >= self._look_ahead_s and (moved := await self._move(record, live)):
                 return moved
             if self._host.now() >= live.plan.delivery_s + OVERDUE_S:
@@ -158,11 +159,12 @@ class Repairer:
             return GivenUp(f"given up after {live.reruns} repairs that ran a step again")
         request = partial(self._request, record, live, live.plan, afresh=False)
         plan = await self._office.booker.obtain(REPAIR, request)
-        self._stuck = isinstance(plan, Refusal)
         if not isinstance(plan, Refusal):
+            self._stuck_s = math.inf
             self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
             return self._revise(live, plan, cause, setback)
-        if delayed and self._host.now() > record.due_s + KEEP_TRYING_S:
+        self._stuck_s = min(self._stuck_s, self._host.now())
+        if delayed and self._host.now() > max(record.due_s, self._stuck_s) + KEEP_TRYING_S:
             return GivenUp(f"no new plan could be found ({plan.reason})")
         self._rest(RETRY_S, then_review=True)
         return None

@@ -20,7 +20,8 @@ import uvloop
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.runtime.etcd.member import Member, MemberAddress
+from overfly.runtime.etcd.address import MemberAddress
+from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 
 T = TypeVar("T")

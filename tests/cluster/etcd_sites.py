@@ -19,8 +19,8 @@ from typing import Any, Self
 import msgspec
 import psutil
 
+from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.binary import find_etcd
-from overfly.runtime.etcd.member import MemberAddress
 from tests.cluster.etcd_site import Setup
 
 PATIENCE_S = 120

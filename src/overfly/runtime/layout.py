@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
-from overfly.runtime.etcd.member import MemberAddress
+from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.security.trust import AUTHORITY
 from overfly.traffic.events import EventLog
 

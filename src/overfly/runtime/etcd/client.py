@@ -1,6 +1,6 @@
 """Calls to the local etcd. Any failure is `Unavailable`.
 
-Importing this module loads gRPC, which does not survive a fork: import it only in the site's own process.
+Importing this module loads gRPC, which does not survive a fork: import it only in a site's porter.
 """
 
 import asyncio
@@ -13,7 +13,6 @@ from aetcd import rpc
 from overfly.model.errors import Unavailable
 from overfly.model.ports import Entry
 from overfly.runtime.etcd.labels import label_of, peer_url, site_tag
-from overfly.runtime.etcd.records import Leaderless
 from overfly.runtime.etcd.rules import Change, Seat
 
 _OPTIONS = (
@@ -28,6 +27,10 @@ _OPTIONS = (
 _NEEDS_LEADER = (("hasleader", "true"),)
 _NO_LEADER = "etcdserver: no leader"
 _UPKEEP_TIMEOUT_S = 1.0
+
+
+class Leaderless(Unavailable):
+    """etcd turned the call away without acting on it."""
 
 
 class Client:

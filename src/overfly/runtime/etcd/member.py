@@ -10,13 +10,13 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.address import MemberAddress
+from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.copies import Copies
 from overfly.runtime.etcd.gate import Gate
 from overfly.runtime.etcd.labels import founder_label, fresh_label
@@ -24,11 +24,6 @@ from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_fold
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.rules import Card, Cards, Phase, Position, Seat
 from overfly.runtime.security.identity import Identity
-
-if TYPE_CHECKING:
-    from overfly.runtime.etcd.client import Client
-
-__all__ = ["Member", "MemberAddress"]
 
 STEP_S = 0.05
 WATCH_EVERY_S = 0.1
@@ -151,8 +146,6 @@ class Member:
 
     async def _hold_seat(self, flags: Sequence[str]) -> None:
         """Run etcd until it dies or should stand down."""
-        from overfly.runtime.etcd.client import Client
-
         label = self._card.label
         self._etcd = EtcdProcess(
             self._binary,
@@ -172,7 +165,7 @@ class Member:
             self._etcd.kill()
             await client.close()
 
-    async def _watch(self, etcd: EtcdProcess, client: "Client") -> None:
+    async def _watch(self, etcd: EtcdProcess, client: Client) -> None:
         quorate_s = time.monotonic()
         outlook, since_s = "fine", quorate_s
         while etcd.running:
@@ -210,7 +203,7 @@ class Member:
             self._card = replace(self._card, phase=Phase.LOOKING)
             await asyncio.sleep(FAILED_START_PAUSE_S)
 
-    async def _check(self, client: "Client") -> None:
+    async def _check(self, client: Client) -> None:
         joining = self._card.phase is Phase.JOINING  # Then the call hangs, and should be tried afresh.
         learner, leads = await (client.standing(JOINER_TIMEOUT_S) if joining else client.standing())
         if learner:
@@ -225,7 +218,7 @@ class Member:
             with suppress(Unavailable):  # Such as a learner that lags again. The next check tries anew.
                 await self._mend(client, seats)
 
-    async def _mend(self, client: "Client", seats: tuple[Seat, ...]) -> None:
+    async def _mend(self, client: Client, seats: tuple[Seat, ...]) -> None:
         while change := rules.next_change(seats, self._cards, len(self._sites)):
             # Act only on a card that is newer than the seat, and on a membership that is newer still.
             await self._gate.ask({change.seat.site} & self._gate.cards.keys())

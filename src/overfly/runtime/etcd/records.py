@@ -5,15 +5,13 @@ Reads are retried until the call's time is up. A write is retried only if it is 
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
-
-if TYPE_CHECKING:
-    from overfly.runtime.etcd.client import Client
-    from overfly.runtime.etcd.member import Member
+from overfly.runtime.etcd.client import Client, Leaderless
+from overfly.runtime.etcd.member import Member
 
 T = TypeVar("T")
 
@@ -22,17 +20,13 @@ RETRY_AFTER_S = 0.03
 _PAST_UTF8 = b"\xff"
 
 
-class Leaderless(Unavailable):
-    """etcd turned the call away without acting on it."""
-
-
 class EtcdRecords:
-    def __init__(self, member: "Member") -> None:
+    def __init__(self, member: Member) -> None:
         self._member = member
         self._calls: set[asyncio.Task[None]] = set()
 
     def get(self, key: str) -> Future[Entry | None]:
-        async def read(client: "Client", timeout_s: float) -> Entry | None:
+        async def read(client: Client, timeout_s: float) -> Entry | None:
             return next(iter(await client.read(key.encode(), b"", 1, timeout_s)), None)
 
         return self._start(read, retry_on=Unavailable)
@@ -59,9 +53,7 @@ class EtcdRecords:
         terms = dict(expect), dict(put), tuple(delete)  # The caller may reuse its own before they are sent.
         return self._start(lambda client, left_s: client.commit(*terms, left_s), retry_on=Leaderless)
 
-    def _start(
-        self, call: Callable[["Client", float], Awaitable[T]], retry_on: type[Unavailable]
-    ) -> Future[T]:
+    def _start(self, call: Callable[[Client, float], Awaitable[T]], retry_on: type[Unavailable]) -> Future[T]:
         future: Future[T] = Future()
         loop = asyncio.get_running_loop()
         deadline_s = loop.time() + TIMEOUT_S

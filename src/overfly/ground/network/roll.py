@@ -90,11 +90,16 @@ class Roll:
         return {site: self._boot_s[site] for site in self._keepers if self.hears(site)}
 
     def keepers(self, job: str) -> list[str]:
-        """The keepers that are up, in the job's own order. The first two should hold its product."""
-        return sorted(
-            self.roster(),
-            key=lambda site: (site not in self._sites, hashlib.blake2s(f"{site} {job}".encode()).digest()),
-        )
+        """The keepers that are up, in the job's own order. The first two should hold its product.
+
+        The first site is the last of the sites, since it usually leads, and each piece would hold it up for a sync.
+        """
+
+        def rank(site: str) -> tuple[bool, bool, bytes]:
+            lot = hashlib.blake2s(f"{site} {job}".encode()).digest()
+            return site not in self._sites, site == self._sites[0], lot
+
+        return sorted(self.roster(), key=rank)
 
     def sites_by_leisure(self) -> list[str]:
         """The control sites that are up, with the leader last."""

@@ -1,7 +1,7 @@
 """Records in a dict, that answer on the loop's next turn."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from overfly.model.errors import Unavailable
@@ -18,6 +18,10 @@ class MemoryRecords:
     def get(self, key: str) -> Future[Entry | None]:
         self.reads += 1
         return self._soon(self.entries.get(key))
+
+    def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        self.reads += 1
+        return self._soon([self.entries.get(key) for key in keys])
 
     def commit(self, expect: Mapping[str, int], put: Mapping[str, bytes]) -> Future[int | None]:
         revisions = {key: entry.revision for key, entry in self.entries.items()}

@@ -62,3 +62,18 @@ def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
         uvloop.run(story())
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
+def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock() -> None:
+    async def story(order_guard_s: float) -> tuple[bool, bool]:
+        clock, named, lags = MissionClock(100), [], []
+        settings, report = Settings(order_guard_s=order_guard_s), lambda _, keys: named.append(keys)
+        OverrunWatch(clock, settings, lambda: ["a"], report, lambda: lags.append(1), on_ground=True)
+        clock.run()
+        woken = sleep(clock, 1)
+        time.sleep(0.15)
+        await awaited(woken)
+        return bool(named), bool(lags)
+
+    assert uvloop.run(story(order_guard_s=3600)) == (True, False)
+    assert uvloop.run(story(order_guard_s=8)) == (True, True)

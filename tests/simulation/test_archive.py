@@ -201,18 +201,3 @@ def test_a_story_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path) -
     )
     down = [s for s in story.shipments if stage.world.fleet.is_station(s.route[-1].to)]
     assert sum(s.size_mb for s in down) == pytest.approx(story.record.delivery.size_mb)
-
-
-def test_status_reads_share_round_trips_but_never_one_that_had_begun(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain())
-    stage.until("booked")
-    machine, reads = stage.world.machines["oregon"], []
-    get_many = machine.records.get_many
-    machine.records.get_many = lambda keys: reads.append(stage.now_s) or get_many(keys)
-    first = machine.core.desk.status("a", FOUNDER)
-    stage.world.timeline.run_until(stage.now_s + 0.2)
-    asked_s = stage.now_s
-    others = [machine.core.desk.status(key, FOUNDER) for key in ("a", "b") * 100]
-    stage.run(2)
-    assert len(reads) == 2 and reads[1] >= asked_s
-    assert [answer.result().code for answer in (first, *others)] == [200, *(200, 404) * 100]

@@ -114,7 +114,7 @@ class Desk:
         self, key: str, who: Principal, answer: Callable[[JobRecord], Awaitable[Answer]]
     ) -> Answer:
         try:
-            record = await self._registry.record_soon(key)
+            record = await self._registry.record(key)
         except Unavailable:
             return UNSURE
         return await answer(record) if record and who.may_see(record) else _withheld(key, record)

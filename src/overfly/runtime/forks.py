@@ -7,12 +7,14 @@ import signal
 import sys
 import traceback
 from collections.abc import Callable
+from pathlib import Path
 
 from msgspec import Struct
 
 ALMANAC = "_almanac"
 """The one child of the nursery that is not a node."""
 
+_FAVOURED_NICENESS = -10
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
@@ -43,6 +45,14 @@ def die_with(parent: int) -> None:
 def adopt_orphans() -> None:
     """Grandchildren whose parent dies become this process's children, for it to wait for."""
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def go_first() -> None:
+    """Be given a processor ahead of others, with all later children, if this process is allowed to ask."""
+    with contextlib.suppress(OSError):
+        os.nice(_FAVOURED_NICENESS)
+        # Where Linux shares processors out by session, only the session's niceness counts.
+        Path("/proc/self/autogroup").write_text(str(_FAVOURED_NICENESS))
 
 
 def fork(title: str, main: Callable[[], None]) -> int:

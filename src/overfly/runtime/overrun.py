@@ -3,7 +3,9 @@
 - A node overruns when a timer fires later than the guards allow for. Time for which it was stopped by a
   signal does not count: that is a fault, not a slow host.
 - A hiccup costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for
-  longer, and it goes back up as soon as they keep up. A site with no planner worker to spare lags too.
+  longer, and it goes back up as soon as they keep up.
+- A leader's work comes in bursts, and it has no look to miss. So a station's overrun is reported like any other,
+  but weighs on the clock only if it is longer than the guard on orders. So does a wait that long for a planner.
 """
 
 import math
@@ -39,9 +41,12 @@ class OverrunWatch:
         jobs: Callable[[], Iterable[str]],
         report: Callable[[float, list[str]], None],
         count: Callable[[], None],
+        *,
+        on_ground: bool = False,
     ) -> None:
-        """Every lag is counted. Some are reported, with the jobs that they may have set back."""
+        """Lags are counted for the governor. Some are reported, with the jobs that they may have set back."""
         self._count = count
+        self._uncounted_s = settings.order_guard_s if on_ground else 0.0
         self._clock = clock
         self._tolerance_s = tolerance_s(settings)
         self._jobs = jobs
@@ -55,7 +60,8 @@ class OverrunWatch:
         if due_s <= self._looked_s:
             return
         self._looked_s = now_s
-        self._count()
+        if now_s - due_s > self._uncounted_s:
+            self._count()
         jobs = set(self._jobs())
         if now_s - self._reported_s > REPEAT_S:
             self._reported_s, self._named = now_s, set()

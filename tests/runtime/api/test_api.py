@@ -1,23 +1,25 @@
-"""The API on a real socket, in front of a desk that only says what it was asked."""
+"""The API on a real socket and through the relay, in front of a desk that only says what it was asked."""
 
 import asyncio
+import socket
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import aiohttp
 import uvloop
 
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
-from overfly.runtime.api import make_api, serve
+from overfly.runtime.api import answer_relayed, make_api, make_front, relay_to, serve
 from overfly.runtime.api.replies import BODY_BYTES
 from overfly.runtime.bridge import awaited
 from overfly.runtime.launch.clients import HttpTransport
-from overfly.runtime.layout import lay_out_locally
+from overfly.runtime.layout import LOOPBACK
 from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.tokens import Tokens
 from overfly.traffic.calls import Call
-from tests.fleets import small
 from tests.runtime.memory_records import MemoryRecords
 
 RECORD = JobRecord("k", "delivered", "f", "routine", 0, 10800, 3000)
@@ -40,15 +42,17 @@ class EchoDesk:
 
 def with_api(story: Callable[[EchoDesk, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
     async def main(held: ExitStack) -> None:
-        layout, desk, bugs = lay_out_locally(small(), held), EchoDesk(), []
-        server = serve(
-            make_api(desk, Tokens(MemoryRecords(), "secret"), Rejections(lambda *_, **__: None)),
-            layout.addresses("api")["oregon"],
-            bugs.append,
-        )
+        desk, bugs, records = EchoDesk(), [], MemoryRecords()
+        tokens, path = Tokens(records, "secret"), Path(held.enter_context(TemporaryDirectory())) / "relay"
+        relay = socket.create_server(str(path), family=socket.AF_UNIX)
+        site = await answer_relayed(make_api(desk, tokens), relay, bugs.append)
+        front = make_front(relay_to(path), records, {}.get, tokens, Rejections(lambda *_, **__: None))
+        door = socket.create_server((LOOPBACK, 0))
+        porter = asyncio.create_task(serve(front, door, bugs.append))
         async with aiohttp.ClientSession(headers={"Authorization": "Bearer secret"}) as session:
-            await story(desk, session, layout.urls()["oregon"])
-        server.cancel()
+            await story(desk, session, f"http://{LOOPBACK}:{door.getsockname()[1]}")
+        porter.cancel()
+        site.close()
         assert bugs == []
 
     with ExitStack() as held:

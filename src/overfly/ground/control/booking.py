@@ -50,7 +50,8 @@ class Booker:
         self._outages = outages
         self._stale_s = fleet.settings.order_guard_s / 2
         self._ledger = Ledger(fleet)
-        self._queue: list[tuple[float, int, Future[None]]] = []
+        self._queue: list[tuple[float, int, Future[None], float]] = []
+        """Each with its place, its serial number, and when it came."""
         self._serial = count()
         self._planning = 0
         self._quoting = 0
@@ -67,6 +68,11 @@ class Booker:
     @property
     def is_behind(self) -> bool:
         return len(self._queue) > BEHIND_PER_WORKER * max(LEAST_AT_ONCE, self._host.planners.workers)
+
+    @property
+    def backlog_s(self) -> float:
+        """The longest that a request has been waiting for its turn."""
+        return max((self._host.now() - came_s for *_, came_s in self._queue), default=0.0)
 
     def load(self, contacts: ContactPlan) -> Load:
         return load_of(self._fleet, contacts, self._ledger, self._host.now())
@@ -169,7 +175,7 @@ class Booker:
             turn.fail(Unavailable("too many jobs are waiting to be planned"))
         else:
             place_s = self._host.now() + _HANDICAP_WALL_S[rank] * self._host.speed
-            heapq.heappush(self._queue, (place_s, next(self._serial), turn))
+            heapq.heappush(self._queue, (place_s, next(self._serial), turn, self._host.now()))
         return turn
 
     def _end_turn(self) -> None:

@@ -5,7 +5,7 @@ with no gap, so one number says all that it has. `archivist.py` makes them, and 
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec import Struct, msgpack
 
@@ -95,8 +95,7 @@ class Archive:
             fetching.resolve(None)
 
     def record(self, key: str) -> JobRecord | None:
-        label = self._disk.label(_BY_KEY, key)
-        return _decode_card(label).record if label else None
+        return record_in(self._disk.label, key)
 
     async def story(self, key: str) -> bytes:
         label = self._disk.label(_BY_KEY, key)
@@ -166,6 +165,12 @@ class Archive:
         spine = _Spine(segment.jobs[-1].revision, tuple(filed.record.key for filed in segment.jobs))
         self._disk.put(_SEGMENTS, _name(segment.number), encode(spine), segment.sealed())
         self._disk.sync()
+
+
+def record_in(label_of: Callable[[str, str], bytes | None], key: str) -> JobRecord | None:
+    """From the disk whose labels these are, if the job is archived there."""
+    label = label_of(_BY_KEY, key)
+    return _decode_card(label).record if label else None
 
 
 def _opened(sealed: bytes | None, number: int) -> Segment | None:

@@ -19,23 +19,17 @@ from overfly.ground.records.books import (
     head_of,
     unpack,
 )
-from overfly.model.errors import Unavailable
-from overfly.model.future import Future, spawn
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 from overfly.model.story import Story
 
 MOST_PER_READ = 500
-GATHER_WALL_S = 0.015
-"""The least time between two shared reads. Each is a round of heartbeats, which pass through every site's loop."""
 
 
 class Registry:
     def __init__(self, host: SiteHost, archive: Archive) -> None:
         self._host = host
         self._archive = archive
-        self._gathered: dict[str, Future[JobRecord | None]] = {}
-        self._next_read_s = 0.0
 
     async def record(self, key: str) -> JobRecord | None:
         """None only if it was never admitted. Like every call here, it raises `Unavailable` if it cannot be sure."""
@@ -51,18 +45,6 @@ class Registry:
             found += map(self._record_in, some, entries)
         return found
 
-    def record_soon(self, key: str) -> Future[JobRecord | None]:
-        """As `record`, but callers share a round trip. It starts after the last of them asked, so it is as fresh."""
-        if key in self._gathered:
-            return self._gathered[key]
-        found = self._gathered[key] = Future()
-        if len(self._gathered) == 1:
-            if self._host.now() >= self._next_read_s:
-                self._read_gathered()
-            else:
-                self._host.at(self._next_read_s, self._read_gathered)
-        return found
-
     async def story(self, key: str) -> Story | tuple[JobRecord, Live] | None:
         """The story of a job that has ended, or what the records have of one that has not."""
         head, job, live, story = await self._host.records.get_many([HEAD, JOB + key, LIVE + key, STORY + key])
@@ -75,19 +57,3 @@ class Registry:
 
     def _record_in(self, key: str, entry: Entry | None) -> JobRecord | None:
         return decode_record(entry.value) if entry else self._archive.record(key)
-
-    def _read_gathered(self) -> None:
-        gathered, self._gathered = self._gathered, {}
-        self._next_read_s = self._host.now() + GATHER_WALL_S * self._host.speed
-
-        async def read() -> None:
-            try:
-                records = await self.records(list(gathered))
-            except Unavailable as error:
-                for found in gathered.values():
-                    found.fail(error)
-            else:
-                for found, record in zip(gathered.values(), records, strict=True):
-                    found.resolve(record)
-
-        spawn(read())

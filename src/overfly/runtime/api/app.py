@@ -1,9 +1,11 @@
-"""Puts the routers together, behind the guard.
+"""Puts the API together: the guard and the statuses in a site's porter, and the routers behind them in the site.
 
 - Everything under /v1 needs a bearer token. `holder_of` gives a route the principal that it stands for.
 - An error is JSON with a `reason`. Whatever a client sends gets a 4xx.
 - Routes match the path as it was sent, before percent-decoding, so a key may hold any character.
 """
+
+from collections.abc import Callable
 
 from fastapi import APIRouter, Request, Response
 from fastapi.exceptions import RequestValidationError
@@ -11,19 +13,33 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp
 
 from overfly.ground.desk import Desk
+from overfly.model.job import JobRecord
+from overfly.model.ports import Records
 from overfly.runtime.api.access import guard, token_routes
 from overfly.runtime.api.changes import change_routes
 from overfly.runtime.api.description import described_app
-from overfly.runtime.api.jobs import job_routes, with_quick_status
+from overfly.runtime.api.jobs import job_routes
 from overfly.runtime.api.lists import list_routes
 from overfly.runtime.api.products import product_routes
 from overfly.runtime.api.replies import as_json
 from overfly.runtime.api.stapi import with_stapi
+from overfly.runtime.api.statuses import with_statuses
 from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.tokens import Tokens
 
 
-def make_api(desk: Desk, tokens: Tokens, reject: Rejections, *more: APIRouter) -> ASGIApp:
+def make_front(
+    site: ASGIApp,
+    records: Records,
+    archived: Callable[[str], JobRecord | None],
+    tokens: Tokens,
+    reject: Rejections,
+) -> ASGIApp:
+    """What the porter serves. `site` leads to `make_api`'s."""
+    return guard(with_statuses(site, records, archived), tokens, reject)
+
+
+def make_api(desk: Desk, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     """`more` is for the areas that need something besides the desk."""
     app = described_app()
     for routes in (
@@ -45,4 +61,4 @@ def make_api(desk: Desk, tokens: Tokens, reject: Rejections, *more: APIRouter) -
         faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors())
         return as_json(422, {"reason": "; ".join(faults)})
 
-    return guard(with_quick_status(with_stapi(app, desk), desk), tokens, reject)
+    return with_stapi(app, desk)

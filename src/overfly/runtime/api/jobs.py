@@ -1,8 +1,6 @@
 """The contract's four calls, a dry run, and a job's story."""
 
 from fastapi import APIRouter, Request, Response
-from starlette.exceptions import HTTPException
-from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.ground.desk import Desk
 from overfly.model.errors import Unavailable
@@ -60,19 +58,3 @@ def job_routes(desk: Desk) -> APIRouter:
         return respond(await awaited(desk.cancel(key_in(key), holder_of(request))))
 
     return routes
-
-
-def with_quick_status(app: ASGIApp, desk: Desk) -> ASGIApp:
-    """Most requests ask for a status, and routing one would cost more than answering it."""
-
-    async def route(scope: Scope, receive: Receive, send: Send) -> None:
-        folder, _, segment = scope["path"].rpartition("/")
-        if scope["method"] != "GET" or folder != "/v1/jobs" or not segment:
-            return await app(scope, receive, send)
-        try:
-            key = key_in(segment)
-        except HTTPException:
-            return await app(scope, receive, send)
-        await respond(await awaited(desk.status(key, scope["holder"])))(scope, receive, send)
-
-    return route

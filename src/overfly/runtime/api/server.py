@@ -1,6 +1,5 @@
-"""Serves the API on a site's own event loop."""
+"""Speaks HTTP, on the running loop."""
 
-import asyncio
 import contextlib
 import socket
 from collections.abc import Callable, Iterator
@@ -8,7 +7,6 @@ from collections.abc import Callable, Iterator
 import uvicorn
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.runtime.layout import Address
 from overfly.runtime.security.identity import Identity
 
 
@@ -19,10 +17,10 @@ class _Server(uvicorn.Server):
         yield
 
 
-def serve(
-    api: ASGIApp, address: Address, on_bug: Callable[[Exception], None], identity: Identity | None = None
-) -> asyncio.Task[None]:
-    """Listens at once, and answers on the running loop."""
+async def serve(
+    api: ASGIApp, door: socket.socket, on_bug: Callable[[Exception], None], identity: Identity | None = None
+) -> None:
+    """Until cancelled."""
 
     async def watched(scope: Scope, receive: Receive, send: Send) -> None:
         try:
@@ -43,4 +41,4 @@ def serve(
         timeout_keep_alive=120,
         ssl_context_factory=(lambda *_: identity.for_clients()) if identity else None,
     )
-    return asyncio.create_task(_Server(config).serve([socket.create_server(address, backlog=2048)]))
+    await _Server(config).serve([door])

@@ -4,7 +4,7 @@
 - A blob's file is durable before the row that names it, and is removed only after the row is. Files that no
   row names are what a crash left, and go when the disk is next opened.
 - The database is not locked exclusively, so it can be looked at, and damaged, from outside while its node
-  runs. `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
+  runs. `Onlooker`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
 import os
@@ -125,6 +125,23 @@ class SqliteDisk:
         row = self._db.execute(f"SELECT file {_ONE}", (shelf, key)).fetchone()
         if row and row[0]:
             self._unnamed.append(row[0])
+
+
+class Onlooker:
+    """Reads the synced labels of a disk that another process has open."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._db: sqlite3.Connection | None = None
+
+    def label(self, shelf: str, key: str) -> bytes | None:
+        """None also if the disk is not there yet, or its node is in the way."""
+        try:
+            self._db = self._db or _visit(self._folder)
+            row = self._db.execute(f"SELECT label {_ONE}", (shelf, key)).fetchone()
+        except sqlite3.OperationalError:
+            return None
+        return row[0] if row else None
 
 
 def holds(folder: Path, shelf: str) -> bool:

@@ -72,6 +72,9 @@ def fork_keeper(planner: Planner) -> socket.socket:
 
 
 def _work(planner: Planner, line: socket.socket) -> None:
+    # Linux tends to wake a worker on the site's own processor, which it would then take from the site.
+    with contextlib.suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     line.sendall(frame(str(os.getpid()).encode()))
     stream = line.makefile("rb")
     while message := wait_for_frame(stream):

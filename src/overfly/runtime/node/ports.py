@@ -81,13 +81,6 @@ class ProcessHost:
         finally:
             os._exit(1)
 
-    def on_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        error = context.get("exception")
-        if error is None or isinstance(error, ConnectionError):
-            loop.default_exception_handler(context)
-        else:
-            self.crash(error)
-
 
 class StationProcessHost(ProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
@@ -104,3 +97,14 @@ class SiteProcessHost(StationProcessHost):
     records: Records
     planners: Planners
     """Both are set before the core is made. They log through this host, so they cannot come before it."""
+
+
+def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
+    def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        if error is None or isinstance(error, ConnectionError):
+            loop.default_exception_handler(context)
+        else:
+            crash(error)
+
+    asyncio.get_running_loop().set_exception_handler(handle)

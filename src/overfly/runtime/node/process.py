@@ -5,7 +5,6 @@ how it ends, and what restarts are tested with.
 """
 
 import asyncio
-import importlib
 import socket
 from collections.abc import Coroutine
 from functools import partial
@@ -19,17 +18,18 @@ from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
-from overfly.runtime.api import make_api, serve
+from overfly.runtime.api import answer_relayed, make_api
 from overfly.runtime.api.operators import operator_routes
 from overfly.runtime.bridge import awaited
 from overfly.runtime.clock import hold_sigcont
-from overfly.runtime.etcd.member import Member
-from overfly.runtime.etcd.records import EtcdRecords
+from overfly.runtime.etcd.links import make_socket_folder
+from overfly.runtime.forks import fork, go_first
 from overfly.runtime.layout import Deployment
 from overfly.runtime.metrics import Metrics
+from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, fork_keeper
-from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost
+from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost, crash_on_loop_errors
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
 from overfly.runtime.security.tokens import Tokens
 from overfly.runtime.vitals import Vital, Vitals
@@ -51,10 +51,9 @@ class NodeProcess:
         """`founding` is true on the very first start of a fleet, and never again."""
         hold_sigcont()
         if self._name in self._fleet.sites:
+            go_first()  # Every job waits for a site, which would weigh no more than one satellite.
             keeper = fork_keeper(planner)
-            # gRPC does not survive a fork, and loading it later would stall the loop.
-            importlib.import_module("overfly.runtime.etcd.client")
-            uvloop.run(self._as_site(keeper, founding))
+            uvloop.run(self._as_site(keeper, *self._fork_porter(founding)))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())
         else:
@@ -68,34 +67,39 @@ class NodeProcess:
         host = StationProcessHost(self._deployment, self._name, self._contacts)
         await _or_crash(host, self._live(host, StationCore(host, self._fleet, self._contacts)))
 
-    async def _as_site(self, keeper: socket.socket, founding: bool) -> None:
+    def _fork_porter(self, founding: bool) -> tuple[socket.socket, socket.socket]:
+        """Gives the line to it, and the listener to which it relays requests."""
+        deployment, name = self._deployment, self._name
+        path = make_socket_folder() / "relay"
+        relay = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
+        door = socket.create_server(deployment.layout.addresses("api")[name], backlog=socket.SOMAXCONN)
+        ours, theirs = socket.socketpair()
+
+        def work() -> None:
+            from overfly.runtime.node.porter import be_porter
+
+            uvloop.run(be_porter(deployment, name, theirs, door, path, founding))
+
+        with door, theirs:
+            fork("overfly porter", work)
+        return ours, relay
+
+    async def _as_site(self, keeper: socket.socket, porter: socket.socket, relay: socket.socket) -> None:
         deployment, name = self._deployment, self._name
         host = SiteProcessHost(deployment, name, self._contacts)
-        folder, members = deployment.folders.node(name) / "etcd", deployment.layout.members()
-        member = Member(
-            name,
-            members,
-            folder,
-            deployment.etcd,
-            founding=founding,
-            log=host.log,
-            cut=host.ether.cut,
-            identity=host.identity,
-        )
-        host.records = EtcdRecords(member)
+        host.records = intercom = SitesEnd(*await asyncio.open_unix_connection(sock=porter))
         host.planners = pool = PlannerPool(keeper, host.log, partial(self._count, Vital.WORKER_CRASHES))
         is_cut_from = partial(host.ether.cut, name)
         lender = Lender(keeper, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
         host.network.on_hotline = lender.lend
         await _or_crash(
             host,
-            member.run(),
+            intercom.run(host.log),
             pool.run(deployment.planner_workers),
-            self._watch_planners(pool),
-            self._control(host, pool),
+            self._control(host, pool, relay),
         )
 
-    async def _control(self, host: SiteProcessHost, pool: PlannerPool) -> None:
+    async def _control(self, host: SiteProcessHost, pool: PlannerPool, relay: socket.socket) -> None:
         # When the whole fleet starts, the clock waits for etcd. A site that returns is a station at once.
         while not host.clock.running:
             try:
@@ -104,32 +108,41 @@ class NodeProcess:
             except Unavailable:
                 await asyncio.sleep(0.05)
         core = SiteCore(host, self._fleet, self._contacts)
+        metrics = Metrics(core)
+        host.listeners.append(metrics.note)
+        await self._start(host, core)
+        tokens = Tokens(host.records, self._deployment.token)
+        api = make_api(core.desk, tokens, *operator_routes(core, self._contacts, metrics))
+        self._api = await answer_relayed(api, relay, host.crash)
         borrower = Borrower(pool, host.network.hotline, core.roll.hears, host.log)
         short = workers_wanted(self._fleet) - self._deployment.planner_workers
         await asyncio.gather(
-            self._live(host, core), borrower.run(lenders(self._deployment, self._name), short)
+            self._beat(host, core),
+            self._watch_backlog(core),
+            metrics.watch_lag(),
+            borrower.run(lenders(self._deployment, self._name), short),
         )
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
-        name, vitals = self._name, self._vitals
+        await self._start(host, core)
+        await self._beat(host, core)
+
+    async def _start(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
+        name = self._name
 
         def report(lag_s: float, jobs: list[str]) -> None:
             host.log("failure", kind="overrun", about=[name], jobs=jobs, lag_s=round(lag_s, 1))
 
         host.clock.notice_freezes(BEAT_WALL_S)
-        OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, partial(self._count, Vital.LAGS))
+        count, on_ground = partial(self._count, Vital.LAGS), self._fleet.is_station(name)
+        OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, count, on_ground=on_ground)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             host.network.start(core.hear)
         core.start()
         await host.radio.start(core)
-        if isinstance(core, SiteCore):
-            tokens = Tokens(core.host.records, self._deployment.token)
-            address = self._deployment.layout.addresses("api")[name]
-            metrics = Metrics(core)
-            host.listeners.append(metrics.note)
-            self._lag_watch = asyncio.create_task(metrics.watch_lag())
-            api = make_api(core.desk, tokens, host.reject, *operator_routes(core, self._contacts, metrics))
-            self._api = serve(api, address, host.crash, host.identity)
+
+    async def _beat(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
+        name, vitals = self._name, self._vitals
         vitals[name, Vital.READY] = 1
         while True:
             await asyncio.sleep(BEAT_WALL_S)
@@ -138,10 +151,10 @@ class NodeProcess:
             vitals[name, Vital.JOBS] = len(core.jobs())
             vitals[name, Vital.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
 
-    async def _watch_planners(self, pool: PlannerPool) -> None:
+    async def _watch_backlog(self, site: SiteCore) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            if pool.saturated:
+            if site.leader and site.leader.office.booker.backlog_s > self._fleet.settings.order_guard_s:
                 self._count(Vital.LAGS)
 
     def _count(self, vital: Vital) -> None:
@@ -149,7 +162,7 @@ class NodeProcess:
 
 
 async def _or_crash(host: ProcessHost, *duties: Coroutine[Any, Any, None]) -> None:
-    asyncio.get_running_loop().set_exception_handler(host.on_loop_error)
+    crash_on_loop_errors(host.crash)
     try:
         await asyncio.gather(*duties)
     except Exception as error:

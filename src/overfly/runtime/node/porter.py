@@ -1,0 +1,61 @@
+"""A control site's porter: the child process that keeps its etcd member and takes its clients' requests.
+
+Ground control holds the site's loop for tens of milliseconds at a time, and neither Raft nor a status read should
+wait for that. The porter is in the site's process group and reads the same ether, so every fault strikes both.
+
+Importing this module loads gRPC, which does not survive a fork: import it only in the porter.
+"""
+
+import asyncio
+import os
+import socket
+import traceback
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+from overfly.ground.records.archive import record_in
+from overfly.runtime.api import make_front, relay_to, serve
+from overfly.runtime.etcd.member import Member
+from overfly.runtime.etcd.records import EtcdRecords
+from overfly.runtime.layout import Deployment
+from overfly.runtime.node.disk import Onlooker
+from overfly.runtime.node.intercom import PortersEnd
+from overfly.runtime.node.ports import crash_on_loop_errors
+from overfly.runtime.radio.ether import Ether
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.tokens import Tokens
+
+
+async def be_porter(
+    deployment: Deployment, name: str, line: socket.socket, door: socket.socket, relay: Path, founding: bool
+) -> None:
+    """`line` leads to the site, `door` listens for clients, and `relay` is where the site takes requests."""
+    crash_on_loop_errors(_crash)
+    site = PortersEnd(*await asyncio.open_unix_connection(sock=line))
+    folder, reject = deployment.folders.node(name), Rejections(site.log)
+    identity = Identity(keys, name, reject) if (keys := deployment.credentials) else None
+    member = Member(
+        name,
+        deployment.layout.members(),
+        folder / "etcd",
+        deployment.etcd,
+        founding=founding,
+        log=site.log,
+        cut=Ether(deployment.folders.ether, deployment.fleet).cut,
+        identity=identity,
+    )
+    records = EtcdRecords(member)
+    archived = partial(record_in, Onlooker(folder).label)
+    front = make_front(relay_to(relay), records, archived, Tokens(records, deployment.token), reject)
+    try:
+        await asyncio.gather(member.run(), site.run(records), serve(front, door, _crash, identity))
+    except Exception as error:
+        _crash(error)
+
+
+def _crash(error: BaseException) -> NoReturn:
+    """The site then crashes too, and both start again."""
+    traceback.print_exception(error)
+    os._exit(1)

@@ -1,0 +1,39 @@
+import asyncio
+import socket
+
+import pytest
+import uvloop
+
+from overfly.model.errors import Unavailable
+from overfly.model.ports import Entry
+from overfly.runtime.bridge import awaited
+from overfly.runtime.node import intercom
+from overfly.runtime.node.intercom import PortersEnd, SitesEnd
+from tests.runtime.memory_records import MemoryRecords
+
+
+def test_a_call_ends_as_the_porter_says_or_fails_if_it_is_stuck(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        site, porter, records, events = SitesEnd(*near), PortersEnd(*far), MemoryRecords(), []
+        listening = asyncio.create_task(site.run(lambda event, **fields: events.append((event, fields))))
+        records.entries["k"] = Entry("k", b"v", 7)
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="porter"):
+            patch.setattr(intercom, "PATIENCE_WALL_S", 0.01)
+            await awaited(site.get("answered too late"))
+
+        answering = asyncio.create_task(porter.run(records))
+        porter.log("etcd_idle", term=3)
+        assert await awaited(site.get_many(["k", "none"])) == [Entry("k", b"v", 7), None]
+        assert events == [("etcd_idle", {"term": 3})]
+        records.down = True
+        with pytest.raises(Unavailable):
+            await awaited(site.get("k"))
+
+        far[1].close()
+        for task in (listening, answering):
+            with pytest.raises(EOFError):
+                await task
+        near[1].close()
+
+    uvloop.run(story())

@@ -19,6 +19,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | **In orbit** | |
 | [custody](custody.md) | two holders, without receipts that travel |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
+| [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
 | [imaging](imaging.md) | real pixels, the same on every machine |
 | **On the ground** | |

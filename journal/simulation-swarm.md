@@ -96,14 +96,14 @@ changes below, seeds 2,800 to about 4,200 had none.
 | 14 | by reading | A short pause did not spoil a capture, and the swarm had been changed to stop showing it. | The camera looks every 0.4 s in a simulation, and the swarm has its pauses of 1 s back. |
 | 15 | 2170 | Only its own memory told a leader which attempts were replaced. The next one made no spare of such an attempt, and never superseded it. | It learns of them from their holders' reports. |
 
-Of 14 there remains a pause under 16 s in a step, and on real processes at speed 120 any under 45 s. `docs/promises.md` says so.
+Of 14 there remained short pauses in a step, and on real processes: see [pauses](pauses.md).
 
 ### Earlier changes to the tests and the check
 
 | change | as strict as the contract? |
 |---|---|
 | A piece that fits two contacts is not held against a miss | Yes. The contract allows 10 s from the last byte to `stored`, and volumes still count the piece. |
-| A satellite has no word of a loss after an hour | The hour was not the contract's, so it was right to go. But the only word that the check now sees is the satellite's own `failure`, so it cannot catch a release after word from the ground. |
+| A satellite has no word of a loss after an hour | The hour was not the contract's, so it was right to go. But the only word that the check now sees is the satellite's own `failure`, so it could not catch a release after word from the ground: see 16. |
 | Pauses of 16 s or more | No, and it is undone: see 14. |
 | A repair's shipments may be in any order | Yes. Each is still compared whole, and as often as it occurs. A new order of them can only make the ground send an order again. |
 | Invariants for the archive | Yes, and `records` now spans archiving. `archive` counts sites that ever had a segment, not those that have it. `Trial.record` is the last write, so only the clients' last round shows that it lasted. |
@@ -112,10 +112,28 @@ Of 14 there remains a pause under 16 s in a step, and on real processes at speed
 ## Ten thousand seeds
 
 Seeds 0 to 9,999 at `b4dde75` took 216 s on 22 cores: 153,314 jobs, of which 134,534 were admitted, 123,750 delivered (7,382
-late), 10,608 cancelled and 176 failed. **One seed fails, 6510.**
+late), 10,608 cancelled and 176 failed. **One seed failed, 6510.**
 
 It has three control sites. One is paused for two hours. Meanwhile the second is erased, and cannot catch up without a majority,
 and then the third is erased too. Two archive segments were on just those two disks. That is two of three disks lost with no
-repair between, which no promise covers. The sites answer 503 for ever, and never wrongly, but there is no way to tell them to give
-the segments up. The swarm is meant to keep within the promises, and does not see that the first loss is unrepaired. It has been
-left as it is, so the seed still fails.
+repair between, which no promise covers. The sites answer 503 for ever, and never wrongly.
+
+**The system is right to stay at 503.** Without the segments it cannot know which keys are in use, so going on could answer 404 for
+an acknowledged job, or give one key two products. What was wrong is that nobody was told. Each site now logs `archive_lost`, and
+`docs/operations.md` has the ways out. There is still no command that gives a segment up.
+
+**The swarm was wrong** to take half an hour for a repair. It now withholds a wipe that would leave most sites not caught up, and
+draws the same random numbers. Of seeds 0 to 599 that changed the events of one, 156, where a site was 19 s short of having caught up.
+
+## Closing the known holes
+
+| | seed | what was wrong | now |
+|---|---|---|---|
+| 16 | 172, and 10 more of 0 to 3,999 | A relay that had been sent a repair's order still let go on the strength of the lost anchor. It showed once the check took such an order as word of the loss. | Orders name whom the repairs were about, and a relay stops counting on those. |
+| 17 | 220 | A product was accepted on the word of a keeper that had since been heard to restart, empty. | Word from before a restart does not count. |
+| 18 | 2751 | A corrupt product was logged as released whole, while a late piece of it stayed and was passed on. | The piece goes too. |
+| 19 | 5090 | A lone holder shunned for three hours each neighbour that had missed one contact, which was all of them. | A contact that comes up clears the neighbour. |
+| 20 | by reading | A product with no copy left raised no alarm. It also stopped the routine reading of the archive for good. | `product_lost` or `product_out_of_reach`, once, and the client is told which. |
+| 21 | by reading | A plug-in that raised used up its job's repairs, and the job failed for "an unknown cause". | It fails at once, with the exception as its reason. |
+
+For 20, 410 was considered in place of 503. The contract has no such answer, and a backup can bring the product back.

@@ -131,9 +131,11 @@ draws the same random numbers. Of seeds 0 to 599 that changed the events of one,
 |---|---|---|---|
 | 16 | 172, and 10 more of 0 to 3,999 | A relay that had been sent a repair's order still let go on the strength of the lost anchor. It showed once the check took such an order as word of the loss. | Orders name whom the repairs were about, and a relay stops counting on those. |
 | 17 | 220 | A product was accepted on the word of a keeper that had since been heard to restart, empty. | Word from before a restart does not count. |
-| 18 | 2751 | A corrupt product was logged as released whole, while a late piece of it stayed and was passed on. | The piece goes too. |
+| 18 | 2751, 11202 | A site held a product and a late piece of it. When either went bad, the record said that those bytes were gone, and the site later passed them on. | It never holds both. A first fix covered only the product going bad. |
 | 19 | 5090 | A lone holder shunned for three hours each neighbour that had missed one contact, which was all of them. | A contact that comes up clears the neighbour. |
 | 20 | by reading | A product with no copy left raised no alarm. It also stopped the routine reading of the archive for good. | `product_lost` or `product_out_of_reach`, once, and the client is told which. |
 | 21 | by reading | A plug-in that raised used up its job's repairs, and the job failed for "an unknown cause". | It fails at once, with the exception as its reason. |
+| 22 | 11210 | A piece whose note to a keeper was lost stayed at one station until the whole product was down, hours later. | Stations forward what they hold every hour. |
+| 23 | 11210 | A piece on a detour waited four hours at a relay, while its anchor was gone. Reports leave such pieces out. | The relay leaves a spare unasked. Sending the repair's order to booked relays was tried first, and changed no event. |
 
 For 20, 410 was considered in place of 503. The contract has no such answer, and a backup can bring the product back.

@@ -73,3 +73,23 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_only_if_it_is_back(
     (held,) = core.store.add(cut(output, b"1", 1, 10, {"cap": 1}, 9000), "s-001")
     core.read_letter(encode(Dispatch(spare=(Holding(output, (0,)),))))
     assert [waybill.destination for waybill in held.waybills] == [contact.peer] * is_back
+
+
+@pytest.mark.parametrize(
+    ("trouble", "wait_s"), [("silence", 9000), ("detour", 9000), ("silence", 900), (None, 9000)]
+)
+def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
+    tmp_path: Path, trouble: str | None, wait_s: float
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    relay, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
+    route = Hop("s-000", 0, 90, 100), Hop("s-007", wait_s, wait_s, wait_s + 10)
+    ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
+    waybill = Waybill("anchor", "s-007", route[1:], wait_s + 10, 90, detours=int(trouble == "detour"))
+    relay.store.add([(piece, data)], "anchor", waybill)
+    relay.custody.resume()
+    if trouble == "silence":
+        relay.links.silent_s["anchor"] = stage.now_s
+    stage.run(600)
+    assert len(stage.holders("a", "cap")) == (2 if trouble and wait_s > 3600 else 1)

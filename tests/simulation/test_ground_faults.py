@@ -8,8 +8,10 @@ from overfly.dtn.store import cut
 from overfly.ground.control.news import News
 from overfly.ground.delivery.bulky_vault import output_of
 from overfly.ground.delivery.stocktaking import ROUND_S
-from overfly.ground.network.notes import Arrival, Landed
+from overfly.ground.network.notes import Arrival, Forward, Landed
 from overfly.ground.site import SiteCore
+from overfly.ground.station import FORWARD_AGAIN_S
+from overfly.model.future import spawn
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import PRODUCTS
@@ -125,17 +127,32 @@ def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
     assert stage.ask(site, "status", "a").record.status == "delivered"
 
 
-def test_a_piece_that_came_late_goes_with_a_corrupt_product(tmp_path: Path) -> None:
+def test_a_site_never_holds_a_product_and_a_piece_of_it(tmp_path: Path) -> None:
+    """If either went bad, the record would say that it had released both."""
     stage = Stage(tmp_path, chain())
     stage.until("delivered")
     stage.run(600)
     machine, delivery = stage.world.machines[min(shelves(stage, "a"))], stage.record("a").delivery
     data = machine.disk.get(PRODUCTS, "a")
-    machine.core.store.add(cut(output_of("a", delivery), data, 2, delivery.size_mb, {}, 9000)[:1], None)
-    machine.disk.put(PRODUCTS, "a", machine.disk.label(PRODUCTS, "a"), data[:-1])
-    assert machine.core.vault.read("a", delivery) is None
-    assert stage.all("released", why="corrupt", size_mb=delivery.size_mb)
-    assert not machine.core.store.jobs  # The record says that it holds none of it.
+    late = cut(output_of("a", delivery), data, 2, delivery.size_mb, {}, 9000)[0]
+    machine.core.heed(Forward("singapore", *late))
+    assert not machine.core.store.jobs
+    machine.disk.delete(PRODUCTS, "a")
+    machine.core.heed(Forward("singapore", *late))
+    assert machine.core.store.jobs
+    secured = spawn(machine.core.vault.secure("a", delivery))
+    stage.run(1)
+    assert secured.result() and not machine.core.store.jobs
+
+
+def test_a_piece_whose_note_was_lost_is_forwarded_again(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stage.until("booked")
+    stage.run(600)
+    output = stage.plan("a").tasks[-1].output
+    stage.world.machines["punta-arenas"].core.store.add(cut(output, b"12", 2, 100, {}, 9e4)[:1], None)
+    stage.run(FORWARD_AGAIN_S)
+    assert len(stage.holders("a", output.step)) == 3
 
 
 def test_a_product_is_not_accepted_on_the_word_of_a_keeper_that_has_restarted_since() -> None:

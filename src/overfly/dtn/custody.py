@@ -97,6 +97,20 @@ class Custody:
         for node, at_s in blamed_s.items():
             self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
 
+    def adopt(self, until_s: float) -> list[Held]:
+        """Let relayed pieces that cannot go on before then rest here too, if their anchor is in doubt.
+
+        So do those on a detour, whatever is known of their anchor: the ground cannot tell where they are.
+        """
+        orphans = []
+        for transit in list(self._waiting):
+            held, waybill = transit.held, transit.waybill
+            waits = not held.resting and waybill.route[0].opens_s > until_s
+            if waits and (waybill.detours or self._is_in_doubt(waybill)) and self._stands(transit):
+                self._rest(held)
+                orphans.append(held)
+        return orphans
+
     def has_copied(self, output: Output) -> bool:
         return output in self._copied
 
@@ -234,9 +248,12 @@ class Custody:
 
     def _anchor_holds(self, waybill: Waybill, peer: str) -> bool:
         """Whether the anchor can be counted as a holder other than this node and the peer."""
+        return waybill.anchor not in (peer, self._host.name) and not self._is_in_doubt(waybill)
+
+    def _is_in_doubt(self, waybill: Waybill) -> bool:
         anchor = waybill.anchor
         doubted_s = max(self._boot_s, self._links.silent_s.get(anchor, 0.0), self._blamed_s.get(anchor, 0.0))
-        return anchor not in (peer, self._host.name) and waybill.issued_s >= doubted_s
+        return waybill.issued_s < doubted_s
 
     def _rest(self, held: Held) -> None:
         held.resting = True

@@ -42,6 +42,7 @@ from overfly.model.ports import StationHost
 from overfly.orbits.contacts import ContactPlan
 
 REPEAT_LANDED_WALL_S = 2.0
+FORWARD_AGAIN_S = 3600
 MOST_UNSENT = 5000
 
 
@@ -58,6 +59,7 @@ class StationCore(Agent):
         self._unsent: deque[Note] = deque(maxlen=MOST_UNSENT)
         self._mentioned_s: dict[str, float] = {}
         self._roster: dict[str, float] = {}
+        self._forwarded_s = host.now()
 
     def start(self) -> None:
         super().start()
@@ -82,7 +84,7 @@ class StationCore(Agent):
             case Forward() if is_intact(note.piece, note.data):
                 if note.piece.index not in self.store.pieces(note.piece.output):
                     self.store.add([(note.piece, note.data)], note.station)
-                    self._mention_soon(note.piece.output)
+                    self._take_in(note.piece.output)
             case Offer():
                 self._bulky.offered(note)
             case Want():
@@ -145,7 +147,7 @@ class StationCore(Agent):
 
     def arrived(self, held: Held) -> None:
         self._forward([held])
-        self._mention_soon(held.piece.output)
+        self._take_in(held.piece.output)
 
     def corrupted(self, held: Held) -> None:
         self._mentioned_s.pop(held.piece.output.job, None)
@@ -176,7 +178,8 @@ class StationCore(Agent):
             self.tell(want.asker, Forward(self.host.name, held.piece, data))
         self.tell(want.asker, Reply(want.ticket, Answer(404 if data is None else 200)))
 
-    def _mention_soon(self, output: Output) -> None:
+    def _take_in(self, output: Output) -> None:
+        self.vault.absorb(output.job)
         if self.store.label(output) is not None:
             self._mention(output.job)
         else:
@@ -210,9 +213,9 @@ class StationCore(Agent):
         self._beat()
         self.calls.give_up(lambda station: not self.roll.hears(station))
         self.post.review()
-        if (roster := self.roll.roster()) != self._roster:
-            # A keeper has come or gone, so pieces may lack their second copy.
-            self._roster = roster
+        if (roster := self.roll.roster()) != self._roster or now_s > self._forwarded_s + FORWARD_AGAIN_S:
+            # A keeper has come or gone, or a note may have been lost, so pieces may lack their second copy.
+            self._roster, self._forwarded_s = roster, now_s
             self._forward([held for job in self.store.jobs for held in self.store.of_job(job)])
         for job in self._mentioned_s.keys() - self.store.jobs.keys():
             del self._mentioned_s[job]  # The vault takes the pieces of a bulky product without a word.

@@ -41,6 +41,8 @@ REMIND_S = 1800
 """A job that has not been heard of for this long is reported again, in case word of its end was lost."""
 REMEMBER_END_S = 3 * 3600
 SPARE_WITHIN_S = 3 * 3600
+LONGEST_ALONE_S = 3600
+"""The ground knows nothing of a piece that is being relayed, so one that may be alone longer gets a spare unasked."""
 ERROR_CHARACTERS = 300
 GATHER_NEWS_S = 2
 """News that comes together leaves in one letter."""
@@ -213,8 +215,6 @@ class SatelliteCore(Agent):
         return Waybill(self.host.name, destination, shipment.route, shipment.needed_s, shipment.issued_s)
 
     def _spare(self, holdings: tuple[Holding, ...]) -> None:
-        """Over the next contacts, each half filled. The ground asks again if no copy is reported."""
-        now_s, name = self.host.now(), self.host.name
         waiting = [
             held
             for holding in holdings
@@ -223,6 +223,11 @@ class SatelliteCore(Agent):
             for i, held in self.store.pieces(holding.output).items()
             if i in holding.pieces and held.resting and not any(w.spare for w in held.waybills)
         ]
+        self._leave_spares(waiting)
+
+    def _leave_spares(self, waiting: list[Held]) -> None:
+        """Over the next contacts, each half filled. The ground asks again if no copy is reported."""
+        now_s, name = self.host.now(), self.host.name
         for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S):
             peer, opens_s = contact.peer, contact.start_s
             if self.fleet.is_station(peer) or self.links.is_still_silent(peer, now_s - SPARE_WITHIN_S):
@@ -349,6 +354,8 @@ class SatelliteCore(Agent):
                 self._end(job)
             elif now_s - assignment.mentioned_s > REMIND_S or job in overdue:
                 self._tell(job)
+        if orphans := self.custody.adopt(now_s + LONGEST_ALONE_S):
+            self._leave_spares(orphans)
         self.post.review()
         self.custody.review()
         self._processor.advance()

@@ -65,7 +65,6 @@ class BulkyVault:
         self._disk.delete(PRODUCTS, key)
         for part in range(_count(delivery)):
             self._disk.delete(PARTS, f"{part}/{key}")
-        self._store.remove(list(self._store.pieces(output_of(key, delivery)).values()))  # released with it
         self._sound_s.pop(key, None)
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
         self._on_loss()
@@ -125,4 +124,5 @@ class BulkyVault:
 
     def _enter(self, key: str, delivery: Delivery) -> None:
         self._disk.put(PRODUCTS, key, msgpack.encode(delivery), b"")
+        self._store.remove(list(self._store.pieces(output_of(key, delivery)).values()))
         self._disk.sync()

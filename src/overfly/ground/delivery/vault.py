@@ -1,4 +1,7 @@
-"""Delivered products at one station. They stay for good: nothing here deletes one that is intact."""
+"""Delivered products at one station. They stay for good: nothing here deletes one that is intact.
+
+A station never holds a product and pieces of it too. The record counts bytes, so releasing either would deny both.
+"""
 
 import hashlib
 from functools import partial
@@ -48,20 +51,20 @@ class Vault:
     def load(self) -> None:
         for key, label in self._host.disk.labels(PRODUCTS):
             self._log("kept", key, _decode(label))
+        for key in list(self._store.jobs):
+            self.absorb(key)
 
     def accept(self, key: str, delivery: Delivery) -> None:
         """Move the accepted product, if it is whole here, from the pieces to the shelf where it stays."""
-        output = output_of(key, delivery)
         if delivery.parts is not None:
             self._bulky.shelve(key, delivery)
-            if not self.has(key):
-                return
-        elif not self.has(key):
-            data = self._store.read_whole(output)
-            if data is None:
-                return
+        elif not self.has(key) and (data := self._store.read_whole(output_of(key, delivery))) is not None:
             self._keep(key, delivery, data)
-        self._store.remove(list(self._store.pieces(output).values()))
+
+    def absorb(self, key: str) -> None:
+        """Drop the pieces of a product that is here already."""
+        if (label := self._host.disk.label(PRODUCTS, key)) is not None:
+            self._store.remove(list(self._store.pieces(output_of(key, _decode(label))).values()))
 
     def has(self, key: str) -> bool:
         return self._host.disk.label(PRODUCTS, key) is not None
@@ -77,7 +80,6 @@ class Vault:
             return data
         self._log("released", key, delivery, why="corrupt")
         self._host.disk.delete(PRODUCTS, key)
-        self._store.remove(list(self._store.pieces(output_of(key, delivery)).values()))  # released with it
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
         self._lost_one()
         return None
@@ -135,6 +137,7 @@ class Vault:
 
     def _keep(self, key: str, delivery: Delivery, data: bytes) -> None:
         self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        self.absorb(key)
         self._host.disk.sync()
 
     def _log(self, event: str, key: str, delivery: Delivery, **more: object) -> None:

@@ -15,6 +15,8 @@ from overfly.orbits.ephemeris import KNOT_S, TOP_SPEED_KM_S, Ephemeris, interpol
 from overfly.orbits.kernel import Floats, Ints, kernel
 
 _SAMPLE_S = 5.0
+_STRIDE_S = 3 * _SAMPLE_S
+"""Skipped within a window: no orbit leaves sight and comes back so soon."""
 _MARGIN_KM = 0.3
 """Covers interpolation, and anyone who turns the Earth a little differently."""
 _FLATTENING_SLACK_KM = 60.0
@@ -133,12 +135,14 @@ def _windows(
         time_s = max(knot_s - KNOT_S / 2, start_s, searched_s[s])
         farthest_km = _farthest_km(top_km[s], point, sin_elevation, cos_off_nadir)
         while time_s <= knot_s + KNOT_S / 2 and time_s < end_s:
-            later_s = min((time_s // _SAMPLE_S + 1) * _SAMPLE_S, end_s)
+            later_s = min((math.floor(time_s / _SAMPLE_S) + 1) * _SAMPLE_S, end_s)
             away_s = (range_km(s, time_s) - farthest_km) / TOP_SPEED_KM_S
             if away_s > 0:
-                later_s = min(((time_s + away_s) // _SAMPLE_S + 1) * _SAMPLE_S, end_s)
+                later_s = min((math.floor((time_s + away_s) / _SAMPLE_S) + 1) * _SAMPLE_S, end_s)
             elif in_sight(s, time_s):
                 opens_s = edge_s(s, time_s, max(time_s - _SAMPLE_S, start_s))
+                while later_s + _STRIDE_S < end_s and in_sight(s, later_s + _STRIDE_S):
+                    time_s, later_s = later_s + _STRIDE_S, min(later_s + _STRIDE_S + _SAMPLE_S, end_s)
                 while time_s < end_s and in_sight(s, later_s):
                     time_s, later_s = later_s, min(later_s + _SAMPLE_S, end_s)
                 found.append((opens_s, edge_s(s, time_s, later_s), s))

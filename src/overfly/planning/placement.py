@@ -50,6 +50,8 @@ class Placement:
         self._stock = dict(work.stock)
         self._scenes: list[SurveyedScene] = []
         self._patience, self._breadth = 1.0, effort.breadth
+        self._near = 1.0 if effort.thorough else min(1.0, TUNED_FOR_SATELLITES / self._ground) ** 0.25
+        """A factor on how widely to look: a dense fleet has as much choice in a smaller neighbourhood."""
 
     def place(self, scenes: list[Scene], looks_s: int, gather_by_s: int) -> int | None:
         """Leaves the best placement in the draft, and returns its delivery."""
@@ -129,14 +131,14 @@ class Placement:
         return self._rank(gathered_s, tolls_s)
 
     def _scope(self) -> Scope:
-        """Only a scene by itself may keep to its neighbourhood. A dense fleet has as much choice in a smaller one."""
+        """Only a scene by itself may keep to its neighbourhood."""
         if not self._trunk:
             return Scope(slack_s=0)
         if len(self._scenes) > 1 or self._wanted:
             return Scope()
         if self._effort.thorough:
             return Scope(WIDE_NODES)
-        near = min(1.0, TUNED_FOR_SATELLITES / self._ground) ** 0.25
+        near = self._near
         return Scope(int(NEAR_NODES * near), int(_SLACK_S * near), int(self._effort.gather_s * near**3))
 
     def _expect(self, gathered_s: int) -> None:
@@ -177,7 +179,7 @@ class Placement:
         promise_s = done_s + self._patience * tolls_s
         if self._old_joiner >= 0:
             promise_s[self._old_joiner] = 0
-        joiners = np.argsort(promise_s, kind="stable")[: self._breadth * RANKED]
+        joiners = np.argsort(promise_s, kind="stable")[: int(self._breadth * RANKED * self._near)]
         joiners = joiners[done_s[joiners] < NEVER]
         lots_mb = draft.lots(shape.job.product, shape.pieces[shape.job.product])[1]
         slack_s = NEVER if effort.thorough else _DOWN_SLACK_S

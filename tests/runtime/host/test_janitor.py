@@ -2,7 +2,7 @@ import json
 import random
 from pathlib import Path
 
-from overfly.runtime.host.janitor import pieces_of, tidy
+from overfly.runtime.host.janitor import files_of, tidy
 from overfly.runtime.layout import Folders
 from overfly.traffic.events import ROLL_BYTES
 from overfly.traffic.lines import read_plain
@@ -19,7 +19,7 @@ def write_events(record: Path, count: int) -> None:
 
 
 def times(record: Path) -> list[int]:
-    lines = b"".join(read_plain(path) for _, path in pieces_of(record, "events")).splitlines()
+    lines = b"".join(read_plain(path) for _, path in files_of(record, "events")).splitlines()
     return [json.loads(line)["t"] for line in lines]
 
 
@@ -40,4 +40,4 @@ def test_a_log_is_emptied_under_its_writer(tmp_path: Path) -> None:
         log.write(b"x" * ROLL_BYTES + b"\n")
         tidy(tmp_path, keep_mb=1)
         log.write(b"after\n")
-    assert [read_plain(path)[-7:] for _, path in pieces_of(tmp_path, "logs")] == [b"xxxxxx\n", b"after\n"]
+    assert [read_plain(path)[-7:] for _, path in files_of(tmp_path, "logs")] == [b"xxxxxx\n", b"after\n"]

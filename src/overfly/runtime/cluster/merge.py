@@ -6,11 +6,9 @@
   record then has no faults.jsonl, so the check takes all faults from their events and holds none to a schedule.
 """
 
-import csv
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -19,11 +17,10 @@ from overfly.model.errors import InputError
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.kits import FLEET, Kit
 from overfly.runtime.cluster.mishaps import read_mishaps
-from overfly.runtime.host.janitor import pieces_of
+from overfly.runtime.host.janitor import files_of, read_meters, whole_lines
 from overfly.traffic.events import skim
 from overfly.traffic.faults import Fault
 from overfly.traffic.history import Exchange
-from overfly.traffic.lines import read_plain
 from overfly.traffic.record import EVENTS_FOLDER, FAULTS, HISTORY, WORKLOAD, Record
 from overfly.traffic.summary import Summary
 
@@ -65,7 +62,7 @@ def merge(
     if mishaps_path is not None or faults_path is None:
         (out / FAULTS).unlink()
 
-    record.write_contacts(ContactPlan(kit.fleet).rows(0, end_s), _read_meters(parts))
+    record.write_contacts(ContactPlan(kit.fleet).rows(0, end_s), read_meters(parts))
     speed = kit.cluster.speed
     return record.finish(
         speed=speed, wall_s=end_s / speed, cpu_s=cpu_s, peak_memory_mb=memory_mb.total(), hosts=len(memory_mb)
@@ -74,14 +71,9 @@ def merge(
 
 def _join_events(parts: Sequence[Path], folder: Path) -> None:
     for part in parts:
-        for writer, path in pieces_of(part, EVENTS_FOLDER):
+        for writer, path in files_of(part, EVENTS_FOLDER):
             with (folder / writer).open("ab") as file:
-                file.write(_whole_lines(path))
-
-
-def _whole_lines(path: Path) -> bytes:
-    data = read_plain(path)
-    return data[: data.rfind(b"\n") + 1]
+                file.write(whole_lines(path))
 
 
 def _declare(record: Record, faults: Sequence[Fault]) -> None:
@@ -91,14 +83,3 @@ def _declare(record: Record, faults: Sequence[Fault]) -> None:
         log.write(fault.at, node, "fault", fault.line() | {"phase": "begin"})
         if fault.for_s is not None:
             log.write(fault.at + fault.for_s, node, "fault", fault.line() | {"phase": "end"})
-
-
-def _read_meters(parts: Sequence[Path]) -> Counter[tuple[str, str, float]]:
-    control_bytes: Counter[tuple[str, str, float]] = Counter()
-    for part in parts:
-        for _, path in pieces_of(part, "meters"):
-            for row in csv.reader(_whole_lines(path).decode(errors="replace").splitlines()):
-                with suppress(ValueError):  # Meters are not synced, so a power cut can tear one anywhere.
-                    a, b, start_s, sent = row
-                    control_bytes[a, b, float(start_s)] += int(sent)
-    return control_bytes

@@ -1,4 +1,4 @@
-"""Keeps the events, logs and meters of a fleet that stays up within a set size.
+"""Keeps the events, logs and meters of a fleet that stays up within a set size, and reads them back.
 
     RECORD/KIND/NAME                  what is being written, where KIND is events, logs or meters
     RECORD/archive/KIND/NAME@TIME.gz  what it held up to then
@@ -9,15 +9,19 @@
 """
 
 import asyncio
+import csv
 import gzip
 import os
 import shutil
 import time
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from overfly.runtime.layout import ARCHIVE, Folders
 from overfly.traffic.events import ROLL_BYTES
+from overfly.traffic.lines import read_plain
 
 KEEP_MB = 2000.0
 _ROUND_WALL_S = 60.0
@@ -48,7 +52,7 @@ def tidy(record: Path, keep_mb: float) -> None:
             path.unlink()
 
 
-def pieces_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
+def files_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
     """Every file of that kind, with the name that it was written under. Those of one name come oldest first."""
     # A kill can leave a file both packed and plain.
     archived = {path.name.removesuffix(".gz"): path for path in (record / ARCHIVE / kind).glob("*@*")}
@@ -56,6 +60,23 @@ def pieces_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
         yield path.name.rpartition("@")[0], path
     for path in sorted((record / kind).glob("*")):
         yield path.name, path
+
+
+def whole_lines(path: Path) -> bytes:
+    data = read_plain(path)
+    return data[: data.rfind(b"\n") + 1]
+
+
+def read_meters(records: Iterable[Path]) -> Counter[tuple[str, str, float]]:
+    """What both ends of each contact sent besides job data, in bytes."""
+    control_bytes: Counter[tuple[str, str, float]] = Counter()
+    for record in records:
+        for _, path in files_of(record, "meters"):
+            for row in csv.reader(whole_lines(path).decode(errors="replace").splitlines()):
+                with suppress(ValueError):  # Meters are not synced, so a power cut can tear one anywhere.
+                    a, b, start_s, sent = row
+                    control_bytes[a, b, float(start_s)] += int(sent)
+    return control_bytes
 
 
 def _stamp(path: Path) -> int:

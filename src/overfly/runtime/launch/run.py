@@ -7,17 +7,15 @@ the folder also has an endpoints.json, for whoever wants to look on.
 """
 
 import asyncio
-import csv
 import shutil
 import time
-from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
-from pathlib import Path
 
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector
+from overfly.runtime.host.janitor import read_meters
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage
 from overfly.runtime.launch.clients import Clients
@@ -73,7 +71,7 @@ class _Run:
             raise KeyboardInterrupt
         self._on_pulse(Pulse(self._end_s, self._clients.tally, "writing the record"))
         contacts = ContactPlan(self._fleet, self._folders.contacts)
-        self._record.write_contacts(contacts.rows(0, self._end_s), _read_meters(self._folders.meters))
+        self._record.write_contacts(contacts.rows(0, self._end_s), read_meters([self._folders.work]))
         return self._record.finish(
             speed=self._speed,
             wall_s=self._usage.wall_s,
@@ -134,12 +132,3 @@ class _Run:
         for log in self._folders.logs.glob("*.log"):
             if not log.stat().st_size:
                 log.unlink()
-
-
-def _read_meters(folder: Path) -> Counter[tuple[str, str, float]]:
-    """What both ends of each contact sent besides job data."""
-    control_bytes: Counter[tuple[str, str, float]] = Counter()
-    for meter in folder.iterdir():
-        for a, b, start_s, sent in csv.reader(meter.read_text().split("\n")[:-1]):
-            control_bytes[a, b, float(start_s)] += int(sent)
-    return control_bytes

@@ -48,7 +48,7 @@ def test_shells_are_walker_deltas():
         ("storage_mb = 128_000", "", r"\[satellite\]: `storage_mb` is missing"),
         ("storage_mb = 128_000", "storage_mb = nan", "`storage_mb` is nan; make it a number above 0"),
         ("storage_mb = 128_000", "storage_mb = true", "`storage_mb` is True"),
-        ("00:00:00Z", "00:00:00", "`epoch`.*with its zone"),
+        ("00:00:00Z", "00:00:00", "`epoch` is 2027-01-04T00:00:00;.*with its zone"),
         ("lat =  64.80", "lat = 164.80", r"station 2 \(fairbanks\): `lat` is 164.8; .* from -90 to 90"),
         ("antennas = 3 }", "antennas = 2.5 }", "`antennas` is 2.5; make it a whole number"),
         ("control = true", 'control = "yes"', "true or false"),

@@ -6,6 +6,7 @@ A JSON object and a TOML table are read alike. Only the words of a complaint fol
 import difflib
 import reprlib
 from collections.abc import Callable, Collection
+from datetime import date
 from typing import NamedTuple
 
 from overfly.model.errors import InputError
@@ -23,6 +24,8 @@ def shown(value: object) -> str:
 
 
 def _shortened(value: object) -> str:
+    if isinstance(value, date):
+        return value.isoformat()
     return "a huge number" if isinstance(value, int) and value.bit_length() > 64 else reprlib.repr(value)
 
 

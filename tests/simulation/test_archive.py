@@ -8,7 +8,7 @@ import pytest
 from overfly.ground.delivery import stocktaking
 from overfly.ground.delivery.vault import Vault
 from overfly.ground.records import archivist, catalogue
-from overfly.ground.records.books import JOB, SEGMENT
+from overfly.ground.records.schema import JOB, SEGMENT
 from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
 from overfly.model.ports import PRODUCTS

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody, Transit
 from overfly.ground.control.repair import GRACE_S
-from overfly.ground.records.books import Deposed, Live, Pen
+from overfly.ground.records.schema import Deposed, Live, Pen
 from overfly.model.future import spawn
 from overfly.model.job import JobRecord
 from overfly.model.messages import Order

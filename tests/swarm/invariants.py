@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from overfly.ground.records.books import (
+from overfly.ground.records.schema import (
     HEAD,
     JOB,
     LEADER,

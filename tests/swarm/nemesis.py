@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterator
 from random import Random
 
-from overfly.ground.records.books import HEAD, LIVE, decode_live, head_of
+from overfly.ground.records.schema import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
 from overfly.traffic.faults import STRIKES, Fault, Kind
 from tests.swarm.trial import Event, Trial

@@ -12,7 +12,7 @@ from typing import Any
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
-from overfly.ground.records.books import LEADER, LIVE, decode_live
+from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.job import JobRecord
 from overfly.model.plan import Plan
 from overfly.simulation.noise import Noise

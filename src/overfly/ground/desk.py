@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from overfly.ground.control.leader import answer_cancel, answer_repeat
 from overfly.ground.delivery.vault import Vault
 from overfly.ground.network.calls import UNSURE, Calls
-from overfly.ground.network.notes import Admit, Cancel, DryRun, Note, Recall
+from overfly.ground.network.notes import Admit, AskRuns, Cancel, DryRun, Note
 from overfly.ground.network.roll import Roll
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
@@ -31,7 +31,7 @@ from overfly.model.principal import Principal
 from overfly.model.story import Story
 
 LEADER_WALL_S = 4.0
-RECALL_WALL_S = 0.5
+RUNS_WALL_S = 0.5
 
 
 class Desk:
@@ -130,7 +130,7 @@ class Desk:
         if isinstance(found, Story):
             return found
         # Reports are not written down as they come. Without the leader, the story is as of the latest plan.
-        told = await self._ask_leader(lambda ticket: Recall(self._host.name, ticket, key), RECALL_WALL_S)
+        told = await self._ask_leader(lambda ticket: AskRuns(self._host.name, ticket, key), RUNS_WALL_S)
         runs = msgpack.decode(told.product, type=tuple[Run, ...]) if told.product else ()
         return found[1].story(record, runs, self.fleet.settings.piece_mb)
 

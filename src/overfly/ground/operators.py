@@ -10,7 +10,7 @@ from overfly.ground.control.outages import read_outages
 from overfly.ground.control.secretary import FRESH_WALL_S
 from overfly.ground.desk import LEADER_WALL_S
 from overfly.ground.network.calls import UNSURE, Calls
-from overfly.ground.network.notes import Announce, Note, Survey, Withdraw
+from overfly.ground.network.notes import Announce, AskOverview, Note, Withdraw
 from overfly.ground.network.roll import Roll
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -33,7 +33,7 @@ class OperatorsDesk:
         """The answer's `product` is an `Overview` in JSON."""
         if self._host.now() - self._asked_s > FRESH_WALL_S * self._host.speed:
             self._asked_s = self._host.now()
-            self._overview = spawn(self._ask_leader(lambda ticket: Survey(self._host.name, ticket)))
+            self._overview = spawn(self._ask_leader(lambda ticket: AskOverview(self._host.name, ticket)))
         return self._overview
 
     def outages(self) -> Future[PlannedOutages | Answer]:

@@ -7,6 +7,7 @@ from overfly.ground.desk import Desk
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.network.notes import (
     Admit,
+    AskRuns,
     Cancel,
     DryRun,
     Finding,
@@ -15,16 +16,15 @@ from overfly.ground.network.notes import (
     Lend,
     Note,
     OperatorsNote,
-    Recall,
     Reply,
 )
 from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S
 from overfly.ground.operators import OperatorsDesk
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.archivist import Archivist
-from overfly.ground.records.books import LEADER, Deposed
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import LEADER, Deposed
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -84,7 +84,7 @@ class SiteCore(StationCore):
             spawn(self._hold(note))
         elif self.leader is not None:
             self.leader.heed(note)
-        elif isinstance(note, Admit | DryRun | Cancel | Recall | OperatorsNote):
+        elif isinstance(note, Admit | DryRun | Cancel | AskRuns | OperatorsNote):
             self.tell(note.asker, Reply(note.ticket, UNSURE))
 
     def heartbeat(self) -> Heartbeat:

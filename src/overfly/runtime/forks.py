@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec import Struct
 
 ALMANAC = "_almanac"
-"""The one child of the nursery that is not a node."""
+"""The one child of the fork server that is not a node."""
 
 _FAVOURED_NICENESS = -10
 _PR_SET_PDEATHSIG = 1

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import pytest
 
-from overfly.ground.records.books import LEADER, Deposed, Pen
+from overfly.ground.records.schema import LEADER, Deposed, Pen
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.job import JobRecord

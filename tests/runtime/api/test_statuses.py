@@ -9,8 +9,8 @@ import uvloop
 from msgspec.structs import replace
 from starlette.responses import Response
 
-from overfly.ground.records.books import JOB, encode
 from overfly.ground.records.registry import MOST_PER_READ
+from overfly.ground.records.schema import JOB, encode
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry

@@ -13,7 +13,7 @@ from overfly.ground.control.news import News
 from overfly.ground.control.office import Office
 from overfly.ground.control.repair import GRACE_S, GivenUp, Repairer
 from overfly.ground.network.notes import Ended, Landed, Resend
-from overfly.ground.records.books import Live
+from overfly.ground.records.schema import Live
 from overfly.model.future import Future
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Bulletin, Dispatch, Order, Report

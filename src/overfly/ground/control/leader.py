@@ -11,6 +11,8 @@ from overfly.ground.control.secretary import Secretary
 from overfly.ground.network.notes import (
     Admit,
     Announce,
+    AskOverview,
+    AskRuns,
     Cancel,
     Downlinked,
     DryRun,
@@ -21,14 +23,12 @@ from overfly.ground.network.notes import (
     MissedPass,
     Note,
     OperatorsNote,
-    Recall,
     Reply,
-    Survey,
     Withdraw,
 )
 from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S
-from overfly.ground.records.books import LIVE, Deposed, Live, decode_live, encode, read_all
 from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import LIVE, Deposed, Live, decode_live, encode, read_all
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Job, JobRecord
@@ -113,9 +113,9 @@ class Leader:
                 self._reply(note, lambda: self._quote(note.job, note.received_s))
             case Cancel():
                 self._reply(note, lambda: self._cancel(note.key))
-            case Survey() | Announce() | Withdraw():
+            case AskOverview() | Announce() | Withdraw():
                 self._reply(note, lambda: self._secretary.answer(note))
-            case Recall():
+            case AskRuns():
                 runs = self.cases[note.key].news.runs() if note.key in self.cases else ()
                 self.office.tell(note.asker, Reply(note.ticket, Answer(200, product=encode(runs))))
 

@@ -11,7 +11,7 @@ from overfly.ground.control.outages import Outages
 from overfly.ground.control.reliance import Reliance
 from overfly.ground.network.notes import Note
 from overfly.ground.network.roll import SILENT_WALL_S, Roll
-from overfly.ground.records.books import Pen
+from overfly.ground.records.schema import Pen
 from overfly.model.fleet import Fleet
 from overfly.model.ports import SiteHost
 from overfly.orbits.contacts import ContactPlan

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import msgpack
 
-from overfly.ground.records.books import read_all
+from overfly.ground.records.schema import read_all
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import OrderRoute, Plan, Route
 from overfly.model.ports import Records

@@ -18,7 +18,7 @@ from overfly.ground.control.booking import REPAIR
 from overfly.ground.control.news import News
 from overfly.ground.control.office import Office
 from overfly.ground.control.spares import Spares
-from overfly.ground.records.books import Live
+from overfly.ground.records.schema import Live
 from overfly.model.errors import Unavailable
 from overfly.model.job import JobRecord
 from overfly.model.messages import Bulletin, Dispatch, Report

@@ -7,7 +7,7 @@ from msgspec import json, msgpack
 
 from overfly.ground.control.office import Office
 from overfly.ground.control.outages import MARGIN_S, MOST_OUTAGES, key_of
-from overfly.ground.network.notes import Announce, OperatorsNote, Survey, Withdraw
+from overfly.ground.network.notes import Announce, AskOverview, OperatorsNote, Withdraw
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -26,17 +26,17 @@ class Secretary:
 
     async def answer(self, note: OperatorsNote) -> Answer:
         match note:
-            case Survey():
+            case AskOverview():
                 if self._host.now() - self._made_s > self._office.wall(FRESH_WALL_S):
                     self._made_s = self._host.now()
-                    self._overview = Answer(200, product=json.encode(self._survey()))
+                    self._overview = Answer(200, product=json.encode(self._make_overview()))
                 return self._overview
             case Announce():
                 return await self._announce(note.outage)
             case Withdraw():
                 return await self._withdraw(note.node, note.from_s)
 
-    def _survey(self) -> Overview:
+    def _make_overview(self) -> Overview:
         office, now_s, fleet = self._office, self._host.now(), self._office.fleet
         down = office.down()
         heard_s = [office.health.heard_s(satellite.name) for satellite in fleet.satellites]

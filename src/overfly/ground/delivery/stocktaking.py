@@ -19,7 +19,7 @@ from overfly.ground.delivery.vault import Absence, Vault
 from overfly.ground.network.notes import Finding
 from overfly.ground.network.roll import SILENT_WALL_S, Roll
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.books import HEAD, JOB, decode_record, head_of, read_all
+from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.job import Delivery, JobRecord

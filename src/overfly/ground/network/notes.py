@@ -144,7 +144,7 @@ class Keep(_Note, frozen=True):
     delivery: Delivery
 
 
-class Recall(_Note, frozen=True):
+class AskRuns(_Note, frozen=True):
     """What has been reported of a job under way? The reply's `product` is its runs."""
 
     asker: str
@@ -168,7 +168,7 @@ class Hold(_Note, frozen=True):
     segments: int
 
 
-class Survey(_Note, frozen=True):
+class AskOverview(_Note, frozen=True):
     """The reply's `product` is the leader's overview."""
 
     asker: str
@@ -188,7 +188,7 @@ class Withdraw(_Note, frozen=True):
     from_s: float | None
 
 
-OperatorsNote = Survey | Announce | Withdraw
+OperatorsNote = AskOverview | Announce | Withdraw
 
 
 class Reply(_Note, frozen=True):
@@ -213,7 +213,7 @@ Note = (
     | Cancel
     | Fetch
     | Keep
-    | Recall
+    | AskRuns
     | Lend
     | Hold
     | OperatorsNote

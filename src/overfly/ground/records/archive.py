@@ -12,7 +12,7 @@ from msgspec import Struct, msgpack
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.notes import Lend
 from overfly.ground.network.roll import Roll
-from overfly.ground.records.books import SEGMENT, decode_record, encode
+from overfly.ground.records.schema import SEGMENT, decode_record, encode
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future

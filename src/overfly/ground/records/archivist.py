@@ -27,7 +27,17 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.notes import Finding, Hold
 from overfly.ground.network.roll import Roll
 from overfly.ground.records.archive import Archive, Filed, Segment, SegmentLost
-from overfly.ground.records.books import HEAD, JOB, LIVE, SEGMENT, STORY, Head, decode_record, encode, head_of
+from overfly.ground.records.schema import (
+    HEAD,
+    JOB,
+    LIVE,
+    SEGMENT,
+    STORY,
+    Head,
+    decode_record,
+    encode,
+    head_of,
+)
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Entry, SiteHost, sleep

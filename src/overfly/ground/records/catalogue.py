@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.books import HEAD, JOBS_AND_HEAD, decode_record, head_of
+from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.job import UNDER_WAY, JobRecord

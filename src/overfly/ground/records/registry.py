@@ -8,7 +8,7 @@ or had not been admitted; and this site looks in its own archive only once it ha
 from collections.abc import Sequence
 
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.books import (
+from overfly.ground.records.schema import (
     HEAD,
     JOB,
     LIVE,

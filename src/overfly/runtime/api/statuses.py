@@ -12,8 +12,8 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.books import JOB, decode_record
 from overfly.ground.records.registry import MOST_PER_READ
+from overfly.ground.records.schema import JOB, decode_record
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord

@@ -27,7 +27,7 @@ READY_WALL_S = 180
 FIRST_RESTART_WALL_S = 0.05
 LAST_RESTART_WALL_S = 10.0
 
-_NURSERY = "_nursery"
+_FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
 _NO_HUGE_PAGES = {"NUMPY_MADVISE_HUGEPAGE": "0"}
 """A process that touches a fresh huge page may wait for the kernel to compact memory."""
@@ -66,10 +66,10 @@ class Supervisor:
     @contextlib.asynccontextmanager
     async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
         """Inside, every node is ready and the clock still stands. Tasks of the group end with the fleet."""
-        self._open_nursery()
+        self._open_fork_server()
         try:
             async with asyncio.TaskGroup() as self._tasks:
-                self._tasks.create_task(self._follow_nursery())
+                self._tasks.create_task(self._follow_fork_server())
                 # Sites first: etcd takes longest.
                 for name in reversed(self._children):
                     await self._fork(name, founding)
@@ -81,7 +81,7 @@ class Supervisor:
                 if not isinstance(error, _Over):
                     raise error from error.__cause__
         finally:
-            self._close_nursery()
+            self._close_fork_server()
 
     def run_clock(self) -> None:
         self.clock.run()
@@ -134,14 +134,14 @@ class Supervisor:
         self._children[name].wanted = True
         await self._fork(name, founding=False)
 
-    def _open_nursery(self) -> None:
+    def _open_fork_server(self) -> None:
         self._line, theirs = Pipe()
-        with theirs, self.deployment.folders.log(_NURSERY).open("ab") as log:
-            self._nursery = subprocess.Popen(
+        with theirs, self.deployment.folders.log(_FORK_SERVER).open("ab") as log:
+            self._fork_server = subprocess.Popen(
                 [
                     sys.executable,
                     "-m",
-                    "overfly.runtime.host.nursery",
+                    "overfly.runtime.host.fork_server",
                     str(theirs.fileno()),
                     str(os.getpid()),
                 ],
@@ -155,14 +155,14 @@ class Supervisor:
         self._line.send(self.deployment)
         asyncio.get_running_loop().add_reader(self._line.fileno(), self._read_news)
 
-    def _close_nursery(self) -> None:
+    def _close_fork_server(self) -> None:
         asyncio.get_running_loop().remove_reader(self._line.fileno())
         self._line.close()
         try:
-            self._nursery.wait(20 if any(child.born_wall_s for child in self._children.values()) else 0)
+            self._fork_server.wait(20 if any(child.born_wall_s for child in self._children.values()) else 0)
         except subprocess.TimeoutExpired:  # Still warming up, or stopped.
-            signal_group(self._nursery.pid, signal.SIGKILL)
-            self._nursery.wait()
+            signal_group(self._fork_server.pid, signal.SIGKILL)
+            self._fork_server.wait()
 
     def _read_news(self) -> None:
         try:
@@ -171,7 +171,7 @@ class Supervisor:
             asyncio.get_running_loop().remove_reader(self._line.fileno())
             self._news.put_nowait(None)
 
-    async def _follow_nursery(self) -> None:
+    async def _follow_fork_server(self) -> None:
         while news := await self._news.get():
             child = self._children[news.name]
             if isinstance(news, Born):
@@ -186,7 +186,7 @@ class Supervisor:
             if child.wanted:
                 self._crashes += 1
                 self._tasks.create_task(self._restart(news.name))
-        raise self._failure(_NURSERY, "ended")
+        raise self._failure(_FORK_SERVER, "ended")
 
     async def _fork(self, name: str, founding: bool) -> None:
         async with self._forking:

@@ -25,7 +25,7 @@ from overfly.runtime.layout import Deployment
 from overfly.runtime.node.process import NodeProcess
 
 
-class Nursery:
+class ForkServer:
     def __init__(self, line: Connection, deployment: Deployment) -> None:
         self._line = line
         self._deployment = deployment
@@ -109,7 +109,7 @@ def main(descriptor: int, supervisor: int) -> None:
     die_with(supervisor)
     adopt_orphans()
     line = Connection(descriptor)
-    Nursery(line, line.recv()).serve()
+    ForkServer(line, line.recv()).serve()
 
 
 if __name__ == "__main__":

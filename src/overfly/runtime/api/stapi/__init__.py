@@ -22,7 +22,7 @@ def with_stapi(native: ASGIApp, desk: Desk) -> ASGIApp:
     def load() -> ASGIApp:
         from overfly.runtime.api.stapi.app import make_stapi
 
-        return make_stapi(desk)
+        return make_stapi(desk, PREFIX, DOCS)
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         nonlocal loading

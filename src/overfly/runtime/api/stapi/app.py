@@ -17,7 +17,6 @@ from overfly.ground.desk import Desk
 from overfly.products.recipes import RECIPES
 from overfly.runtime.api.description import offline_app, with_token
 from overfly.runtime.api.replies import as_json, json_body
-from overfly.runtime.api.stapi import DOCS, PREFIX
 from overfly.runtime.api.stapi.opportunities import Opportunities, Outlook
 from overfly.runtime.api.stapi.orders import Orders
 from overfly.runtime.api.stapi.requests import FILTER, Constraints, Parameters
@@ -29,7 +28,7 @@ Orders are also jobs in the [native API](/docs)."""
 _GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]
 
 
-def make_stapi(desk: Desk) -> ASGIApp:
+def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
     # The library logs a traceback for each bad page token that a client sends, and warns of odd boxes.
     logging.getLogger("stapi_fastapi").setLevel(logging.CRITICAL)
     warnings.filterwarnings("ignore", module="geojson_pydantic")
@@ -51,8 +50,8 @@ def make_stapi(desk: Desk) -> ASGIApp:
                 order_parameters=Parameters,
             )
             root.add_product(product)
-    app = offline_app("Overfly: Sensor Tasking API", _INTRODUCTION, DOCS, f"{DOCS}/openapi.json")
-    app.include_router(root, prefix=PREFIX)
+    app = offline_app("Overfly: Sensor Tasking API", _INTRODUCTION, docs_url, f"{docs_url}/openapi.json")
+    app.include_router(root, prefix=prefix)
     with_token(app.openapi())
 
     @app.exception_handler(RequestValidationError)

@@ -3,7 +3,7 @@
 from datetime import UTC, datetime
 
 from overfly.model.bundles import Letter, Parcel, Piece, Waybill
-from overfly.model.fleet import GROUND, Crosslink, Elements, Fleet, GroundLink, Hardware, Station
+from overfly.model.fleet import GROUND, Crosslink, Elements, Fleet, GroundLink, Hardware, Settings, Station
 from overfly.model.plan import Hop, Output
 
 EPOCH = datetime(2027, 1, 4, tzinfo=UTC)
@@ -17,6 +17,7 @@ FLEET = Fleet(
     Crosslink(2, 3000, 80, 670, 200, 10, 120, 600, 10),
     GroundLink(10, 400, 2, 30),
     {},
+    Settings(control_share=0.02),
 )
 
 

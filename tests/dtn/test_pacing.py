@@ -9,7 +9,7 @@ from overfly.model.bundles import Bundle, CustodySignal, Parcel
 from overfly.model.contact import Contact
 from tests.dtn.samples import FLEET, STATION, A, B, letter, parcel
 
-CONTROL_BYTES_PER_S = 200_000
+CONTROL_BYTES_PER_S = 10_000_000
 
 
 def pacer(end_s: float = 1000) -> Pacer:
@@ -65,12 +65,28 @@ def test_a_parcel_that_cannot_finish_cuts_off_nothing() -> None:
     assert link.unsent() == [late]
 
 
-def test_control_does_not_wait_for_job_data() -> None:
+def test_control_goes_first_and_job_data_waits_for_it() -> None:
     link = pacer()
     link.offer_parcel(parcel(), 0)
     link.offer_control(letter(), CONTROL_BYTES_PER_S, 0)
     link.offer_control(CustodySignal((1,)), CONTROL_BYTES_PER_S, 0)
-    assert drain(link) == [(1, letter()), (2, CustodySignal((1,))), (10, parcel())]
+    assert drain(link) == [(1, letter()), (2, CustodySignal((1,))), (12, parcel())]
+
+
+def test_a_parcel_waits_for_the_control_that_is_on_the_air() -> None:
+    link = pacer()
+    link.offer_control(letter(), 3 * CONTROL_BYTES_PER_S, 0)
+    link.offer_parcel(parcel(), 1)
+    assert order(link) == [(13, 1)]
+
+
+def test_a_parcel_that_control_has_pushed_out_of_the_window_makes_way_for_a_smaller_one() -> None:
+    link = pacer(end_s=11)
+    link.offer_parcel(parcel(1), 0)
+    link.offer_parcel(parcel(2, size_mb=9.8), 0)
+    link.offer_control(letter(), 2 * CONTROL_BYTES_PER_S, 5)
+    assert order(link) == [(8, 2)]
+    assert link.unsent() == [parcel(1)]
 
 
 def test_a_station_has_the_whole_uplink_for_control() -> None:

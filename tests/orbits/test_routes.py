@@ -11,6 +11,8 @@ from overfly.orbits.routes import Router
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 
 SATELLITES, STATIONS = small().names[:40], small().names[40:]
+GUARDS = small().settings
+DATA_SHARE = 1 - GUARDS.control_share
 
 
 def brute_force(sources, at_s, size_mb, avoid):
@@ -21,9 +23,13 @@ def brute_force(sources, at_s, size_mb, avoid):
         improved = False
         for name, contact in contacts:
             if name in arrival_s and contact.peer not in avoid and (name in sources or name in SATELLITES):
-                ready_s = arrival_s[name] + (0 if name in sources else 3)
-                end_s = max(ready_s, contact.start_s + 5) + size_mb * 8 / (contact.out_mbps * 0.98)
-                if end_s <= contact.end_s - 10 and end_s < arrival_s.get(contact.peer, math.inf):
+                ready_s = arrival_s[name] + (0 if name in sources else GUARDS.hop_guard_s)
+                end_s = max(ready_s, contact.start_s + GUARDS.open_guard_s) + size_mb * 8 / (
+                    contact.out_mbps * DATA_SHARE
+                )
+                if end_s <= contact.end_s - GUARDS.close_guard_s and end_s < arrival_s.get(
+                    contact.peer, math.inf
+                ):
                     arrival_s[contact.peer], improved = end_s, True
     return arrival_s
 
@@ -32,10 +38,15 @@ def assert_can_be_flown(source, route, at_s, size_mb, avoid):
     for hop in route:
         open_now = small_contacts().of(source, hop.start_s, hop.start_s + 1)
         (contact,) = [c for c in open_now if (c.peer, c.start_s) == (hop.to, hop.opens_s)]
-        assert max(at_s, contact.start_s + 5) <= hop.start_s <= hop.end_s <= contact.end_s - 10
-        assert (hop.end_s - hop.start_s) * contact.out_mbps * 0.98 / 8 == pytest.approx(size_mb)
+        assert (
+            max(at_s, contact.start_s + GUARDS.open_guard_s)
+            <= hop.start_s
+            <= hop.end_s
+            <= contact.end_s - GUARDS.close_guard_s
+        )
+        assert (hop.end_s - hop.start_s) * contact.out_mbps * DATA_SHARE / 8 == pytest.approx(size_mb)
         assert hop.to not in avoid
-        source, at_s = hop.to, hop.end_s + 3
+        source, at_s = hop.to, hop.end_s + GUARDS.hop_guard_s
     assert all(hop.to in SATELLITES for hop in route[:-1])
 
 

@@ -2,13 +2,16 @@ import asyncio
 import signal
 import time
 
+import pytest
 import uvloop
+from msgspec.structs import replace
 
 from overfly.model.fleet import Settings
 from overfly.model.ports import sleep
 from overfly.runtime.bridge import awaited
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.overrun import MANY_ROUNDS, ONE_ROUNDS, ROUNDS, Governor, OverrunWatch
+from overfly.runtime.overrun import MANY_ROUNDS, ONE_ROUNDS, ROUNDS, Governor, OverrunWatch, guarded_for
+from tests.dtn.samples import FLEET
 
 
 def speeds(lagging: list[int]) -> list[float]:
@@ -30,6 +33,20 @@ def test_lasting_lag_slows_the_clock_until_it_has_passed() -> None:
         chosen = speeds([lagging, lagging, lagging, 0] * 6 + [0] * 60)
         assert min(chosen) < 60
         assert chosen[-1] == 120
+
+
+@pytest.mark.parametrize(
+    ("speed", "window_s", "factor"),
+    [(1, 600, 1), (120, 600, 1), (300, 600, 2.5), (9000, 600, 3), (300, 20, 1)],
+)
+def test_guards_grow_with_the_speed_as_far_as_the_contact_plan_has_room(
+    speed: float, window_s: float, factor: float
+) -> None:
+    fleet = replace(FLEET, crosslink=replace(FLEET.crosslink, max_window_s=window_s))
+    guarded = guarded_for(fleet, speed)
+    assert guarded.settings.close_guard_s == factor * fleet.settings.close_guard_s
+    assert guarded.settings.look_guard_s == factor * fleet.settings.look_guard_s
+    assert guarded.margin_s == fleet.margin_s
 
 
 def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
@@ -76,4 +93,4 @@ def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock
         return bool(named), bool(lags)
 
     assert uvloop.run(story(order_guard_s=3600)) == (True, False)
-    assert uvloop.run(story(order_guard_s=8)) == (True, True)
+    assert uvloop.run(story(order_guard_s=4)) == (True, True)

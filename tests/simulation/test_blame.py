@@ -55,7 +55,7 @@ def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: P
     stage.until("captured")
     plan = stage.plan("a")
     route = {hop.to for hop in plan.shipments[0].route}
-    bystander = plan.orders[plan.tasks[0].node].station
+    bystander = min(plan.nodes() - route - {plan.tasks[0].node})  # It only carried the order.
     leader_of(stage).office.health.accuse(bystander, Silence(bystander, stage.now_s))
     relay = stage.world.machines[plan.shipments[0].route[0].to].core
     relay.custody._move = lambda _: None  # It sits on what it is given, and says nothing.

@@ -3,7 +3,7 @@
 Both drivers' radios use this, so a run and a simulation are shaped alike. A bundle is handed over whole once
 it has had its time on the air.
 
-- Letters and custody signals queue for the control share of the rate, job data for the rest.
+- Letters and custody signals go first, at the full rate, and hold job data up for that long.
 - Parcels go in the order of their booked slots, and early if the link is idle.
 - A parcel that is not booked, or has missed its slot, gets only idle time. It is cut off, to start over
   later, rather than keep a booked parcel waiting.
@@ -27,7 +27,7 @@ _Queued = tuple[float, int, float, Parcel]
 class Pacer:
     def __init__(self, fleet: Fleet, node: str, contact: Contact) -> None:
         share = 1.0 if fleet.is_station(node) else fleet.settings.control_share
-        self._control_bytes_per_s = contact.out_mbps * share * 1e6 / 8
+        self._control_bytes_per_s = contact.out_mbps * 1e6 / 8
         self._data_mb_per_s = contact.out_mbps * (1 - share) / 8
         self._closes_s = contact.end_s
         self._control: deque[tuple[float, Letter | CustodySignal]] = deque()
@@ -38,12 +38,19 @@ class Pacer:
         self._ends_s = math.inf
 
     def offer_control(self, bundle: Letter | CustodySignal, size_bytes: int, now_s: float) -> None:
-        self._control_free_s = max(now_s, self._control_free_s) + size_bytes / self._control_bytes_per_s
+        airtime_s = size_bytes / self._control_bytes_per_s
+        self._control_free_s = max(now_s, self._control_free_s) + airtime_s
         fits = self._control_free_s <= self._closes_s
         self._control.append((self._control_free_s if fits else math.inf, bundle))
+        if self._on_air is not None:
+            self._ends_s += airtime_s
+            if self._ends_s > self._closes_s:
+                self._too_long.append(self._on_air[-1])
+                self._start_next(self._control_free_s)
 
     def offer_parcel(self, parcel: Parcel, now_s: float) -> None:
         assert self._data_mb_per_s > 0, "job data never goes up from a station"
+        now_s = max(now_s, self._control_free_s)
         if now_s + self._airtime_s(parcel) > self._closes_s:
             self._too_long.append(parcel)
             return

@@ -62,6 +62,7 @@ class OpCost(Struct, frozen=True):
 
 
 _BULKY_REAL_MB = 16
+_MARGIN_S, _MARGIN_SHARE = 15, 0.02
 
 
 class Settings(Struct, frozen=True):
@@ -71,18 +72,18 @@ class Settings(Struct, frozen=True):
     """Modelled bytes per real byte."""
     piece_mb: float = 250
     """The largest piece. The loader lowers it for fleets whose windows or stores are small."""
-    open_guard_s: float = 5
-    """Nothing is booked this early in a contact: the session is being set up."""
-    close_guard_s: float = 10
-    """Nothing is booked this late in a contact: the last custody signal must get back."""
-    hop_guard_s: float = 3
+    open_guard_s: float = 1
+    """Nothing is booked this early in a contact: both ends are waking up to it."""
+    close_guard_s: float = 4
+    """Nothing is booked this late in a contact: a piece may be late, and its signal must get back."""
+    hop_guard_s: float = 1
     """From a bundle's arrival, or a step's end, until the next thing that is booked on it."""
-    look_guard_s: float = 5
+    look_guard_s: float = 3
     """A capture is booked to end this long before its look does."""
-    order_guard_s: float = 30
+    order_guard_s: float = 15
     """An order is planned to arrive this long before the first thing that it asks for."""
-    control_share: float = 0.02
-    """The share of each link that job data leaves to orders, reports and custody signals."""
+    control_share: float = 0.002
+    """The share of each link that job data never gets. Letters and signals take more when they need it."""
     spare_storage_share: float = 0.1
     """The share of each store that plans leave to pieces on a detour."""
     custody_block: int = 13
@@ -126,6 +127,20 @@ class Fleet(Struct, frozen=True, dict=True):
     def keepers(self) -> tuple[str, ...]:
         """The stations that keep products: the control sites, and the others too if there is only one."""
         return self.sites if len(self.sites) > 1 else tuple(s.name for s in self.stations)
+
+    @property
+    def margin_s(self) -> float:
+        """What the contact plan and the size of a piece allow for a contact's two guards.
+
+        It is generous, so that the guards can be tuned, or grow with the speed, while those two stay the same.
+        """
+        guards_s = self.settings.open_guard_s + self.settings.close_guard_s
+        return max(guards_s, min(_MARGIN_S, self.crosslink.max_window_s / 4))
+
+    @property
+    def margin_share(self) -> float:
+        """Likewise for the control share."""
+        return max(self.settings.control_share, _MARGIN_SHARE)
 
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)

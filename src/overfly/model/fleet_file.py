@@ -247,8 +247,7 @@ def _settings(table: Fields, folder: Path) -> Settings:
 
 def _fitting_piece_mb(fleet: Fleet) -> float:
     """A piece cannot be split between contacts or stores, so a typical one of either must take several."""
-    link, settings = fleet.crosslink, fleet.settings
-    guards_s = settings.open_guard_s + settings.close_guard_s
+    link, settings, guards_s = fleet.crosslink, fleet.settings, fleet.margin_s
     limits_mb = [
         settings.piece_mb,
         settings.byte_scale * _LARGEST_REAL_PIECE_MB,

@@ -43,7 +43,7 @@ class BlockPlanner:
         link = fleet.crosslink
         times_s = (link.min_window_s, link.max_window_s, link.repoint_s, fleet.ground_link.repoint_s)
         self._tick_s = 5 if any(time_s % 10 for time_s in times_s) else 10
-        self._guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
+        self._guards_s = fleet.margin_s
         self._crosslink_rules, self._pass_rules = self._rules_for_crosslinks(), self._rules_for_passes()
         both = (self._crosslink_rules, self._pass_rules)
         self._footprint = max(rules.longest + rules.repoint for rules in both)
@@ -140,7 +140,7 @@ class BlockPlanner:
             guards=self._guards_s / self._tick_s,
             extra_cost=self._tuning.extra_cost_s / self._tick_s,
             repeat_discount=float(self._tuning.repeat_discount),
-            piece=settings.piece_mb * 8 / (1 - settings.control_share) / self._tick_s,
+            piece=settings.piece_mb * 8 / (1 - self._fleet.margin_share) / self._tick_s,
             reach_km=float(min(link.max_range_km, slowest_km)),
             sphere_km=_GRAZING_SPHERE_KM + link.min_grazing_km,
             full_rate_km=float(link.full_rate_km),

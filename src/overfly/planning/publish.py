@@ -130,7 +130,7 @@ def _book_order(draft: Draft, order: OrderRoute, size_bytes: int) -> bool:
             mbps = fleet.ground_link.up_mbps
         else:
             contacts = table.of(sender, hop.opens_s, hop.opens_s + 1)
-            mbps = next(c.out_mbps for c in contacts if c.peer == hop.to) * fleet.settings.control_share
+            mbps = next(c.out_mbps for c in contacts if c.peer == hop.to)
         share = size_bytes * 8e-6 / mbps / max(1.0, fleet.settings.order_guard_s / 2)
         pool, start_s = situation.ledger.outbox(fleet.index[sender]), int(hop.start_s)
         if not try_book(draft.books, pool, start_s, start_s + 1, math.ceil(min(share, 0.25) * FULL), 0):

@@ -5,16 +5,20 @@
 - A hiccup costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for
   longer, and it goes back up as soon as they keep up.
 - A leader's work comes in bursts, and it has no look to miss. So a station's overrun is reported like any other,
-  but weighs on the clock only if it is longer than the guard on orders. So does a wait that long for a planner.
+  but weighs on the clock only if it is longer than `ground_tolerance_s`. So does a wait that long for a planner.
 """
 
 import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 
-from overfly.model.fleet import Settings
+from msgspec.structs import replace
+
+from overfly.model.fleet import Fleet, Settings
 from overfly.runtime.clock import MissionClock
 
+GUARDED_SPEED = 120
+"""The guards of a fleet file are meant for speeds up to this."""
 REPEAT_S = 600
 """A node names the same job in an overrun at most this often."""
 
@@ -29,8 +33,26 @@ SLOWEST_SHARE = 0.01
 
 
 def tolerance_s(settings: Settings) -> float:
-    """Lag up to this spoils no capture and misses no slot."""
-    return max(1.0, min(settings.look_guard_s, settings.open_guard_s, settings.close_guard_s))
+    """Lag up to this is what a contact bears. It can spoil a capture only at the very end of a look."""
+    return max(1.0, settings.open_guard_s + settings.close_guard_s)
+
+
+def ground_tolerance_s(settings: Settings) -> float:
+    """More than the guard on orders, because a leader that lags also plans from further ahead."""
+    return 2 * settings.order_guard_s
+
+
+def guarded_for(fleet: Fleet, speed: float) -> Fleet:
+    """The fleet as its nodes run it. A host's delays are wall time, so a faster clock needs longer guards.
+
+    They stop growing at the margin that the contact plan has left for them.
+    """
+    settings = fleet.settings
+    most = fleet.margin_s / tolerance_s(settings)
+    factor = max(1.0, min(speed / GUARDED_SPEED, most))
+    names = (name for name in Settings.__struct_fields__ if name.endswith("_guard_s"))
+    longer = {name: factor * getattr(settings, name) for name in names}
+    return replace(fleet, settings=replace(settings, **longer))
 
 
 class OverrunWatch:
@@ -46,7 +68,7 @@ class OverrunWatch:
     ) -> None:
         """Lags are counted for the governor. Some are reported, with the jobs that they may have set back."""
         self._count = count
-        self._uncounted_s = settings.order_guard_s if on_ground else 0.0
+        self._uncounted_s = ground_tolerance_s(settings) if on_ground else 0.0
         self._clock = clock
         self._tolerance_s = tolerance_s(settings)
         self._jobs = jobs

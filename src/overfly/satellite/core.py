@@ -32,7 +32,7 @@ from overfly.model.ports import Host
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.draft import Draft, clear_drafts
-from overfly.satellite.payload import Camera, Processor
+from overfly.satellite.payload import Camera, Processor, Yield
 from overfly.satellite.unit import Unit
 
 SWEEP_S = 120
@@ -131,9 +131,7 @@ class SatelliteCore(Agent):
     def is_product(self, task: Task) -> bool:
         return task.output.step == self._order_of(task).product
 
-    def made(
-        self, task: Task, data: bytes | Draft, lineage: dict[str, int], event: str, **fields: object
-    ) -> None:
+    def made(self, task: Task, data: Yield, lineage: dict[str, int], event: str, **fields: object) -> None:
         output = task.output
         if self.store.used_mb + task.size_mb > self.fleet.satellite.storage_mb:
             self.drop(task, "store_full")
@@ -141,13 +139,15 @@ class SatelliteCore(Agent):
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
         assignment = self._assignments[output.job]
         assignment.made[output] = self.host.now()
+        # Before the slow work, or each capture of a row would be that much later than the last.
+        self._camera.advance()
         count = piece_count(task.size_mb, self.fleet.settings.piece_mb)
         lineage = {**lineage, output.step: output.attempt}
         expires_s = self._order_of(task).expires_s
         if isinstance(data, Draft):
             self._await_draft(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
         else:
-            self.store.add(cut(output, data, count, task.size_mb, lineage, expires_s), None)
+            self.store.add(cut(output, data(), count, task.size_mb, lineage, expires_s), None)
             self._stored(task, assignment)
 
     def _await_draft(self, task: Task, draft: Draft, label: Piece) -> None:

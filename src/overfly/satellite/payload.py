@@ -16,12 +16,15 @@ from overfly.orbits.sky import Sky
 from overfly.satellite.draft import Draft
 from overfly.satellite.unit import Execution
 
+Yield = Callable[[], bytes] | Draft
+"""A task's bytes: to be had for the asking, or on their way to the disk already."""
+
 
 class Owner(Protocol):
     def is_product(self, task: Task) -> bool: ...
 
     def made(
-        self, task: Task, data: bytes | Draft, lineage: dict[str, int], event: str, **fields: object
+        self, task: Task, data: Yield, lineage: dict[str, int], event: str, **fields: object
     ) -> None: ...
 
     def drop(self, task: Task, kind: str) -> None:
@@ -82,7 +85,7 @@ class Camera:
         data = (
             begun[1]
             if begun
-            else self._imager.capture(shot, task.size_mb, product=self._owner.is_product(task))
+            else partial(self._imager.capture, shot, task.size_mb, product=self._owner.is_product(task))
         )
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
         self._owner.made(task, data, {}, "captured", start=shot.time_s, **angles)
@@ -127,7 +130,9 @@ class Processor:
                 self._owner.failed(task, str(error))
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
-            self._owner.made(task, data, lineage, "computed", start=execution.start_s, inputs=attempts)
+            self._owner.made(
+                task, lambda: data, lineage, "computed", start=execution.start_s, inputs=attempts
+            )
             if execution.start_s > task.start_s + ON_TIME_S or execution.stalled:
                 self._owner.behind(task.output.job)
 

@@ -77,7 +77,8 @@ class Unit:
             self._schedule(task)
 
     def is_idle_for(self, job: str) -> bool:
-        return all(output.job != job for output in self.pending)
+        running = (self.running.task.output,) if self.running else ()
+        return all(output.job != job for output in (*running, *self.pending))
 
     def late_jobs(self) -> set[str]:
         now_s = self._host.now()

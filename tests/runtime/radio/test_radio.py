@@ -43,13 +43,13 @@ async def test_parcels_keep_to_the_rate_and_the_windows_end_cuts_them_off(bench:
 
 
 @on_bench((10, 100))
-async def test_letters_keep_to_the_control_share(bench: Bench) -> None:
+async def test_letters_keep_to_the_rate(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(20)
     for _ in range(40):
-        a.radio.transmit(B, letter(bytes(10_000)))
+        a.radio.transmit(B, letter(bytes(510_000)))
     await bench.run_to(21)
-    assert len(b.received) == 19  # 200,000 bytes a second, envelopes included.
+    assert len(b.received) == 19  # 10 MB a second, envelopes included.
 
 
 @on_bench((10, 100))

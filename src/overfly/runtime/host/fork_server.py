@@ -15,6 +15,8 @@ import sys
 from functools import partial
 from multiprocessing.connection import Connection, wait
 
+from msgspec.structs import replace
+
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.runtime.clock import MissionClock
@@ -23,14 +25,17 @@ from overfly.runtime.host import kernels
 from overfly.runtime.host.almanac import FIRST_AHEAD_S, keep_almanac
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.process import NodeProcess
+from overfly.runtime.overrun import guarded_for
 
 
 class ForkServer:
     def __init__(self, line: Connection, deployment: Deployment) -> None:
         self._line = line
-        self._deployment = deployment
+        # The contact plan follows from the fleet file alone, whatever the speed.
         self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
-        self._planner = Planner(deployment.fleet, self._contacts)
+        fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).speed)
+        self._deployment = replace(deployment, fleet=fleet)
+        self._planner = Planner(fleet, self._contacts)
         self._warm_up()
         self._children: dict[int, str] = {}
         self._bell, self._ringer = socket.socketpair()

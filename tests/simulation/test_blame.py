@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.control import booking, repair
 from overfly.ground.control.leader import Leader
@@ -48,6 +49,17 @@ def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
     leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
     assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
+
+
+def test_a_missed_look_does_not_name_the_way_of_a_later_order(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    case = leader_of(stage).cases["a"]
+    capture = case.live.plan.tasks[0]
+    case.live = replace(case.live, plan=replace(case.live.plan, revision=2))
+    report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
+    leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
+    assert stage.until("replanned")["about"] == [capture.node]
 
 
 def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: Path) -> None:

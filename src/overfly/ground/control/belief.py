@@ -114,7 +114,8 @@ class Belief:
             restarted = self._health.boot_s(node) > task.issued_s
             if output in self._news.dropped or restarted or self._health.down.get(node, math.inf) < end_s:
                 self.blamed.add(node)
-                if output in self._news.dropped and not restarted and (way := self._plan.orders.get(node)):
+                way = self._plan.orders.get(node) if output.attempt == self._plan.revision else None
+                if way and output in self._news.dropped and not restarted:
                     # The order may have come late.
                     self.blamed.update((way.station, *(hop.to for hop in way.route)))
                 return

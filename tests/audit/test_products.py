@@ -99,3 +99,17 @@ def test_an_overrun_may_cost_nothing_else(draft: Draft) -> None:
     draft.summary |= {"delivered": 0, "failed": 1, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
     draft.log(100, "alpha", "failure", kind="overrun", about=[CAMERA], jobs=["j"])
     draft.breaks(Rule.FAILED, "overrun about e-001")
+
+
+@pytest.mark.parametrize(("stored_s", "erased_s", "is_fair"), [(324.5, 324.7, True), (321, 322, False)])
+def test_a_second_copy_counts_within_the_skew_though_its_site_is_blamed_just_after(
+    draft: Draft, stored_s: float, erased_s: float, is_fair: bool
+) -> None:
+    draft.event("stored", node="beta")["t"] = stored_s
+    draft.fault(erased_s, "dropout", "beta", 10)
+    draft.log(324.9, "alpha", "failure", kind="late", about=["beta"], jobs=[])
+    draft.stored(340, "beta", "mask", "alpha")
+    if is_fair:
+        draft.passes()
+    else:
+        draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")

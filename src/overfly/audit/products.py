@@ -104,7 +104,9 @@ class Products:
         remade_s: dict[tuple[str, float], float] = {}
         for part in parts:
             sites = believed_holders(case, part, delivered_s, acceptor) | part.holders(delivered_s - SKEW_S)
-            if len(sites) < wanted:
+            # A second copy may come and be erased again within the skew, when no word of it can have arrived.
+            lately_s = (h.from_s for h in part.holdings if delivered_s - SKEW_S < h.from_s <= delivered_s)
+            if max(map(len, (sites, *map(part.holders, lately_s)))) < wanted:
                 return f"is delivered at {delivered_s:.1f} s, but {part} is at {len(sites)} ground sites"
             for holding in part.holdings:
                 node, time_s = holding.node, holding.until_s

@@ -108,7 +108,7 @@ we did not trace them further.
 workers were each 67 to 98% busy and its event loop about 80%, while the other sites' planners slept. Admission took
 17 mission seconds at the median, but 605 at p95, and that counts in the waits. A first plan took 33 ms at the median
 and 1.4 s at p99: the slowest twentieth used 60% of the time spent on first plans. A faster run needs that tail cut,
-or planning on the other sites.
+or planning on the other sites, which has since been built (`lending.md`).
 
 Second is the contact plan, which every host works out for itself. That took two to three minutes before the start,
 and a core on each host from time to time after it. The 73 overruns made no job late.

@@ -7,7 +7,8 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 
-PLANNING_S = 3.0
+PLANNING_S = 4.2
+"""As long as it can be without making the leader plan further ahead. The simulation waits if it gets here first."""
 
 
 class TimedPlanners:

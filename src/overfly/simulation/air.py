@@ -91,7 +91,6 @@ class Air:
         back_mbps = fleet.ground_link.up_mbps if fleet.is_station(b) else mbps
         near = End(machines[a], Contact(b, start_s, end_s, mbps), key)
         far = End(machines[b], Contact(a, start_s, end_s, back_mbps), key)
-        near.far, far.far = far, near
         if (
             not (near.machine.running and far.machine.running)
             or a in self.blacked_out
@@ -103,6 +102,7 @@ class Air:
             if (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, a, b, start_s, end_s, mbps, first=False))
             return
+        near.far, far.far = far, near
         self._ends[a][b], self._ends[b][a] = near, far
         self.control_bytes[key] += SESSION_BYTES
         self._timeline.at(end_s, partial(self._close, near))

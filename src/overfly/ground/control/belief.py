@@ -100,9 +100,13 @@ class Belief:
         shipments: dict[Output, list[Shipment]] = {}
         for shipment in sorted(self._plan.shipments, key=lambda s: s.route[0].start_s):
             shipments.setdefault(shipment.output, []).append(shipment)
+        holders: dict[Output, list[str]] = {}
+        for node, heard in self._news.heard.items():
+            for output in heard.held:
+                holders.setdefault(output, []).append(node)
         for task in self._plan.tasks:
             self._follow_task(task)
-            self._add_reported(task.output)
+            self._add_reported(task.output, holders.get(task.output, ()))
             for shipment in shipments.get(task.output, ()):
                 self._follow_shipment(shipment)
 
@@ -143,16 +147,14 @@ class Belief:
         on_its_way = self._is_clear(shipment) and all(
             at_source.get(i, math.inf) <= by_s for i in shipment.pieces
         )
-        kept = on_its_way
-        for piece in shipment.pieces:
-            if (output, piece, destination, shipment.issued_s) in self._news.detours:
-                kept = False
-                continue
-            due_s = max(shipment.arrival_s + ON_TIME_S, shipment.needed_s)
-            if on_its_way and not self._expect(output, (piece,), destination, shipment.arrival_s, due_s):
-                self.blamed.update((shipment.source, *(hop.to for hop in shipment.route)))
-                kept = False
-        if kept:
+        if not on_its_way:
+            return
+        detours, arrival_s = self._news.detours, shipment.arrival_s
+        on_route = [i for i in shipment.pieces if (output, i, destination, shipment.issued_s) not in detours]
+        due_s = max(arrival_s + ON_TIME_S, shipment.needed_s)
+        if not self._expect(output, on_route, destination, arrival_s, due_s):
+            self.blamed.update((shipment.source, *(hop.to for hop in shipment.route)))
+        elif len(on_route) == len(shipment.pieces):
             self._shipments.append(shipment)
 
     def _is_clear(self, shipment: Shipment) -> bool:
@@ -178,20 +180,23 @@ class Belief:
                 believed = self._on_ground.get(output, set()).intersection(pieces)
         elif (heard := self._news.heard.get(node)) and (heard.at_s > due_s or heard.boot_s > ready_s):
             believed = set(heard.held.get(output, ())).intersection(pieces)
-        self._place(output, believed, node, ready_s)
+        self._place(output, node, dict.fromkeys(believed, ready_s))
         return len(believed) == len(pieces)
 
-    def _add_reported(self, output: Output) -> None:
-        for node, heard in self._news.heard.items():
-            for piece, since_s in heard.held.get(output, {}).items():
-                self._place(output, (piece,), node, since_s)
-        self._place(output, self._on_ground.get(output, ()), GROUND, self._now_s)
+    def _add_reported(self, output: Output, holders: Collection[str]) -> None:
+        for node in holders:
+            self._place(output, node, self._news.heard[node].held[output])
+        if output in self._on_ground:
+            self._place(output, GROUND, dict.fromkeys(self._on_ground[output], self._now_s))
 
-    def _place(self, output: Output, pieces: Collection[int], node: str, ready_s: float) -> None:
-        if pieces:
-            known = self._ready_s[output].setdefault(node, {})
-            for piece in pieces:
-                known[piece] = min(ready_s, known.get(piece, math.inf))
+    def _place(self, output: Output, node: str, ready_s: dict[int, float]) -> None:
+        """Of two times for one piece, the earlier counts."""
+        if known := self._ready_s[output].get(node):
+            for piece, time_s in ready_s.items():
+                if time_s < known.get(piece, math.inf):
+                    known[piece] = time_s
+        elif ready_s:
+            self._ready_s[output][node] = ready_s.copy()
 
     def _is_whole(self, output: Output, node: str, by_s: float) -> bool:
         ready_s = self._ready_s[output].get(node, {})

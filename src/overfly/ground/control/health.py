@@ -110,9 +110,9 @@ class Health:
         if self.down.get(name, math.inf) <= to_s:
             return True
         node = self._nodes.get(name)
-        return node is not None and any(
-            since_s <= to_s and from_s < until_s for since_s, until_s in node.outages
-        )
+        if node is None or not node.outages:
+            return False
+        return any(since_s <= to_s and from_s < until_s for since_s, until_s in node.outages)
 
     def troubled_since(self, name: str, time_s: float) -> bool:
         return name in self.down or (name in self._nodes and self._nodes[name].troubled_s >= time_s)

@@ -2,7 +2,7 @@
 
 import math
 from datetime import UTC, datetime
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -13,6 +13,8 @@ _WGS84_RADIUS_KM = 6378.137
 _WGS84_ECCENTRICITY_2 = 6.69437999014e-3
 _SUN_MARGIN_DEG = 0.03
 """The almanac's short formula for the Sun is good to about 0.01 degrees."""
+
+_Days = TypeVar("_Days", float, Floats)
 
 
 class GroundPoint(NamedTuple):
@@ -32,7 +34,7 @@ def days_since_j2000(time: datetime) -> float:
     return (time - datetime(2000, 1, 1, 12, tzinfo=UTC)).total_seconds() / 86400
 
 
-def gmst_rad(days: Floats) -> Floats:
+def gmst_rad(days: _Days) -> _Days:
     """The 1982 formula that goes with SGP4, taking UTC for UT1."""
     centuries = days / 36525
     seconds = 67310.54841 + (8640184.812866 + (0.093104 - 6.2e-6 * centuries) * centuries) * centuries

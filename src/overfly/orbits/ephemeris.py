@@ -55,6 +55,21 @@ class Propagator:
         return Ephemeris(float(times_s[0]), km, np.fmax.reduce(np.linalg.norm(km, axis=-1), axis=0))
 
 
+class Orbit:
+    """One satellite at one time, which in arrays takes several times as long."""
+
+    def __init__(self, fleet: Fleet, elements: Elements) -> None:
+        self._epoch_days = days_since_j2000(fleet.epoch)
+        self._satrec = _satrec(elements)
+
+    def position_km(self, time_s: float) -> Floats:
+        days = self._epoch_days + time_s / 86400
+        error, (x, y, z), _ = self._satrec.sgp4(J2000_JD, days)
+        turn = gmst_rad(days)
+        cos, sin = math.cos(turn), math.sin(turn)
+        return np.full(3, np.nan) if error else np.array((cos * x + sin * y, cos * y - sin * x, z))
+
+
 def _satrec(elements: Elements) -> Satrec:
     satrec = Satrec()
     satrec.sgp4init(

@@ -13,7 +13,7 @@ import numpy as np
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Step
 from overfly.orbits.earth import daylight, ground_point
-from overfly.orbits.ephemeris import Ephemeris, Propagator
+from overfly.orbits.ephemeris import Ephemeris, Orbit, Propagator
 from overfly.orbits.kernel import Floats, Ints
 from overfly.orbits.recent import Recent
 from overfly.orbits.windows import Sight, Windows, screen, windows
@@ -36,13 +36,13 @@ class Sky:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._sight = Sight(_NEAR_SIDE_DEG, fleet.satellite.max_off_nadir_deg)
-        self._alone: Recent[str, Propagator] = Recent(512)
+        self._alone: Recent[str, Orbit] = Recent(512)
         self._hours: Recent[int, Ephemeris] = Recent(36)
         self._spans: Recent[tuple[int, int], Ephemeris] = Recent(8)
 
     def position_km(self, satellite: str, time_s: float) -> Floats:
         """Earth-fixed. NaN if the satellite has decayed."""
-        return np.asarray(self._alone.get(satellite, self._propagator).positions_km(np.array([time_s]))[0, 0])
+        return self._alone.get(satellite, self._orbit).position_km(time_s)
 
     def view(self, satellite: str, lat: float, lon: float, time_s: float) -> View:
         position, point = self.position_km(satellite, time_s), ground_point(lat, lon)
@@ -79,8 +79,8 @@ class Sky:
             found.append(looks)
         return found
 
-    def _propagator(self, satellite: str) -> Propagator:
-        return Propagator(self._fleet, [self._fleet.satellites[self._fleet.index[satellite]]])
+    def _orbit(self, satellite: str) -> Orbit:
+        return Orbit(self._fleet, self._fleet.satellites[self._fleet.index[satellite]])
 
     @cached_property
     def _all(self) -> Propagator:

@@ -1,7 +1,7 @@
 """Every contact of the fleet, opened, paced and cut as the real radios do it."""
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -58,7 +58,7 @@ class Air:
         self.blacked_out: set[str] = set()
         self.misses: dict[str, list[Callable[[], None]]] = {}
         """For each node with a miss in store, whom to tell when it strikes."""
-        self.control_bytes: Counter[ContactKey] = Counter()
+        self.control_bytes: defaultdict[ContactKey, int] = defaultdict(int)
 
     def start(self, from_s: float = 0.0) -> None:
         for row in self._contacts.rows(from_s, from_s + AHEAD_S):

@@ -10,6 +10,8 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from overfly.audit.case import Case
 from overfly.audit.custody import gap_after, gap_named, overdue
 from overfly.audit.events import Captured, Computed, Delivered, Output
@@ -84,7 +86,10 @@ class Products:
             case.flag(Rule.VANISHED, f"job {story.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
-        batches = [self._recipes[i : i + _BATCH] for i in range(0, len(self._recipes), _BATCH)]
+        # Pickling them would take as long as the workers do.
+        batches = [
+            msgpack.encode(self._recipes[i : i + _BATCH]) for i in range(0, len(self._recipes), _BATCH)
+        ]
         make = partial(_digests, self._case.fleet)
         if len(batches) <= 1 or multiprocessing.current_process().daemon:
             digests = list(map(make, batches))
@@ -141,10 +146,10 @@ def _wrong_lineage(story: Story, job: Job, accepted: Delivered) -> str | None:
     return None
 
 
-def _digests(fleet: Fleet, recipes: list[_Recipe]) -> list[str]:
+def _digests(fleet: Fleet, recipes: bytes) -> list[str]:
     imager = Imager(fleet)
     digests = []
-    for job, sizes_mb, shots, _ in recipes:
+    for job, sizes_mb, shots, _ in msgpack.decode(recipes, type=list[_Recipe]):
         if job.product in shots and fleet.settings.is_bulky(sizes_mb[job.product]):
             digest = hashlib.sha256()
             for chunk in imager.film(shots[job.product], sizes_mb[job.product], product=True).chunks:

@@ -24,11 +24,13 @@ _FILES_AT_ONCE = 16
 """More are removed on a thread: freeing a gigabyte can take the file system over a second."""
 _DATABASE = "disk.sqlite"
 _FILES = "blobs"
+# A commit writes half a dozen pages however little it holds, so they are small.
 _SETUP = """
+PRAGMA page_size = 1024;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA secure_delete = OFF;
-PRAGMA wal_autocheckpoint = 256;
+PRAGMA wal_autocheckpoint = 1024;
 CREATE TABLE IF NOT EXISTS blobs (
     shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,
     PRIMARY KEY (shelf, key)

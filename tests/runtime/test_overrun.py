@@ -49,6 +49,13 @@ def test_guards_grow_with_the_speed_as_far_as_the_contact_plan_has_room(
     assert guarded.margin_s == fleet.margin_s
 
 
+def test_the_clock_is_back_from_a_crawl_sooner_than_it_got_there() -> None:
+    chosen = speeds([*[50] * 20, *[0] * 10])
+    assert chosen[19] < 6
+    assert chosen[20] < 1.2 * chosen[19]
+    assert chosen[-1] == 120
+
+
 def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
     async def story() -> None:
         clock, jobs, named, lags = MissionClock(100), ["a"], [], []

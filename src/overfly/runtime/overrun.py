@@ -3,7 +3,7 @@
 - A node overruns when a timer fires later than the guards allow for. Time for which it was stopped by a
   signal does not count: that is a fault, not a slow host.
 - A hiccup costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for
-  longer, and it goes back up as soon as they keep up.
+  longer, and it goes back up, ever faster, as soon as they keep up.
 - A leader's work comes in bursts, and it has no look to miss. So a station's overrun is reported like any other,
   but weighs on the clock only if it is longer than `ground_tolerance_s`. So does a wait that long for a planner.
 """
@@ -28,7 +28,7 @@ MANY_SHARE = 0.1
 MANY_ROUNDS = 4
 ONE_ROUNDS = 7
 """Of the last `ROUNDS`, in how many that share of the nodes, or any one, must have lagged."""
-SLOWER, FASTER = 0.8, 1.1
+SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
 
 
@@ -101,6 +101,7 @@ class Governor:
         self._lags: Sequence[float] = [0] * nodes
         self._rounds: deque[set[int]] = deque(maxlen=ROUNDS)
         """Who lagged in each of the latest."""
+        self._step = 1.0
 
     def round(self, lags: Sequence[float]) -> float:
         """Given how often each node has lagged so far."""
@@ -110,10 +111,12 @@ class Governor:
         many = max(2, MANY_SHARE * len(lags))
         of_many = sum(len(nodes) >= many for nodes in self._rounds)
         of_each = Counter(node for nodes in self._rounds for node in nodes)
+        step, self._step = self._step, 1.0
         if (len(lagging) >= many and of_many >= MANY_ROUNDS) or any(
             of_each[n] >= ONE_ROUNDS for n in lagging
         ):
             self.speed = max(self.speed * SLOWER, self._full_speed * SLOWEST_SHARE)
         elif len(lagging) < many and all(of_each[node] < MANY_ROUNDS for node in lagging):
-            self.speed = min(self.speed * FASTER, self._full_speed)
+            self._step = min(step * FASTER, FASTEST)
+            self.speed = min(self.speed * self._step, self._full_speed)
         return self.speed

@@ -8,6 +8,7 @@ from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, Parcel, Waybill
 from overfly.model.messages import Dispatch, Holding, Order, encode
 from overfly.model.plan import Hop, Output
+from overfly.satellite.core import LONGEST_ALONE_S
 from tests.simulation.stage import Stage, chain
 
 
@@ -93,3 +94,20 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
         relay.links.silent_s["anchor"] = stage.now_s
     stage.run(600)
     assert len(stage.holders("a", "cap")) == (2 if trouble and wait_s > 3600 else 1)
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_a_holder_that_no_order_reaches_leaves_one_spare_unasked(tmp_path: Path, is_silent: bool) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    machine, output = stage.world.machines["s-000"], stage.plan("a").tasks[0].output
+    ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
+    waybill = Waybill("anchor", "s-000", (Hop("s-000", 0, 90, 100),), 100, 90)
+    machine.core.custody.receive(next(iter(machine.core.links.up)), Parcel(piece, waybill, data, 0))
+    machine.core.post.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
+    if is_silent:
+        machine.core.links.silent_s["anchor"] = stage.now_s + 1
+    stage.run(LONGEST_ALONE_S - 200)
+    assert stage.holders("a", "cap") == {"s-000"}
+    stage.run(1200)
+    assert len(stage.all("stored", **{"from": "s-000"})) == is_silent

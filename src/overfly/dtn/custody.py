@@ -72,6 +72,8 @@ class Custody:
         self._copied: dict[Output, set[int]] = {}
         self._spares: dict[str, Held] = {}
         self._blamed_s: dict[str, float] = {}
+        self._landed: dict[str, list[tuple[float, str, Held]]] = {}
+        """For each job, the pieces that were shipped to this satellite, with when they came and their anchor."""
 
     def resume(self) -> None:
         """Carry on with what was in custody before a restart."""
@@ -111,10 +113,22 @@ class Custody:
                 orphans.append(held)
         return orphans
 
+    def forsaken(self, before_s: float) -> list[Held]:
+        """Pieces that came before then and have gone nowhere since, and whose anchor has fallen silent."""
+        found = {
+            held.key: held
+            for landed in self._landed.values()
+            for came_s, anchor, held in landed
+            if came_s < before_s and self._links.is_still_silent(anchor, came_s) and self._store.holds(held)
+            if not held.waybills and held.piece.index not in self._copied.get(held.piece.output, ())
+        }
+        return list(found.values())
+
     def has_copied(self, output: Output) -> bool:
         return output in self._copied
 
     def forget(self, job: str) -> None:
+        self._landed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
         self._spares = {key: held for key, held in self._spares.items() if held.piece.output.job != job}
@@ -155,6 +169,8 @@ class Custody:
         if waybill.spare:
             self._spares[held.key] = held
         if onward is None:
+            if not self._on_ground:
+                self._landed.setdefault(piece.output.job, []).append((self._host.now(), waybill.anchor, held))
             self._consignee.arrived(held)
         else:
             self._move([Transit(held, onward)])

@@ -42,7 +42,7 @@ REMIND_S = 1800
 REMEMBER_END_S = 3 * 3600
 SPARE_WITHIN_S = 3 * 3600
 LONGEST_ALONE_S = 3600
-"""The ground knows nothing of a piece that is being relayed, so one that may be alone longer gets a spare unasked."""
+"""A piece that may be alone for longer gets a spare unasked: the ground may not know of it, or not get through."""
 ERROR_CHARACTERS = 300
 GATHER_NEWS_S = 2
 """News that comes together leaves in one letter."""
@@ -354,7 +354,9 @@ class SatelliteCore(Agent):
                 self._end(job)
             elif now_s - assignment.mentioned_s > REMIND_S or job in overdue:
                 self._tell(job)
-        if orphans := self.custody.adopt(now_s + LONGEST_ALONE_S):
+        if orphans := self.custody.forsaken(now_s - LONGEST_ALONE_S) + self.custody.adopt(
+            now_s + LONGEST_ALONE_S
+        ):
             self._leave_spares(orphans)
         self.post.review()
         self.custody.review()

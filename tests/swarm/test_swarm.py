@@ -29,6 +29,8 @@ FOUND = {
     "a new leader sent orders through a site that it knew was silent": 1340,
     "a relay counted on an anchor that the ground had given up": 172,
     "a relay waited four hours with the only copy": 11210,
+    "no order could reach a lone holder": 23588,
+    "a repair waited hours for a detour that was lost": 23948,
     "the nemesis erased a second of three sites before the first had caught up": 6510,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""

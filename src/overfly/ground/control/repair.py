@@ -39,6 +39,8 @@ OVERDUE_S = 75
 WORTHWHILE_S = 150
 TOO_LATE_TO_IMPROVE_S = 480
 MOVE_MARGIN_S = 300
+FAR_OFF_S = 5400
+"""A repair that takes this long may rest on a copy that is gone, and nothing would show it until then."""
 SETTLE_WALL_S = 1.0
 """A new leader listens for this long before it repairs anything."""
 
@@ -82,7 +84,8 @@ class Repairer:
         # What an earlier leader replaced is known only from those who still hold it.
         held = {holding.output for holding in report.held} - self._superseded
         self._replaced |= held.difference(task.output for task in plan.tasks)
-        unplanned = held if self._stuck_s < math.inf else self._replaced
+        is_far_off = plan.revision > 1 and plan.delivery_s > self._host.now() + FAR_OFF_S
+        unplanned = held if is_far_off or self._stuck_s < math.inf else self._replaced
         holdings = (holding for holding in report.held if holding.output in unplanned)
         if spare := self._spares.wanted(bulletin.node, holdings, self._host.now()):
             self._office.courier.send(bulletin.node, Dispatch(spare=spare))

@@ -130,7 +130,7 @@ draws the same random numbers. Of seeds 0 to 599 that changed the events of one,
 | | seed | what was wrong | now |
 |---|---|---|---|
 | 16 | 172, and 10 more of 0 to 3,999 | A relay that had been sent a repair's order still let go on the strength of the lost anchor. It showed once the check took such an order as word of the loss. | Orders name whom the repairs were about, and a relay stops counting on those. |
-| 17 | 220 | A product was accepted on the word of a keeper that had since been heard to restart, empty. | Word from before a restart does not count. |
+| 17 | 220, 26034 | A product was accepted on the word of a keeper that had since been erased, and heard to restart or found silent. | Word from before either does not count. |
 | 18 | 2751, 11202 | A site held a product and a late piece of it. When either went bad, the record said that those bytes were gone, and the site later passed them on. | It never holds both. A first fix covered only the product going bad. |
 | 19 | 5090 | A lone holder shunned for three hours each neighbour that had missed one contact, which was all of them. | A contact that comes up clears the neighbour. |
 | 20 | by reading | A product with no copy left raised no alarm. It also stopped the routine reading of the archive for good. | `product_lost` or `product_out_of_reach`, once, and the client is told which. |

@@ -31,6 +31,7 @@ FOUND = {
     "a relay waited four hours with the only copy": 11210,
     "no order could reach a lone holder": 23588,
     "a repair waited hours for a detour that was lost": 23948,
+    "a product was accepted on the word of a keeper that was known to be down": 26034,
     "the nemesis erased a second of three sites before the first had caught up": 6510,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""

@@ -53,7 +53,7 @@ def test_a_product_counts_only_on_fresh_word_from_two_sites_of_the_same_bytes() 
     news = News()
     landed(news, "troll", 0, 1, at_s=100, whole=PRODUCT)
     landed(news, "dubai", 0, 1, at_s=110, whole=Delivery("ortho", {"cap": 2, "ortho": 2}, "cd", 500))
-    assert news.whole_at(2, since_s=0, boot_s=lambda _: 0) is None
+    assert news.whole_at(2, since_s=0, troubled_s=lambda _: 0) is None
     landed(news, "oregon", 0, 1, at_s=120, whole=PRODUCT)
-    assert news.whole_at(2, since_s=0, boot_s=lambda _: 0) == PRODUCT
-    assert news.whole_at(2, since_s=105, boot_s=lambda _: 0) is None
+    assert news.whole_at(2, since_s=0, troubled_s=lambda _: 0) == PRODUCT
+    assert news.whole_at(2, since_s=105, troubled_s=lambda _: 0) is None

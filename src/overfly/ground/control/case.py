@@ -97,7 +97,7 @@ class Case:
         now_s = self._host.now()
         sites = min(2, len(self._office.fleet.keepers))
         fresh_s = now_s - self._office.wall(WHOLE_FRESH_WALL_S)
-        delivery = self.news.whole_at(sites, fresh_s, self._office.health.boot_s)
+        delivery = self.news.whole_at(sites, fresh_s, self._office.health.troubled_s)
         if delivery is not None:
             await self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._cancelling:

@@ -105,6 +105,11 @@ class Health:
         node = self._nodes.get(name)
         return node.boot_s if node else 0.0
 
+    def troubled_s(self, name: str) -> float:
+        """When it last restarted, or was at either end of a silent contact."""
+        node = self._nodes.get(name)
+        return node.troubled_s if node else -math.inf
+
     def was_out(self, name: str, from_s: float, to_s: float) -> bool:
         """Whether the node was, or will be, away at some time in this span."""
         if self.down.get(name, math.inf) <= to_s:

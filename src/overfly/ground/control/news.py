@@ -66,15 +66,15 @@ class News:
                     pieces.setdefault(arrival.output, set()).update(arrival.pieces)
         return pieces
 
-    def whole_at(self, sites: int, since_s: float, boot_s: Callable[[str], float]) -> Delivery | None:
+    def whole_at(self, sites: int, since_s: float, troubled_s: Callable[[str], float]) -> Delivery | None:
         """A product that this many control sites have said is whole on their disks, since then.
 
-        One that has restarted since it said so may have another disk now.
+        One that has restarted or been found silent since it said so may have lost its disk, and must say it again.
         """
         claims = [
             a.whole
             for landed in self.landed.values()
-            if landed.at_s >= max(since_s, boot_s(landed.station))
+            if landed.at_s >= max(since_s, troubled_s(landed.station))
             for a in landed.arrivals
             if a.whole
         ]

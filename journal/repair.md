@@ -62,6 +62,59 @@ without faults; with B it is 1.19.
 - *Smaller pieces give more ways through.* They give more relays to lose.
 - *Charging for risk would steer big jobs to safer joiners.* It traded 2 min of repair for 2 min of first plan.
 
+## Who is to blame
+
+With `misses.jsonl`, the check counted 8 of 197 re-planned jobs as not depending on a missed window. Each one that we traced
+did depend on one, but the ground had named an innocent node, which some other miss had touched.
+
+| why it named the wrong node | now |
+|---|---|
+| A report started its repair before the silence in the same letter was read. The repair could also book the relay that had just failed. | Silences are read first. |
+| A piece's second detour replaced its first, and with it the contact that had really broken. | All are kept. |
+| Of a route that had not delivered, it named only nodes already known to have had trouble. Word of the real cause is often still on its way. | It names the route. |
+| A look missed for a late order named only its satellite. | It names the order's way too. |
+
+## Late orders
+
+The 1.2% in the first table is from before orders went twice. In hours 12 to 16 of the churn day, simulated, it is 7 jobs of
+2,123, or 0.3%. Of 4,717 orders for a look, 81% had a second way that was in time, and none of those was late. All 7 had no
+such way, and a relay that died within five minutes of the sending. We left those.
+
+One cause was avoidable. A window that is cut stays dead, but the ground forgot that as soon as both ends had spoken, and
+sent orders and pieces into it for up to ten minutes. It now keeps those satellites out of new plans until the window would
+have closed. An order *to* one of them may still try the dead window, and is then rerouted.
+
+| with that, and silences read first | before | after |
+|---|---|---|
+| churn, hours 12 to 16: jobs with a late order | 7 | 7 |
+| looks dropped as missed | 32 | 21 |
+| plans broken | 1,037 | 982 |
+| wait, mean and p95, min (within the noise) | 46.9, 88.7 | 46.5, 86.6 |
+| the day with `misses.jsonl`: looks dropped as missed | 31 | 20 and 15, in two runs |
+
+The simulator was also harsher than the radio: a window that had not opened never did, though its peer was back. Now it does.
+
+## At 20% churn
+
+The planners became the queue. Each node that returned was good news to every job that had ever relied on it, and those tries
+ranked as repairs. They are now put off while the planners are behind.
+
+| hour of the day | 4 | 6 | 8 | 9 | 10 |
+|---|---|---|---|---|---|
+| median time from a broken plan to the next, s: before | 9 | 36 | 130 | 237 | 391 |
+| after | 9 | 15 | 21 | 41 | 92 |
+
+There were also three needless ways to fail a job:
+
+- Every failure that we saw, 8 in two runs to 11:00, was a search that found no repair. The three that we traced were
+  given up at the first such search, with over two hours of grace left. Now an hour of them is needed.
+- A job was given up at its 60th plan, and some had reached 40 by 07:00. Now its repairs are only spaced out.
+- A step that a restarted satellite refused, hours before its slot, counted as run again. And the budget was the same for
+  16 captures as for one.
+
+What is left is storage. From about 09:30, with over 600 jobs under way, first plans and repairs are refused for want of it,
+while the median store really holds 44 GB of 128, and the fullest 100. We have not found out how much of what is booked is needed.
+
 ## Not tried
 
 Choosing the joiner by how soon a tile could get there if its route broke; a spare capture for the largest jobs.

@@ -74,6 +74,11 @@ did depend on one, but the ground had named an innocent node, which some other m
 | Of a route that had not delivered, it named only nodes already known to have had trouble. Word of the real cause is often still on its way. | It names the route. |
 | A look missed for a late order named only its satellite. | It names the order's way too. |
 
+Three later days counted 2 of 212, 1 of 193 and 1 of 226. The last is a job whose order went into a cut window. It missed two
+looks 9 s apart, and was re-planned for each. The first repair names the window, and the second only the satellite. The
+check puts that one down to a miss at a neighbour of that satellite, two and a half hours before the job was submitted. A
+record has no better link from a plan to a fault than names and times, and the check is unchanged.
+
 ## Late orders
 
 The 1.2% in the first table is from before orders went twice. In hours 12 to 16 of the churn day, simulated, it is 7 jobs of
@@ -90,7 +95,9 @@ have closed. An order *to* one of them may still try the dead window, and is the
 | looks dropped as missed | 32 | 21 |
 | plans broken | 1,037 | 982 |
 | wait, mean and p95, min (within the noise) | 46.9, 88.7 | 46.5, 86.6 |
-| the day with `misses.jsonl`: looks dropped as missed | 31 | 20 and 15, in two runs |
+
+With `misses.jsonl`, 31 looks had been dropped by 17:00. Three later days, with other changes too, dropped 20, 15 and 38. So
+no gain in the wait is shown.
 
 The simulator was also harsher than the radio: a window that had not opened never did, though its peer was back. Now it does.
 

@@ -19,7 +19,7 @@ counts against a job's budget, short pauses of a camera, and what a new leader s
 | moved | 130 TB, 1.23 times the simulated day without faults |
 | exposure p95 | 29.7 min; all stores empty at the end |
 | second copies made again | 368, in 9.9 min at p50, 20.7 at p95 and 35.8 at most |
-| saved outputs that lost every copy | 5. We did not trace each; some 20 outputs had two holders drop out |
+| saved outputs that lost every copy | 5. Simulated, the day lost 1, which `custody.md` traces |
 | planning p50 / p99 | 18.1 / 165 ms |
 | speed, start-up, memory | 114.4, 27 s, 8.1 GB |
 
@@ -42,17 +42,28 @@ The fault files for the leader and the plane are in `examples/faults/`. The lead
 
 In the real run with misses, 19 re-planned jobs had not depended on a miss. The host logged 388 overruns, and the baseline
 re-planned 34 jobs with no fault at all on such a host. But that is not all of it: simulated, with no overruns, the same day
-re-planned 0.76 jobs a miss, and the check still counts 8 of the 197 as not depending on one. We have not found out why. That
-simulation had a quiet host, took 510 s, and gave a p95 of 65.2 min against the real run's 66.1.
+re-planned 0.76 jobs a miss, and the check counted 8 of the 197 as not depending on one. That
+simulation had a quiet host, took 510 s, and gave a p95 of 65.2 min against the real run's 66.1. The ground was naming the
+wrong nodes (`repair.md`). At `84c058b` the check passes, and counts 1 of 226, at 0.85 jobs a miss; that job did depend on one.
 
 A whole day at 20% churn, at `305c104`, was stopped at 12:26 with a p95 so far of 178 min and 39 jobs failed, and was not
-checked. So the first six hours flatter it: they are the quiet ones.
+checked. So the first six hours flatter it: they are the quiet ones. Two more tries were stopped at 11:00, **unchecked**,
+since an hour of that day took up to six minutes to simulate on a busy host. No whole day at 20% has been run to its end.
+
+| 20% churn, simulated, at 11:00 | sent | delivered | under way | refused | failed | p95 so far |
+|---|---|---|---|---|---|---|
+| `1554bce` | 3,294 | 2,445 | 840 | 7 answered, 128 logged | 3 | 156 min |
+| about `87d3c45`, with the planners kept for repairs | 3,381 | 2,418 | 732 | 226 | 5 | 148 min |
+
+All of those failures, and nearly all refusals, were for want of storage. `aa3184b` lets such a job try for an hour longer, and
+has not been measured. See `repair.md`.
 
 ## Targets missed
 
 - The aims of 60 min with churn and 50 without. `shorter-waits.md` and `repair.md` say where the time goes.
 - Urgent jobs at 0.75 of routine: 0.99 with churn, 0.90 without.
 - At most 1% refused on other maps: 1.5% and 1.2%.
+- A whole day at 20% churn, checked.
 - Speed 300: 226 to 275 on the peak hours (`baseline.md`).
 - A simulated day in 5 min: it takes 8.5.
-- No job re-planned that did not depend on the missed window: 8 were.
+- No job re-planned that did not depend on the missed window: the check counts 1.

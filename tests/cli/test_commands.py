@@ -13,7 +13,8 @@ from overfly.cli.display import progress
 from overfly.traffic.generate import make_workload
 from overfly.traffic.scenario import Pulse, Tally
 from overfly.traffic.workload import read_workload
-from tests.fleets import KESTREL
+from tests.fleets import KESTREL, SMALL
+from tests.simulation.stage import job
 
 
 def overfly(*arguments):
@@ -63,6 +64,20 @@ def test_bad_input_is_one_line_and_exit_code_2(tmp_path, monkeypatch, arguments,
     assert result.exit_code == 2
     assert said in result.stderr
     assert len(result.stderr.splitlines()) == 1
+
+
+def test_an_operation_that_is_not_written_yet_is_played_but_not_served(tmp_path):
+    fleet, workload, out = tmp_path / "fleet.toml", tmp_path / "jobs.jsonl", tmp_path / "out"
+    fleet.write_text(SMALL.read_text() + "detect = { mb_per_s = 25, output_ratio = 0.1 }\n")
+    workload.write_text(
+        json.dumps({"at": 0, "job": job("a", ("cap", "capture"), ("ships", "detect", "cap"))})
+    )
+    played = overfly("simulate", "--fleet", fleet, "--workload", workload, "--out", out, "--json")
+    assert played.stderr.count("no plug-in is installed for detect") == 1
+    assert json.loads(played.stdout).items() >= {"delivered": 1, "stand_ins": ["detect"]}.items()
+    assert overfly("check", out).exit_code == 0
+    served = overfly("up", "--fleet", fleet, "--data", tmp_path / "data")
+    assert served.exit_code == 2 and "[op] detect: no such operation is installed" in served.stderr
 
 
 def test_ctrl_c_is_no_traceback(tmp_path, monkeypatch):

@@ -15,7 +15,7 @@ from overfly.imaging.encoding import decode
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Shot
-from overfly.imaging.registry import GROUP, find_operation
+from overfly.imaging.registry import GROUP, find_operation, installed_plug_ins
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from tests.fleets import EXAMPLES
@@ -44,7 +44,9 @@ def plug_ins(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     (tmp_path / "faulty.py").write_text(FAULTY)
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.syspath_prepend(EXAMPLE)
+    installed_plug_ins.cache_clear()
     yield
+    installed_plug_ins.cache_clear()
     find_operation.cache_clear()
     sys.modules.pop("faulty", None)
 
@@ -77,6 +79,23 @@ def test_an_operation_that_is_not_there_is_found_before_the_run(op: str, message
 def test_a_faulty_plug_in_is_named(op: str, message: str) -> None:
     with pytest.raises(OverflyError, match=f"plug-in for {op} .*{message}"):
         step(op, capture(*FARMLAND))
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_only_an_operation_that_is_not_installed_has_a_stand_in() -> None:
+    fleet, tiles = fleet_with("ndvi", "sharpen", "detect"), [capture(*FARMLAND, t) for t in (0, 60, 120)]
+    check_ops(fleet, stand_ins=True)
+    with pytest.raises(InputError, match="cannot be loaded"):
+        check_ops(fleet_with("absent"), stand_ins=True)
+
+    def made(imager: Imager, op: str, *which: int) -> bytes:
+        return imager.compute(op, [tiles[i] for i in which], 500, product=True)
+
+    here, as_recorded = Imager(fleet), Imager(fleet, ["ndvi", "sharpen"])
+    assert made(here, "sharpen", 0, 1) == made(as_recorded, "sharpen", 0, 1)
+    assert made(here, "ndvi", 0) != made(as_recorded, "ndvi", 0)
+    others = [("sharpen", 0, 1), ("sharpen", 1, 0), ("sharpen", 2, 1), ("sharpen", 0, 2), ("detect", 0, 1)]
+    assert len({made(here, *call) for call in others}) == len(others)
 
 
 def write_utm_square(path: Path, dtype: str = "uint8") -> str:

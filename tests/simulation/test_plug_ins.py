@@ -1,11 +1,12 @@
 """An operation of the user's own that raises."""
 
+from importlib.metadata import EntryPoint, EntryPoints
 from pathlib import Path
 
 import pytest
 
-from overfly.imaging import imager
-from overfly.imaging.registry import BUILT_IN
+from overfly.imaging import imager, registry
+from overfly.imaging.registry import BUILT_IN, GROUP
 from overfly.model.errors import OverflyError
 from tests.simulation.stage import Stage, chain, job
 
@@ -22,6 +23,8 @@ def test_a_plug_in_that_raises_fails_its_job_at_once_and_says_why(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.delitem(BUILT_IN, "change")
+    plug_in = EntryPoint("change", "own:change", GROUP)
+    monkeypatch.setattr(registry, "installed_plug_ins", lambda: EntryPoints([plug_in]))
     monkeypatch.setattr(imager, "find_operation", lambda _: lambda *_: 1 / 0)
     stage, problems = play(tmp_path)
     assert problems == []

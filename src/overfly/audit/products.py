@@ -90,7 +90,7 @@ class Products:
         batches = [
             msgpack.encode(self._recipes[i : i + _BATCH]) for i in range(0, len(self._recipes), _BATCH)
         ]
-        make = partial(_digests, self._case.fleet)
+        make = partial(_digests, self._case.fleet, self._case.record.summary.stand_ins)
         if len(batches) <= 1 or multiprocessing.current_process().daemon:
             digests = list(map(make, batches))
         else:
@@ -146,8 +146,8 @@ def _wrong_lineage(story: Story, job: Job, accepted: Delivered) -> str | None:
     return None
 
 
-def _digests(fleet: Fleet, recipes: bytes) -> list[str]:
-    imager = Imager(fleet)
+def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: bytes) -> list[str]:
+    imager = Imager(fleet, stand_ins)
     digests = []
     for job, sizes_mb, shots, _ in msgpack.decode(recipes, type=list[_Recipe]):
         if job.product in shots and fleet.settings.is_bulky(sizes_mb[job.product]):

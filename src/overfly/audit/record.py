@@ -60,6 +60,8 @@ class Summary(Struct, frozen=True):
     cpu_s: float
     peak_memory_mb: float
     simulated: bool = False
+    stand_ins: tuple[str, ...] = ()
+    """Operations that were not installed where the run was played."""
 
 
 @dataclass

@@ -37,6 +37,7 @@ def run(
     from overfly.runtime.launch.run import run as drive
     from overfly.traffic.scenario import Scenario
 
+    _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_pulse: drive(scenario, speed, on_pulse, tls=tls), as_json=as_json)
     _point_to(out)
@@ -55,6 +56,7 @@ def simulate(
     from overfly.simulation.run import simulate as drive
     from overfly.traffic.scenario import Scenario
 
+    _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_pulse: drive(scenario, seed, on_pulse), as_json=as_json)
     _point_to(out)
@@ -115,6 +117,18 @@ def play(driver: Callable[[Callable[["Pulse"], None]], "Summary"], *, as_json: b
         display.print_json(summary.to_json())
     else:
         print(display.summary_text(summary), flush=True)
+
+
+def _warn_of_stand_ins(fleet: Path) -> None:
+    from overfly.imaging.registry import not_installed
+    from overfly.model.fleet_file import load_fleet
+
+    if names := not_installed(load_fleet(fleet).ops):
+        print(
+            f"overfly: warning: {fleet}: no plug-in is installed for {', '.join(names)}, so a mosaic stands in. "
+            "Times and sizes follow [op]; the pictures do not.",
+            file=sys.stderr,
+        )
 
 
 def _point_to(out: Path) -> None:

@@ -2,9 +2,12 @@
 
 The same arguments give the same bytes, in any process on any machine. Different inputs, or the same in
 another order, give different bytes.
+
+A plan needs only an operation's cost, so a workload can be played before its algorithms are written. An operation
+that is not installed then has a *stand-in*: a mosaic of its inputs, under the lineage of its own name.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,9 +17,9 @@ from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
 from overfly.imaging.film import Film, expose
 from overfly.imaging.grid import grid_over
-from overfly.imaging.operations import Context, orthorectify
+from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.raster import BANDS, Raster, Shot
-from overfly.imaging.registry import BUILT_IN, find_operation
+from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
@@ -25,7 +28,9 @@ from overfly.model.fleet import Fleet
 class Imager:
     """`size_mb` is the output's modelled size. With `product`, the bytes are the final GeoTIFF."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, stand_ins: Collection[str] | None = None) -> None:
+        """`stand_ins` names the operations that have one. By default, those that are not installed here."""
+        self._stand_ins = not_installed(fleet.ops) if stand_ins is None else stand_ins
         self._pixels_per_mb = 1e6 / fleet.settings.byte_scale / BANDS
         self._settings = fleet.settings
         self._earth = _earth_of(fleet)
@@ -43,7 +48,8 @@ class Imager:
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
         """`inputs` are outputs of this class that are not products, in the order of the step's."""
         rasters, context = [decode(data) for data in inputs], self._context(size_mb)
-        result = BUILT_IN[op](rasters, context) if op in BUILT_IN else _run_plug_in(op, rasters, context)
+        own = mosaic if op in self._stand_ins else BUILT_IN.get(op)
+        result = own(rasters, context) if own else _run_plug_in(op, rasters, context)
         shots = tuple(dict.fromkeys([shot for raster in rasters for shot in raster.shots]))
         return _output(replace(result, shots=shots), lineage_of(op, inputs), context, product)
 
@@ -51,10 +57,12 @@ class Imager:
         return Context(round(size_mb * self._pixels_per_mb), self._earth)
 
 
-def check_ops(fleet: Fleet) -> None:
+def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
     """Raise InputError now, and not in orbit, if an operation or the imagery of the fleet is not there."""
+    excused = not_installed(fleet.ops) if stand_ins else []
     for name in fleet.ops:
-        find_operation(name)
+        if name not in excused:
+            find_operation(name)
     _earth_of(fleet)
 
 

@@ -1,9 +1,14 @@
 """Operations by name: the four built in, and plug-ins from the entry point group `overfly.operations`."""
 
+from collections.abc import Iterable
 from functools import cache
+from typing import TYPE_CHECKING
 
 from overfly.imaging.operations import Operation, change, cloud_mask, mosaic, orthorectify
 from overfly.model.errors import InputError
+
+if TYPE_CHECKING:
+    from importlib.metadata import EntryPoints
 
 GROUP = "overfly.operations"
 
@@ -15,9 +20,7 @@ def find_operation(name: str) -> Operation:
     """A plug-in cannot take a built-in's name: installing a package must not alter existing products."""
     if name in BUILT_IN:
         return BUILT_IN[name]
-    from importlib.metadata import entry_points  # slow, and most fleets never need it
-
-    installed = entry_points(group=GROUP)
+    installed = installed_plug_ins()
     if name not in installed.names:
         known = ", ".join(sorted({*BUILT_IN, *installed.names}))
         raise InputError(
@@ -32,3 +35,14 @@ def find_operation(name: str) -> Operation:
             "Mend or reinstall that package."
         ) from error
     return operation
+
+
+def not_installed(names: Iterable[str]) -> list[str]:
+    return sorted(name for name in names if name not in BUILT_IN and name not in installed_plug_ins().names)
+
+
+@cache
+def installed_plug_ins() -> "EntryPoints":
+    from importlib.metadata import entry_points  # slow, and most fleets never need it
+
+    return entry_points(group=GROUP)

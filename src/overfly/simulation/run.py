@@ -13,6 +13,7 @@ from tempfile import TemporaryDirectory
 
 from overfly.ground.control.booking import workers_wanted
 from overfly.imaging.imager import check_ops
+from overfly.imaging.registry import not_installed
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
@@ -82,7 +83,7 @@ class Simulation:
         self._began_s, self._began_cpu_s = time.monotonic(), _cpu_s()
         self._seed = seed
         fleet = load_fleet(scenario.fleet_path)
-        check_ops(fleet)
+        check_ops(fleet, stand_ins=True)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
         self.record = record = Record.create(
@@ -120,6 +121,7 @@ class Simulation:
             plan_ms=world.plan_ms,
             simulated=True,
             seed=self._seed,
+            stand_ins=not_installed(world.fleet.ops),
         )
 
 

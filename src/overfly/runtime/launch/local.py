@@ -26,19 +26,25 @@ from overfly.runtime.security.trust import issue_credentials
 
 
 def deploy_locally(
-    fleet: Fleet, folders: Folders, held: ExitStack, layout: Layout | None = None, token: str | None = None
+    fleet: Fleet,
+    folders: Folders,
+    held: ExitStack,
+    layout: Layout | None = None,
+    token: str | None = None,
+    *,
+    stand_ins: bool = False,
 ) -> Deployment:
     """With the layout and the token of an earlier start, if there was one. Ports are ours while `held` is."""
-    etcd, workers = prepare_machine(fleet), planner_workers(fleet)
+    etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet)
     layout = lay_out_locally(fleet, held, layout)
     return Deployment(fleet, layout, folders, token or new_token(), etcd, workers)
 
 
-def prepare_machine(fleet: Fleet) -> Path:
+def prepare_machine(fleet: Fleet, *, stand_ins: bool = False) -> Path:
     """Make sure that this machine can run the fleet's nodes, and give its etcd."""
     if sys.platform != "linux":
         raise OverflyError("Real processes need Linux. `overfly simulate` runs anywhere.")
-    check_ops(fleet)
+    check_ops(fleet, stand_ins=stand_ins)
     raise_file_limit()
     return find_etcd()
 

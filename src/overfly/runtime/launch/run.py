@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
+from overfly.imaging.registry import not_installed
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector
@@ -51,7 +52,7 @@ class _Run:
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
-        deployment = deploy_locally(fleet, folders, held)
+        deployment = deploy_locally(fleet, folders, held, stand_ins=True)
         claim(out, held)
         self._record = Record.create(out, scenario.fleet_path, scenario.workload_path, scenario.faults_path)
         for stale in (folders.work, folders.logs):
@@ -79,6 +80,7 @@ class _Run:
             peak_memory_mb=self._usage.peak_memory_mb,
             startup_s=round(self._startup_s, 1),
             crashes=self._supervisor.crashes,
+            stand_ins=not_installed(self._fleet.ops),
         )
 
     async def _play_with_pulses(self) -> None:

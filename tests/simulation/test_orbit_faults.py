@@ -152,7 +152,9 @@ def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(
     prepare = Camera.prepare
     in_time = MOST_RERUNS + 3
     monkeypatch.setattr(
-        Camera, "prepare", lambda self, task: prepare(self, task) if task.output.attempt >= in_time else None
+        Camera,
+        "prepare",
+        lambda self, run: prepare(self, run) if run.task.output.attempt >= in_time else None,
     )
     stage = Stage(tmp_path, chain(deadline_s=43200))
     assert stage.until("delivered")["attempts"]["cap"] >= in_time

@@ -55,7 +55,7 @@ class SatelliteCore(Agent):
         self._seals = Seals(host, on_ground=False)
         imager = Imager(fleet)
         self._camera = Unit(host, Camera(host, fleet, imager, self))
-        self._processor = Unit(host, Processor(fleet, self.store, imager, self))
+        self._processor = Unit(host, Processor(host, fleet, self.store, imager, self))
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
         self._news: dict[str, None] = {}
@@ -147,7 +147,7 @@ class SatelliteCore(Agent):
         if isinstance(data, Draft):
             self._await_draft(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
         else:
-            self.store.add(cut(output, data(), count, task.size_mb, lineage, expires_s), None)
+            self.store.add(cut(output, data, count, task.size_mb, lineage, expires_s), None)
             self._stored(task, assignment)
 
     def _await_draft(self, task: Task, draft: Draft, label: Piece) -> None:

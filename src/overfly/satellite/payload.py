@@ -1,7 +1,12 @@
-"""Captures and processing steps: when each can start, and what it yields."""
+"""Captures and processing steps: when each can start, and what it yields.
+
+The real bytes are worked out as a task begins, so that the wall time this takes passes within the task's own time.
+At its end, it would make every step of a chain later than the one before.
+"""
 
 from collections.abc import Callable, Iterable
-from functools import partial
+from contextlib import suppress
+from functools import cache, partial
 from typing import Protocol
 
 from overfly.dtn.store import Store
@@ -11,13 +16,13 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Task, piece_count
-from overfly.model.ports import Host
+from overfly.model.ports import Host, breathe_then
 from overfly.orbits.sky import Sky
 from overfly.satellite.draft import Draft
 from overfly.satellite.unit import Execution
 
-Yield = Callable[[], bytes] | Draft
-"""A task's bytes: to be had for the asking, or on their way to the disk already."""
+Yield = bytes | Draft
+"""A task's bytes: in hand, or on their way to the disk already."""
 
 
 class Owner(Protocol):
@@ -48,6 +53,18 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
     return merged
 
 
+def _begun(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
+    """`make`, run as soon as what the last task yielded has left. An error is raised to whoever asks."""
+    made = cache(make)
+
+    def begin() -> None:
+        with suppress(OverflyError):
+            made()
+
+    breathe_then(host, begin)
+    return made
+
+
 class Camera:
     def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: Owner) -> None:
         self._host = host
@@ -60,33 +77,30 @@ class Camera:
     def duration_s(self, task: Task) -> float:
         return self._capture_s
 
-    def prepare(self, task: Task) -> Callable[[Execution], None] | None:
+    def prepare(self, execution: Execution) -> Callable[[], None] | None:
+        task = execution.task
         assert task.target is not None
         if self._host.now() + self._capture_s > task.target.until_s:
             return None
+        shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
         if not self._settings.is_bulky(task.size_mb):
-            return self._finish
-        shot = self._shot(task, self._host.now())
-        film = self._imager.film(shot, task.size_mb, product=self._owner.is_product(task))
+            data = _begun(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
+            return partial(self._finish, execution, shot, data)
+        film = self._imager.film(shot, task.size_mb, product=product)
         count = piece_count(task.size_mb, self._settings.piece_mb)
         draft = Draft(self._host, task.output, film, count, lambda: self._owner.is_capturing(task))
-        return partial(self._finish, begun=(shot, draft))
+        return partial(self._finish, execution, shot, draft)
 
     def overdue(self, task: Task) -> None:
         self._owner.drop(task, "missed_look")
 
-    def _finish(self, execution: Execution, begun: tuple[Shot, Draft] | None = None) -> None:
+    def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Draft) -> None:
         task, target = execution.task, execution.task.target
         assert target is not None
         if execution.stalled or self._host.now() > target.until_s:
             self._owner.drop(task, "spoiled_capture")
             return
-        shot = begun[0] if begun else self._shot(task, execution.start_s)
-        data = (
-            begun[1]
-            if begun
-            else partial(self._imager.capture, shot, task.size_mb, product=self._owner.is_product(task))
-        )
+        data = begun if isinstance(begun, Draft) else begun()
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
         self._owner.made(task, data, {}, "captured", start=shot.time_s, **angles)
 
@@ -99,7 +113,8 @@ class Camera:
 
 
 class Processor:
-    def __init__(self, fleet: Fleet, store: Store, imager: Imager, owner: Owner) -> None:
+    def __init__(self, host: Host, fleet: Fleet, store: Store, imager: Imager, owner: Owner) -> None:
+        self._host = host
         self._ops = fleet.ops
         self._store = store
         self._imager = imager
@@ -109,7 +124,8 @@ class Processor:
         cost = self._ops[task.op]
         return task.size_mb / cost.output_ratio / cost.mb_per_s
 
-    def prepare(self, task: Task) -> Callable[[Execution], None] | None:
+    def prepare(self, execution: Execution) -> Callable[[], None] | None:
+        task = execution.task
         labels = [label for source in task.inputs if (label := self._store.label(source))]
         if len(labels) < len(task.inputs):
             return None
@@ -120,19 +136,19 @@ class Processor:
         inputs = [data for source in task.inputs if (data := self._store.read_whole(source)) is not None]
         if len(inputs) < len(task.inputs):
             return None
+        product = self._owner.is_product(task)
+        result = _begun(
+            self._host, partial(self._imager.compute, task.op, inputs, task.size_mb, product=product)
+        )
 
-        def finish(execution: Execution) -> None:
+        def finish() -> None:
             try:
-                data = self._imager.compute(
-                    task.op, inputs, task.size_mb, product=self._owner.is_product(task)
-                )
+                data = result()
             except OverflyError as error:
                 self._owner.failed(task, str(error))
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
-            self._owner.made(
-                task, lambda: data, lineage, "computed", start=execution.start_s, inputs=attempts
-            )
+            self._owner.made(task, data, lineage, "computed", start=execution.start_s, inputs=attempts)
             if execution.start_s > task.start_s + ON_TIME_S or execution.stalled:
                 self._owner.behind(task.output.job)
 

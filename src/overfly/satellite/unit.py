@@ -35,7 +35,7 @@ class Execution:
 class Work(Protocol):
     def duration_s(self, task: Task) -> float: ...
 
-    def prepare(self, task: Task) -> Callable[[Execution], None] | None:
+    def prepare(self, execution: Execution) -> Callable[[], None] | None:
         """What to do when the task has had its time, or None if it cannot start now."""
 
     def overdue(self, task: Task) -> None: ...
@@ -93,7 +93,7 @@ class Unit:
         ]
         for task in sorted(due, key=lambda t: t.start_s):
             execution = Execution(self._host, task, self._work.duration_s(task))
-            if self._may_run(task, now_s, execution.end_s) and (finish := self._work.prepare(task)):
+            if self._may_run(task, now_s, execution.end_s) and (finish := self._work.prepare(execution)):
                 del self.pending[task.output]
                 self.running = execution
                 self._await_end(execution, finish)
@@ -134,7 +134,7 @@ class Unit:
             for other in self.pending.values()
         )
 
-    def _await_end(self, execution: Execution, finish: Callable[[Execution], None]) -> None:
+    def _await_end(self, execution: Execution, finish: Callable[[], None]) -> None:
         end_s = execution.end_s
 
         def elapsed() -> None:
@@ -144,7 +144,7 @@ class Unit:
                 self._await_end(execution, finish)
             else:
                 self.running = None
-                finish(execution)
+                finish()
                 self.advance()
 
         self._host.at(end_s, elapsed)

@@ -20,8 +20,8 @@ from overfly.model.job import CAPTURE, Job
 from overfly.model.job_format import parse_job
 from overfly.model.plan import Plan, PlanRequest, Refusal, piece_count
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning.explain import Breakdown, breakdown
 from overfly.planning.planner import Planner, warm_up
+from overfly.planning.refusals import Breakdown, breakdown
 from overfly.traffic.workload import Submission, read_workload
 
 

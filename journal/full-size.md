@@ -2,7 +2,7 @@
 
 **The problem.** At the usual byte scale a capture is 30 KB, and the code took that for granted in six places. The
 camera returned whole bytes. Custody read every piece of a window as the window opened. A scrub read the whole
-store at one go. A station pushed every piece to both keepers, and again twice a second until they had all. A keeper
+store at one go. A station pushed every piece to both depots, and again twice a second until they had all. A depot
 hashed the whole product each time that it spoke of it. And the vault and the API held a product as one blob.
 
 An output of over 16 MB of real bytes now takes another way through each. Smaller ones go as before, because for
@@ -10,9 +10,9 @@ them the extra turns of the loop and the extra round trips would be pure cost.
 
 | | a bulky output |
 |---|---|
-| capture | drawn by strips or tiles while the camera runs, a piece on each turn of the loop, onto a shelf of drafts |
+| capture | drawn by strips or tiles while the camera runs, a piece on each turn of the loop, onto a shelf of spools |
 | contact | a parcel's bytes are read when its time on the air is over |
-| station to keeper | offered, and asked for one piece at a time |
+| station to depot | offered, and asked for one piece at a time |
 | checksum | summed once, a piece at a time |
 | vault and API | the pieces are renamed and not joined; served in parts, with `Range`, by any site |
 

@@ -27,7 +27,7 @@ shortage of processors costs far more than any of these choices.
 
 Nodes are forked from a process that has loaded the kernels and made the first day's contact plan. Kestrel is ready
 in 19 to 27 s and peaks at 6.0 to 6.8 GB (PSS). Two hours of the reference day with churn took 855 s of CPU in 147 s.
-Loading gRPC is left to each site, after it has forked the keeper of its planner workers.
+Loading gRPC is left to each site, after it has forked the recruiter of its planner workers.
 
 A fleet stops by SIGSTOP to every node and then SIGKILL. Closing radios one by one would have the last nodes report
 the first as failures, and this way every stop of `up` tests recovery. The cost: contacts that are open when a node

@@ -34,15 +34,15 @@ stands for, so the seeds of 2 to 5 no longer show their bugs.
 | | seed | what was wrong | now |
 |---|---|---|---|
 | 1 | 5 | With one control site, a delivered product had one copy. | The plain stations keep the second. |
-| 2 | 112 | A rolled-back site freed its pieces of a product that had one other copy. | Pieces go only on both keepers' word. |
+| 2 | 112 | A rolled-back site freed its pieces of a product that had one other copy. | Pieces go only on both depots' word. |
 | 3 | 56 | A submission repeated between sites was answered 200, as known. | Each ticket is served once. |
 | 4 | 218, 501 | A job that waited out a loss of control was late, and no failure named it. | Lateness counts from the earliest possible first try. |
-| 5 | 410 | Pieces that landed while the keepers were down stayed at one station. | They are sent on when a keeper comes or goes. |
+| 5 | 410 | Pieces that landed while the depots were down stayed at one station. | They are sent on when a depot comes or goes. |
 | 6 | 296, 1142 | With no fault, jobs missed their slots: a cancelled job's were given away while it still used them. | It keeps them until its satellites can have heard. |
 | 7 | 708 | A site woke and admitted a submission that had lain in it for nearly two hours. | It answers 503 just after waking. |
 | 8 | 482 | A partition was blamed only on the side that the leader could not hear. | Both ends are named. |
 | 9 | 1340 | A new leader sent orders through a site that it had long found silent. | It avoids those from the start. |
-| 10 | 719 | A product that was down but could get no second keeper left its job open for ever. | It ends after its grace. |
+| 10 | 719 | A product that was down but could get no second depot left its job open for ever. | It ends after its grace. |
 | 11 | by reading | A plan could be committed ahead of a repair whose old slots it had taken. If the repair's write was lost, the next leader booked both. | Plans wait for earlier repairs. |
 | 12 | 168 | A count of copies outlived its job. | It goes with the assignment. |
 | 13 | 182, 230, 4888 | Replaced attempts, and all of a job with no repair in sight, kept one holder for hours. | A stalled job's lone pieces get a spare. |
@@ -130,12 +130,12 @@ draws the same random numbers. Of seeds 0 to 599 that changed the events of one,
 | | seed | what was wrong | now |
 |---|---|---|---|
 | 16 | 172, and 10 more of 0 to 3,999 | A relay that had been sent a repair's order still let go on the strength of the lost anchor. It showed once the check took such an order as word of the loss. | Orders name whom the repairs were about, and a relay stops counting on those. |
-| 17 | 220, 26034 | A product was accepted on the word of a keeper that had since been erased, and heard to restart or found silent. | Word from before either does not count. |
+| 17 | 220, 26034 | A product was accepted on the word of a depot that had since been erased, and heard to restart or found silent. | Word from before either does not count. |
 | 18 | 2751, 11202 | A site held a product and a late piece of it. When either went bad, the record said that those bytes were gone, and the site later passed them on. | It never holds both. A first fix covered only the product going bad. |
 | 19 | 5090 | A lone holder shunned for three hours each neighbour that had missed one contact, which was all of them. | A contact that comes up clears the neighbour. |
 | 20 | by reading | A product with no copy left raised no alarm. It also stopped the routine reading of the archive for good. | `product_lost` or `product_out_of_reach`, once, and the client is told which. |
 | 21 | by reading | A plug-in that raised used up its job's repairs, and the job failed for "an unknown cause". | It fails at once, with the exception as its reason. |
-| 22 | 11210 | A piece whose note to a keeper was lost stayed at one station until the whole product was down, hours later. | Stations forward what they hold every hour. |
+| 22 | 11210 | A piece whose note to a depot was lost stayed at one station until the whole product was down, hours later. | Stations forward what they hold every hour. |
 | 23 | 11210 | A piece on a detour waited four hours at a relay, while its anchor was gone. Reports leave such pieces out. | The relay leaves a spare unasked. Sending the repair's order to booked relays was tried first, and changed no event. |
 | 24 | 23588 | No order could reach a lone holder for three hours, though it had found its anchor silent and had a neighbour. | It leaves a spare unasked, after an hour. |
 | 25 | 23948 | A repair waited three hours for a detour whose holder had been rolled back. Since only stuck jobs got spares, the anchor stayed alone. | A repair that is 90 minutes from its end gets spares too. The ground still believes such a detour, and the job is late for it. |

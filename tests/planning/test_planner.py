@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning import explain, planner
+from overfly.planning import planner, refusals
 from overfly.planning.timeline import BIN_S, BINS
 from tests.fleets import small, small_contacts
 from tests.planning.desk import HOUR_S, Desk, small_with, tiled
@@ -153,7 +153,7 @@ def test_the_breakdown_accounts_for_the_whole_wait() -> None:
     job = tiled("j", 7)
     plan = planner.Planner(small(), small_contacts()).plan(PlanRequest(job, 100, 100, 3 * HOUR_S))
     assert isinstance(plan, Plan)
-    parts = explain.breakdown(job, plan, 100)
+    parts = refusals.breakdown(job, plan, 100)
     assert min(parts) >= 0 and sum(parts) == pytest.approx(plan.delivery_s - 100)
 
 

@@ -37,15 +37,15 @@ def test_an_archived_job_answers_as_before_after_two_of_five_disks_are_lost_twic
     stage = Stage(tmp_path, chain())
     sites = stage.world.fleet.sites
     stage.until("delivered")
-    story, product = at_desk(stage, sites[0], "story", "a"), stage.ask(sites[0], "product", "a").product
+    story, product = at_desk(stage, sites[0], "story", "a"), stage.ask(sites[0], "product", "a").body
     until_archived(stage)
-    keepers = stage.world.machines[sites[0]].core.roll.keepers("a")
-    for pair in (keepers[0:3:2], keepers[1:4:2], keepers[4:]):
+    depots = stage.world.machines[sites[0]].core.roll.depots("a")
+    for pair in (depots[0:3:2], depots[1:4:2], depots[4:]):
         stage.strike("dropout", *pair, for_s=100)
         stage.run(1800)
     for site in sites:
         assert stage.ask(site, "status", "a").record == story.record
-        assert stage.ask(site, "product", "a").product == product
+        assert stage.ask(site, "product", "a").body == product
         assert stage.ask(site, "submit", "a", chain()).code == 200
         assert "is taken" in stage.ask(site, "submit", "a", chain(size_mb=5)).reason
         assert stage.ask(site, "cancel", "a").code == 409
@@ -112,7 +112,7 @@ async def _unreachable(_: int) -> None:
 def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     until_archived(stage)
-    site = stage.world.machines["oregon"].core.roll.keepers("a")[0]
+    site = stage.world.machines["oregon"].core.roll.depots("a")[0]
     disk = stage.world.machines[site].disk
     whole = {shelf: dict(disk._shelves[shelf]) for shelf in ("segments", PRODUCTS)}
     for shelf, blobs in whole.items():

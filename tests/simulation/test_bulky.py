@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.model import fleet
-from overfly.model.ports import DRAFTS, PARTS
+from overfly.model.ports import PARTS, SPOOLS
 from tests.simulation.stage import Stage, chain, job
 
 
@@ -23,11 +23,11 @@ def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path:
     stage.until("delivered")
     stage.until("delivered")
     stage.run(600)
-    product = stage.ask(stage.leader(), "product", "a").product
+    product = stage.ask(stage.leader(), "product", "a").body
     assert stage.record("a").delivery.parts.count > 1 and product.startswith(b"II")
-    assert {stage.ask(site, "product", "a").product for site in stage.world.fleet.sites} == {product}
+    assert {stage.ask(site, "product", "a").body for site in stage.world.fleet.sites} == {product}
 
-    first, second = stage.world.machines[stage.leader()].core.roll.keepers("a")[:2]
+    first, second = stage.world.machines[stage.leader()].core.roll.depots("a")[:2]
     stage.strike("dropout", first, for_s=60)
     stage.until("stored", node=first, job="a")
     stage.strike("corrupt", second)
@@ -37,16 +37,16 @@ def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path:
     assert {first, second} <= shelves(stage, PARTS)
 
 
-def test_a_capture_that_is_cut_short_leaves_no_draft(tmp_path: Path) -> None:
+def test_a_capture_that_is_cut_short_leaves_no_spool(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("booked")
     capture = next(task for task in stage.plan("a").tasks if task.target)
     stage.run(capture.start_s + 5 - stage.now_s)
-    assert shelves(stage, DRAFTS) == {capture.node}
+    assert shelves(stage, SPOOLS) == {capture.node}
     stage.world.machines[capture.node].disk.sync()
     stage.strike("reboot", capture.node, for_s=60)
     assert stage.keeps_every_promise().figures["delivered"] == 1
-    assert shelves(stage, DRAFTS) == set()
+    assert shelves(stage, SPOOLS) == set()
 
 
 def test_a_slow_host_ships_its_capture_late_and_does_not_take_it_again(

@@ -155,7 +155,7 @@ def test_a_piece_whose_note_was_lost_is_forwarded_again(tmp_path: Path) -> None:
     assert len(stage.holders("a", output.step)) == 3
 
 
-def test_a_product_is_not_accepted_on_the_word_of_a_keeper_that_has_restarted_since() -> None:
+def test_a_product_is_not_accepted_on_the_word_of_a_depot_that_has_restarted_since() -> None:
     whole = Arrival(Output("a", "cap", 1), (0,), 1, Delivery("cap", {"cap": 1}, "0" * 64, 100))
     news = News(landed={site: Landed(site, "a", 50, (whole,)) for site in ("first", "second")})
     assert news.whole_at(2, 0, {"first": 0, "second": 49}.get) == whole.whole
@@ -164,12 +164,12 @@ def test_a_product_is_not_accepted_on_the_word_of_a_keeper_that_has_restarted_si
 
 def test_a_rolled_back_site_keeps_its_pieces_until_the_product_has_two_copies(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
-    keeper = stage.world.machines[stage.until("booked")["node"]].core.roll.keepers("a")[0]
-    stage.until("stored", node=keeper)  # The first of two pieces.
-    stage.inject(Fault(stage.now_s + 1500, "rollback", keeper, for_s=1, age_s=1500))
-    stage.until("kept", node=keeper)
+    depot = stage.world.machines[stage.until("booked")["node"]].core.roll.depots("a")[0]
+    stage.until("stored", node=depot)  # The first of two pieces.
+    stage.inject(Fault(stage.now_s + 1500, "rollback", depot, for_s=1, age_s=1500))
+    stage.until("kept", node=depot)
     stage.keeps_every_promise()
-    assert keeper in shelves(stage, "a")
+    assert depot in shelves(stage, "a")
 
 
 def test_a_job_that_waited_out_a_loss_of_control_is_late_for_that_reason(tmp_path: Path) -> None:

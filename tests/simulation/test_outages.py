@@ -122,7 +122,7 @@ def test_the_overview_has_what_satellites_reported(tmp_path: Path) -> None:
     stage.run(camera.start_s - 1500 - stage.now_s)
     stage.strike("reboot", camera.node, for_s=9000)
     stage.until("replanned")
-    overview = msgspec.json.decode(answer(stage, desk(stage).overview()).product, type=Overview)
+    overview = msgspec.json.decode(answer(stage, desk(stage).overview()).body, type=Overview)
     assert camera.node in overview.down
     entries = {failure.kind: failure for failure in overview.failures if camera.node in failure.about}
     assert entries["plan_broken"].jobs == ("a",)

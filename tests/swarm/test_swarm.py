@@ -25,13 +25,13 @@ FOUND = {
     "a partition was blamed on the wrong side only": 482,
     "lateness was not counted from the client's first try": 501,
     "a waking site admitted a submission that had been refused": 708,
-    "a job without a second keeper never ended": 719,
+    "a job without a second depot never ended": 719,
     "a new leader sent orders through a site that it knew was silent": 1340,
     "a relay counted on an anchor that the ground had given up": 172,
     "a relay waited four hours with the only copy": 11210,
     "no order could reach a lone holder": 23588,
     "a repair waited hours for a detour that was lost": 23948,
-    "a product was accepted on the word of a keeper that was known to be down": 26034,
+    "a product was accepted on the word of a depot that was known to be down": 26034,
     "the nemesis erased a second of three sites before the first had caught up": 6510,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""

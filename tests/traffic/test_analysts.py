@@ -63,7 +63,7 @@ class World:
         if call.kind == "cancel":
             self.end(call.key, "cancelled")
         if call.kind == "product":
-            return Answer(200, product=call.key.encode())
+            return Answer(200, body=call.key.encode())
         return Answer(200, self.jobs[call.key])
 
     def admit(self, raw):

@@ -12,7 +12,7 @@ from msgspec import Struct, msgpack
 from overfly.model.bundles import Piece, Waybill
 from overfly.model.messages import Holding
 from overfly.model.plan import Output
-from overfly.model.ports import DRAFTS, PIECES, Host, breathe_then
+from overfly.model.ports import PIECES, SPOOLS, Host, breathe_then
 
 
 class Held(Struct, array_like=True, eq=False):
@@ -115,14 +115,14 @@ class Store:
         self._log("stored", added, **{"from": source})
         return added
 
-    def add_drafts(self, drafts: Mapping[str, Piece]) -> None:
-        """Take in a new output, whose pieces are on the shelf of drafts under these keys."""
+    def add_spools(self, spools: Mapping[str, Piece]) -> None:
+        """Take in a new output, whose pieces are on the shelf of spools under these keys."""
         added = []
-        for key, piece in drafts.items():
+        for key, piece in spools.items():
             self._serial += 1
             added.append(held := Held(str(self._serial), piece, True, []))
             self._index(held)
-            self._disk.move(DRAFTS, key, PIECES, held.key, _encode(held))
+            self._disk.move(SPOOLS, key, PIECES, held.key, _encode(held))
         self._disk.sync()
         self._log("stored", added, **{"from": None})
 

@@ -131,7 +131,7 @@ class Desk:
             return found
         # Reports are not written down as they come. Without the leader, the story is as of the latest plan.
         told = await self._ask_leader(lambda ticket: AskRuns(self._host.name, ticket, key), RUNS_WALL_S)
-        runs = msgpack.decode(told.product, type=tuple[Run, ...]) if told.product else ()
+        runs = msgpack.decode(told.body, type=tuple[Run, ...]) if told.body else ()
         return found[1].story(record, runs, self.fleet.settings.piece_mb)
 
     async def _list_jobs(self, query: Query, who: Principal) -> Page | Answer:
@@ -164,7 +164,7 @@ class Desk:
             return Answer(200, record)
         if (data := await self.part(record, 0)) is None:
             return await self.why_no_product(record)
-        return Answer(200, record, product=data)
+        return Answer(200, record, body=data)
 
     async def why_no_product(self, record: JobRecord) -> Answer:
         """Always 503, since even a lost product can come back from a backup."""

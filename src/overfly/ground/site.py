@@ -79,7 +79,7 @@ class SiteCore(StationCore):
         if isinstance(note, Admit) and self.calls.is_repeat(note.asker, note.ticket):
             return
         if isinstance(note, Lend):
-            self.tell(note.asker, Reply(note.ticket, Answer(200, product=self.archive.lend(note.segment))))
+            self.tell(note.asker, Reply(note.ticket, Answer(200, body=self.archive.lend(note.segment))))
         elif isinstance(note, Hold):
             spawn(self._hold(note))
         elif self.leader is not None:

@@ -1,4 +1,4 @@
-"""A ground station: passes letters up and down, and holds products until their two keepers have them."""
+"""A ground station: passes letters up and down, and holds products until their two depots have them."""
 
 import hashlib
 import math
@@ -96,7 +96,7 @@ class StationCore(Agent):
                 spawn(self._let_go(note))
             case Fetch():
                 data = self.vault.read(note.key, note.delivery, note.part)
-                self.tell(note.asker, Reply(note.ticket, Answer(404 if data is None else 200, product=data)))
+                self.tell(note.asker, Reply(note.ticket, Answer(404 if data is None else 200, body=data)))
             case Keep():
                 spawn(self._keep(note))
             case Reply():
@@ -113,7 +113,7 @@ class StationCore(Agent):
             self._mention(job)
 
     async def _let_go(self, ended: Ended) -> None:
-        """Pieces of the product go only on its keepers' word: one of them may have lost it since it was accepted."""
+        """Pieces of the product go only on its depots' word: one of them may have lost it since it was accepted."""
         job, delivery = ended.job, ended.delivery
         if delivery is not None:
             self._shelve(job, delivery)
@@ -125,7 +125,7 @@ class StationCore(Agent):
         self.store.release(self.store.of_job(job))
 
     def _shelve(self, job: str, delivery: Delivery) -> None:
-        if self.host.name in self.fleet.keepers:
+        if self.host.name in self.fleet.depots:
             self.vault.accept(job, delivery)
 
     async def _keep(self, keep: Keep) -> None:
@@ -160,7 +160,7 @@ class StationCore(Agent):
 
     def _forward(self, pieces: list[Held]) -> None:
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            sites = [site for site in self.roll.keepers(output.job)[:2] if site != self.host.name]
+            sites = [site for site in self.roll.depots(output.job)[:2] if site != self.host.name]
             for note in self._notes_for(list(run)):
                 for site in sites:
                     self.tell(site, note)
@@ -198,7 +198,7 @@ class StationCore(Agent):
 
     def _whole(self, output: Output) -> Delivery | None:
         label = self.store.label(output)
-        if label is None or self.host.name not in self.fleet.keepers:
+        if label is None or self.host.name not in self.fleet.depots:
             return None
         if self.fleet.settings.is_bulky(label.output_mb):
             return self._bulky.whole(output, lambda: self._mention(output.job))
@@ -214,7 +214,7 @@ class StationCore(Agent):
         self.calls.give_up(lambda station: not self.roll.hears(station))
         self.post.review()
         if (roster := self.roll.roster()) != self._roster or now_s > self._forwarded_s + FORWARD_AGAIN_S:
-            # A keeper has come or gone, or a note may have been lost, so pieces may lack their second copy.
+            # A depot has come or gone, or a note may have been lost, so pieces may lack their second copy.
             self._roster, self._forwarded_s = roster, now_s
             self._forward([held for job in self.store.jobs for held in self.store.of_job(job)])
         for job in self._mentioned_s.keys() - self.store.jobs.keys():
@@ -225,7 +225,7 @@ class StationCore(Agent):
 
     def _beat(self) -> None:
         beat = self.heartbeat()
-        if self.host.name in self.fleet.keepers:
+        if self.host.name in self.fleet.depots:
             # Only a site may come to lead, so only sites are told who is down.
             whole, brief = notes.encode(beat), notes.encode(replace(beat, down={}))
             for station in self.fleet.stations:

@@ -124,7 +124,7 @@ class Fleet(Struct, frozen=True, dict=True):
         return tuple(s.name for s in self.stations if s.control)
 
     @cached_property
-    def keepers(self) -> tuple[str, ...]:
+    def depots(self) -> tuple[str, ...]:
         """The stations that keep products: the control sites, and the others too if there is only one."""
         return self.sites if len(self.sites) > 1 else tuple(s.name for s in self.stations)
 

@@ -131,5 +131,6 @@ class Answer(Struct, frozen=True):
     reason: str | None = None
     earliest_deadline_s: float | None = None
     """With a refusal: the shortest `deadline_s` that would have been admitted, if one is known."""
-    product: bytes | None = None
+    body: bytes | None = None
+    """What is no record: a product or a part of one, an overview, or a segment of the archive."""
     quote: Quote | None = None

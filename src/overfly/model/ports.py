@@ -69,7 +69,7 @@ class Disk(Protocol):
 PIECES = "pieces"
 PRODUCTS = "products"
 """The two shelves that hold job data."""
-DRAFTS = "drafts"
+SPOOLS = "spools"
 PARTS = "parts"
 """And two more if it is bulky: for a capture that is being made, and for the bytes of a product."""
 

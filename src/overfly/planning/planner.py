@@ -13,7 +13,7 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Router
 from overfly.orbits.sky import Sky
-from overfly.planning import explain
+from overfly.planning import refusals
 from overfly.planning.admission import Admission
 from overfly.planning.draft import Draft
 from overfly.planning.ledger import Ledger, encode
@@ -55,7 +55,7 @@ class Planner:
     def plan(self, request: PlanRequest) -> Plan | Refusal:
         """Leaves the ledger as it was. For a repair, the old plan must still be booked in it."""
         shape = Shape(request.job, self._fleet)
-        if reason := explain.too_large(shape, usable_storage_mb(self._fleet)):
+        if reason := refusals.too_large(shape, usable_storage_mb(self._fleet)):
             return Refusal(reason)
         old = request.progress.plan.bookings if request.progress else b""
         self.ledger.unbook(old)
@@ -70,7 +70,7 @@ class Planner:
                     return self._plan(situation, shape)
                 except _UplinkFull:
                     undo(self.ledger.books, 0)
-            return Refusal(explain.NO_UPLINK)
+            return Refusal(refusals.NO_UPLINK)
         finally:
             undo(self.ledger.books, 0)
             self.ledger.book(old)
@@ -90,13 +90,13 @@ class Planner:
         work = remains.work() if remains else Work.whole(shape)
         last_s = self._last_s(request)
         if remains and not self.ledger.fits(encode(remains.bookings(last_s + 1))):
-            return Refusal(explain.NOT_BOOKED)
+            return Refusal(refusals.NOT_BOOKED)
         scenes = scenes_of(self._sky, situation, work.strands)
         looks_s = self._looks_s(LADDER[0])
         for scene in scenes:
             if unseen := scene.find(min(looks_s + 900, 2 * looks_s), last_s):
                 beyond = " (Overfly plans up to a horizon of 30 hours)" if request.due_s > last_s else ""
-                return Refusal(explain.no_look(unseen) + beyond)
+                return Refusal(refusals.no_look(unseen) + beyond)
         stocked_s = (min(holders.values()) for pieces in work.stock.values() for holders in pieces)
         anchor_s = max(situation.now_s, 0, *stocked_s, *(scene.covered_s for scene in scenes))
         from_s = situation.now_s if remains else min(scene.first_s for scene in scenes)
@@ -117,10 +117,10 @@ class Planner:
             if hopeless or (effort.thorough and (plan or limit_s == last_s)):
                 break
         if not late:
-            return Refusal(explain.no_plan(draft.shortages))
+            return Refusal(refusals.no_plan(draft.shortages))
         plan, draft = min(late, key=lambda tried: tried[0].delivery_s)
-        parts = explain.breakdown(request.job, plan, request.start_s)
-        reason = explain.too_slow(parts, anchor_s - request.start_s, draft.shortages)
+        parts = refusals.breakdown(request.job, plan, request.start_s)
+        reason = refusals.too_slow(parts, anchor_s - request.start_s, draft.shortages)
         return Refusal(reason, admission.earliest_deadline_s(plan.delivery_s))
 
     def _looks_s(self, effort: Effort) -> int:

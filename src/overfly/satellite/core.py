@@ -31,8 +31,8 @@ from overfly.model.plan import Hop, Output, Shipment, Task, piece_count
 from overfly.model.ports import Host
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
-from overfly.satellite.draft import Draft, clear_drafts
 from overfly.satellite.payload import Camera, Processor, Yield
+from overfly.satellite.spool import Spool, clear_spools
 from overfly.satellite.unit import Unit
 
 SWEEP_S = 120
@@ -61,11 +61,11 @@ class SatelliteCore(Agent):
         self._news: dict[str, None] = {}
         self._silences: list[Silence] = []
         self._writing = False
-        self._drafting: set[Output] = set()
+        self._spooling: set[Output] = set()
 
     def start(self) -> None:
         super().start()
-        clear_drafts(self.host)
+        clear_spools(self.host)
         for job in self.store.jobs:
             self.behind(job)
         if self.boot_s > 0:
@@ -144,30 +144,30 @@ class SatelliteCore(Agent):
         count = piece_count(task.size_mb, self.fleet.settings.piece_mb)
         lineage = {**lineage, output.step: output.attempt}
         expires_s = self._order_of(task).expires_s
-        if isinstance(data, Draft):
-            self._await_draft(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
+        if isinstance(data, Spool):
+            self._await_spool(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
         else:
             self.store.add(cut(output, data, count, task.size_mb, lineage, expires_s), None)
             self._stored(task, assignment)
 
-    def _await_draft(self, task: Task, draft: Draft, label: Piece) -> None:
+    def _await_spool(self, task: Task, spool: Spool, label: Piece) -> None:
         """A slow host is still writing when the capture ends. Until it is done, reports say that it runs on."""
         output, assignment = task.output, self._assignments[task.output.job]
 
         def written() -> None:
-            self._drafting.discard(output)
+            self._spooling.discard(output)
             if self._assignments.get(output.job) is not assignment:
-                draft.discard()
+                spool.discard()
                 return
-            pieces = enumerate(draft.crcs.items())
-            self.store.add_drafts({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})
+            pieces = enumerate(spool.crcs.items())
+            self.store.add_spools({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})
             assignment.made[output] = self.host.now()
             self._stored(task, assignment)
 
-        if not draft.done:
+        if not spool.done:
             self.host.log("failure", kind="overrun", about=[self.host.name], jobs=[output.job])
-        self._drafting.add(output)
-        draft.keep(written)
+        self._spooling.add(output)
+        spool.keep(written)
 
     def is_capturing(self, task: Task) -> bool:
         return self._camera.running is not None and self._camera.running.task is task
@@ -314,7 +314,7 @@ class SatelliteCore(Agent):
         assignment = self._assignment(job)
         assignment.mentioned_s = self.host.now()
         soon_s = self.host.now() + ON_TIME_S
-        runs = [Run(o, soon_s if o in self._drafting else end_s) for o, end_s in assignment.made.items()]
+        runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
         for running in (self._camera.running, self._processor.running):
             if running is not None and running.task.output.job == job:
                 runs.append(Run(running.task.output, running.end_s))

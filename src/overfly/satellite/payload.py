@@ -18,10 +18,10 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Task, piece_count
 from overfly.model.ports import Host, breathe_then
 from overfly.orbits.sky import Sky
-from overfly.satellite.draft import Draft
+from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
 
-Yield = bytes | Draft
+Yield = bytes | Spool
 """A task's bytes: in hand, or on their way to the disk already."""
 
 
@@ -88,19 +88,19 @@ class Camera:
             return partial(self._finish, execution, shot, data)
         film = self._imager.film(shot, task.size_mb, product=product)
         count = piece_count(task.size_mb, self._settings.piece_mb)
-        draft = Draft(self._host, task.output, film, count, lambda: self._owner.is_capturing(task))
-        return partial(self._finish, execution, shot, draft)
+        spool = Spool(self._host, task.output, film, count, lambda: self._owner.is_capturing(task))
+        return partial(self._finish, execution, shot, spool)
 
     def overdue(self, task: Task) -> None:
         self._owner.drop(task, "missed_look")
 
-    def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Draft) -> None:
+    def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
         task, target = execution.task, execution.task.target
         assert target is not None
         if execution.stalled or self._host.now() > target.until_s:
             self._owner.drop(task, "spoiled_capture")
             return
-        data = begun if isinstance(begun, Draft) else begun()
+        data = begun if isinstance(begun, Spool) else begun()
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
         self._owner.made(task, data, {}, "captured", start=shot.time_s, **angles)
 

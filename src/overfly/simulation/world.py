@@ -103,6 +103,6 @@ def _whole_product(desk: Desk, key: str, who: Principal) -> Future[Answer]:
         if (record := answer.record) is None or record.delivery is None or record.delivery.parts is None:
             return answer
         parts = [await desk.part(record, index) for index in range(record.delivery.parts.count)]
-        return Answer(503) if None in parts else Answer(200, record, product=b"".join(filter(None, parts)))
+        return Answer(503) if None in parts else Answer(200, record, body=b"".join(filter(None, parts)))
 
     return spawn(gather())

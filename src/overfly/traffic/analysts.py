@@ -131,7 +131,7 @@ class Analysts:
         if job.status == "delivered":
             bisect.insort(self._waits_s, (job.ended_s or self._clock.now()) - job.start_s)
             answer = await self._caller.insist(client, Call("product", job.key), self._is_closing)
-            self._keep(job.key, answer.product if answer else None)
+            self._keep(job.key, answer.body if answer else None)
 
     def _keep(self, key: str, product: bytes | None) -> None:
         if product is None:
@@ -158,7 +158,7 @@ class Analysts:
             self._last_answer_s = self._clock.now()
             if answer.record and answer.record.status == "delivered" and key not in self._fetched:
                 answer = await self._caller.insist(client, Call("product", key), self._ground_is_gone)
-                self._keep(key, answer.product if answer else None)
+                self._keep(key, answer.body if answer else None)
 
     def _ground_is_gone(self) -> bool:
         return self._clock.now() - self._last_answer_s > LAST_ROUND_PATIENCE_WALL_S * self._clock.speed

@@ -90,6 +90,6 @@ def _exchange(
         if answer.record is not None:
             exchange.status = answer.record.status
             exchange.reason = answer.reason or answer.record.reason
-        if answer.product is not None:
-            exchange.sha256 = hashlib.sha256(answer.product).hexdigest()
+        if answer.body is not None:
+            exchange.sha256 = hashlib.sha256(answer.body).hexdigest()
     return exchange

@@ -77,7 +77,7 @@ def test_each_kind_of_answer_reaches_the_client_whole() -> None:
             call = HttpTransport(session, {"site": url}, tasks)
             for desk.answer in (
                 Answer(201, RECORD),
-                Answer(200, product=b"II*\0"),
+                Answer(200, body=b"II*\0"),
                 Answer(409, reason="refused: no camera is free", earliest_deadline_s=12000),
                 Answer(409, RECORD, "it has already ended"),
                 Answer(503, reason="ask again"),

@@ -25,7 +25,7 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
                 return response.status, response.headers.get("Content-Range"), await response.read()
 
         record = replace(RECORD, delivery=Delivery("cap", {}, "abc", 1, parts))
-        desk.answer, desk.part = Answer(200, record, product=None if parts else PRODUCT), part
+        desk.answer, desk.part = Answer(200, record, body=None if parts else PRODUCT), part
         assert await get("bytes=13-57") == (206, "bytes 13-57/100", PRODUCT[13:58])
         assert await get("bytes=14-14") == (206, "bytes 14-14/100", PRODUCT[14:15])
         assert await get("bytes=90-", **{"If-Range": '"abc"'}) == (206, "bytes 90-99/100", PRODUCT[90:])

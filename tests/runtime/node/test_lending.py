@@ -14,7 +14,7 @@ from overfly.runtime.bridge import awaited
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node import lending
 from overfly.runtime.node.lending import Borrower, Lender
-from overfly.runtime.node.planners import PlannerPool, fork_keeper
+from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.fleets import small
 from tests.runtime.node.test_planners import Telltale, request
@@ -23,16 +23,16 @@ SPARE = 2
 
 
 class Sites:
-    def __init__(self, keeper: socket.socket, held: ExitStack) -> None:
+    def __init__(self, recruiter: socket.socket, held: ExitStack) -> None:
         self.cut, self.heard = False, True
         self.events: list[str] = []
         self.welcome = ["oregon"]
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
         oregon, svalbard = (Terrestrial(name, addresses, lambda *_: False) for name in ("oregon", "svalbard"))
-        lender = Lender(keeper, self.welcome, SPARE, lambda _: self.cut, lambda *_: self._log("rejected"))
+        lender = Lender(recruiter, self.welcome, SPARE, lambda _: self.cut, lambda *_: self._log("rejected"))
         svalbard.on_hotline = lender.lend
         svalbard.start(lambda _: None)
-        self.pool = PlannerPool(keeper, self._log, lambda: None)
+        self.pool = PlannerPool(recruiter, self._log, lambda: None)
         self.borrower = Borrower(self.pool, oregon.hotline, lambda _: self.heard, self._log)
 
     async def replicas(self) -> set[Plan | Refusal]:
@@ -49,13 +49,13 @@ async def until(condition: Callable[[], bool]) -> None:
 
 def with_sites(story: Callable[[Sites], Awaitable[None]]) -> None:
     async def main() -> None:
-        sites = Sites(keeper, held)
+        sites = Sites(recruiter, held)
         borrowing = asyncio.create_task(sites.borrower.run(["svalbard"], SPARE + 1))
         await asyncio.wait_for(story(sites), 60)
         borrowing.cancel()
 
     planner: Any = Telltale()
-    with fork_keeper(planner) as keeper, ExitStack() as held:
+    with fork_recruiter(planner) as recruiter, ExitStack() as held:
         uvloop.run(main())
 
 

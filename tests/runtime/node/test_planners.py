@@ -13,7 +13,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Progress, Refusal
 from overfly.runtime.bridge import awaited
-from overfly.runtime.node.planners import PlannerPool, fork_keeper
+from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, b""), frozenset(), frozenset(), (), ())
 
@@ -38,13 +38,13 @@ def request(key: str, priority: Any = "routine", progress: Progress | None = Non
 
 def with_pool(workers: int, story: Callable[[PlannerPool], Awaitable[None]]) -> None:
     async def main() -> None:
-        pool = PlannerPool(keeper, lambda *_, **__: None, lambda: None)
+        pool = PlannerPool(recruiter, lambda *_, **__: None, lambda: None)
         running = asyncio.create_task(pool.run(workers))
         await asyncio.wait_for(story(pool), 60)
         running.cancel()
 
     planner: Any = Telltale()
-    with fork_keeper(planner) as keeper:
+    with fork_recruiter(planner) as recruiter:
         uvloop.run(main())
 
 

@@ -95,7 +95,7 @@ class Case:
 
     async def _tend(self) -> None:
         now_s = self._host.now()
-        sites = min(2, len(self._office.fleet.keepers))
+        sites = min(2, len(self._office.fleet.depots))
         fresh_s = now_s - self._office.wall(WHOLE_FRESH_WALL_S)
         delivery = self.news.whole_at(sites, fresh_s, self._office.health.troubled_s)
         if delivery is not None:
@@ -162,7 +162,7 @@ class Case:
         self._host.log(
             "booked",
             job=job.key,
-            nodes=sorted(plan.nodes() | set(fleet.keepers) - set(fleet.sites)),
+            nodes=sorted(plan.nodes() | set(fleet.depots) - set(fleet.sites)),
             revision=plan.revision,
             expected_s=plan.delivery_s,
         )

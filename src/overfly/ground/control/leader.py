@@ -117,7 +117,7 @@ class Leader:
                 self._reply(note, lambda: self._secretary.answer(note))
             case AskRuns():
                 runs = self.cases[note.key].news.runs() if note.key in self.cases else ()
-                self.office.tell(note.asker, Reply(note.ticket, Answer(200, product=encode(runs))))
+                self.office.tell(note.asker, Reply(note.ticket, Answer(200, body=encode(runs))))
 
     def _start(self, work: Callable[[], Awaitable[None]]) -> None:
         async def guarded() -> None:

@@ -59,7 +59,7 @@ class Office:
         """Stations that should have been heard from, and have not."""
         silent = self.roll.silent()
         if self.host.now() - self.since_s < self.wall(SILENT_WALL_S):
-            silent.intersection_update(self.fleet.keepers)  # the others speak only once they know who leads
+            silent.intersection_update(self.fleet.depots)  # the others speak only once they know who leads
         return silent
 
     def down(self) -> dict[str, float]:

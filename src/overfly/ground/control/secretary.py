@@ -29,7 +29,7 @@ class Secretary:
             case AskOverview():
                 if self._host.now() - self._made_s > self._office.wall(FRESH_WALL_S):
                     self._made_s = self._host.now()
-                    self._overview = Answer(200, product=json.encode(self._make_overview()))
+                    self._overview = Answer(200, body=json.encode(self._make_overview()))
                 return self._overview
             case Announce():
                 return await self._announce(note.outage)

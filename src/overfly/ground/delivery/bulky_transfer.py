@@ -1,7 +1,7 @@
-"""How the pieces of a bulky product get from the stations to its keepers, and are summed there.
+"""How the pieces of a bulky product get from the stations to its depots, and are summed there.
 
-Sending them unasked, as is done with a small product, would queue gigabytes for a slow keeper. So a station only
-says what it has, and a keeper asks for what it lacks, one piece at a time from each station.
+Sending them unasked, as is done with a small product, would queue gigabytes for a slow depot. So a station only
+says what it has, and a depot asks for what it lacks, one piece at a time from each station.
 """
 
 import hashlib

@@ -73,11 +73,11 @@ class BulkyVault:
     async def fetch(self, key: str, delivery: Delivery, index: int) -> tuple[str, bytes] | None:
         """One part from another site, and that site's name."""
         question = partial(Fetch, self._host.name, key=key, delivery=delivery, part=index)
-        for site in self._roll.keepers(key):
+        for site in self._roll.depots(key):
             if site != self._host.name:
                 answer = await self._calls.ask(site, question, PIECE_WALL_S)
-                if answer.product is not None:
-                    return site, answer.product
+                if answer.body is not None:
+                    return site, answer.body
         return None
 
     async def secure(self, key: str, delivery: Delivery) -> bool:

@@ -1,14 +1,14 @@
 """A control site's care for its share of the products.
 
-A product belongs at the first two keepers that are up, in its job's own order of them. Each control site sees to
+A product belongs at the first two depots that are up, in its job's own order of them. Each control site sees to
 its own share, and fetches what it lacks. So a lost copy is made again with no list of copies to keep right. A lone
 control site also sees to the share of the plain stations, which cannot read the records.
 
 The work of a routine round does not grow with history: it reads the products of the jobs that are still in the
-records, and those of the next few thousand in the archive, in turn. Only when a keeper comes or goes, and every
+records, and those of the next few thousand in the archive, in turn. Only when a depot comes or goes, and every
 share changes, is the whole archive gone through; and that reads no product that is in its place.
 
-A product that no keeper within reach has is *missing*. Its first keeper says so, once, and asks for it again only in
+A product that no depot within reach has is *missing*. Its first depot says so, once, and asks for it again only in
 the next round that would have looked at it anyway.
 """
 
@@ -51,7 +51,7 @@ class Stocktaking:
         self._vault = vault
         self._archive = archive
         self._counted = 0
-        """This many segments have been gone through since a keeper last came or went."""
+        """This many segments have been gone through since a depot last came or went."""
         self._lacking: set[int] = set()
         """Those of them in which something could not be put right."""
         self._read = 0
@@ -130,14 +130,14 @@ class Stocktaking:
 
     async def _secure_one(self, key: str, delivery: Delivery, *, reading: bool) -> bool:
         """False if it is worth trying again soon."""
-        name, keepers, secured = self._host.name, self._roll.keepers(key)[:2], True
-        for keeper in keepers:
-            if keeper not in self._fleet.sites or (keeper == name and (reading or not self._vault.has(key))):
-                secured &= await self._vault.secure_at(keeper, key, delivery)
+        name, depots, secured = self._host.name, self._roll.depots(key)[:2], True
+        for depot in depots:
+            if depot not in self._fleet.sites or (depot == name and (reading or not self._vault.has(key))):
+                secured &= await self._vault.secure_at(depot, key, delivery)
         absence = None if secured else await self._vault.absence(key, delivery)
-        if absence is not None and keepers[0] == name:
+        if absence is not None and depots[0] == name:
             self.missing[key] = absence
         else:
             self.missing.pop(key, None)
-        # A keeper that is silent now must be one whose return will start a round.
+        # A depot that is silent now must be one whose return will start a round.
         return secured or (absence is not None and self._roster.keys().isdisjoint(absence.silent))

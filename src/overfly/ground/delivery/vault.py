@@ -24,7 +24,7 @@ _decode = msgpack.Decoder(Delivery).decode
 
 
 class Absence(NamedTuple):
-    """Every keeper that can be heard has said that it does not have a product."""
+    """Every depot that can be heard has said that it does not have a product."""
 
     silent: tuple[str, ...]
     """The others."""
@@ -91,23 +91,23 @@ class Vault:
         """The product from another site, and that site's name."""
         if delivery.parts is not None:
             return await self._bulky.fetch(key, delivery, part)
-        for site in self._roll.keepers(key):
+        for site in self._roll.depots(key):
             if site != self._host.name:
                 answer = await self._calls.ask(
                     site, lambda ticket: Fetch(self._host.name, ticket, key, delivery), FETCH_WALL_S
                 )
-                if answer.product is not None and _matches(answer.product, delivery):
-                    return site, answer.product
+                if answer.body is not None and _matches(answer.body, delivery):
+                    return site, answer.body
         return None
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """For when a fetch has failed. None if a keeper has the product after all, or is slow to say."""
+        """For when a fetch has failed. None if a depot has the product after all, or is slow to say."""
         question = partial(Fetch, self._host.name, key=key, delivery=delivery)
         asked = {site: self._calls.ask(site, question, FETCH_WALL_S) for site in self._roll.roster()}
         for answer in asked.values():
             if (await answer).code != 404:
                 return None
-        return Absence(tuple(site for site in self._fleet.keepers if site not in asked))
+        return Absence(tuple(site for site in self._fleet.depots if site not in asked))
 
     async def secure(self, key: str, delivery: Delivery) -> bool:
         """Whether the product is intact here, after fetching it if need be."""
@@ -122,16 +122,16 @@ class Vault:
         return fetched is not None
 
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
-        """Ask the product's two keepers to make sure of it."""
-        keepers = self._roll.keepers(key)[:2]
-        kept = [await self.secure_at(keeper, key, delivery) for keeper in keepers]
-        return sum(kept) >= min(2, len(self._fleet.keepers))
+        """Ask the product's two depots to make sure of it."""
+        depots = self._roll.depots(key)[:2]
+        kept = [await self.secure_at(depot, key, delivery) for depot in depots]
+        return sum(kept) >= min(2, len(self._fleet.depots))
 
-    async def secure_at(self, keeper: str, key: str, delivery: Delivery) -> bool:
-        if keeper == self._host.name:
+    async def secure_at(self, depot: str, key: str, delivery: Delivery) -> bool:
+        if depot == self._host.name:
             return await self.secure(key, delivery)
         answer = await self._calls.ask(
-            keeper, lambda ticket: Keep(self._host.name, ticket, key, delivery), FETCH_WALL_S
+            depot, lambda ticket: Keep(self._host.name, ticket, key, delivery), FETCH_WALL_S
         )
         return answer.code == 200
 

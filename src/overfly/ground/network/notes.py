@@ -15,7 +15,7 @@ class _Note(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Heartbeat(_Note, frozen=True):
-    """From a keeper of products to every station, and from any other station to the leader."""
+    """From a depot of products to every station, and from any other station to the leader."""
 
     station: str
     boot_s: float
@@ -61,7 +61,7 @@ class Forward(_Note, frozen=True):
 
 
 class Offer(_Note, frozen=True):
-    """Pieces of a bulky product, which its keepers may ask for."""
+    """Pieces of a bulky product, which its depots may ask for."""
 
     station: str
     output: Output
@@ -82,7 +82,7 @@ class Arrival(Struct, frozen=True, array_like=True):
     pieces: tuple[int, ...]
     count: int
     whole: Delivery | None
-    """What would be delivered, if this is a keeper and has every piece."""
+    """What would be delivered, if this is a depot and has every piece."""
 
 
 class Landed(_Note, frozen=True):

@@ -22,7 +22,7 @@ class Roll:
     def __init__(self, host: Host, fleet: Fleet) -> None:
         self._host = host
         self._sites = fleet.sites
-        self._keepers = fleet.keepers
+        self._depots = fleet.depots
         self._unled_s = (-math.inf, -math.inf)
         """The start and end of the latest spell in which no leader was heard for long enough to serve everyone."""
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
@@ -39,7 +39,7 @@ class Roll:
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
         was_silent = (
-            beat.station in self._boot_s and beat.station in self._keepers and not self.hears(beat.station)
+            beat.station in self._boot_s and beat.station in self._depots and not self.hears(beat.station)
         )
         if was_silent:
             self.missed(beat.station)
@@ -86,11 +86,11 @@ class Roll:
         return self.lead.station if self.lead and self._is_recent(self.led_s) else None
 
     def roster(self) -> dict[str, float]:
-        """The keepers of products that are up, and when each started."""
-        return {site: self._boot_s[site] for site in self._keepers if self.hears(site)}
+        """The depots of products that are up, and when each started."""
+        return {site: self._boot_s[site] for site in self._depots if self.hears(site)}
 
-    def keepers(self, job: str) -> list[str]:
-        """The keepers that are up, in the job's own order. The first two should hold its product.
+    def depots(self, job: str) -> list[str]:
+        """The depots that are up, in the job's own order. The first two should hold its product.
 
         The first site is the last of the sites, since it usually leads, and each piece would hold it up for a sync.
         """
@@ -106,8 +106,8 @@ class Roll:
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 
     def sites_troubled_since(self, time_s: float) -> set[str]:
-        silent = {site for site in self._keepers if not self.hears(site)}
-        troubled = {site for site in self._keepers if self.troubled_s.get(site, -math.inf) >= time_s}
+        silent = {site for site in self._depots if not self.hears(site)}
+        troubled = {site for site in self._depots if self.troubled_s.get(site, -math.inf) >= time_s}
         return troubled | silent | ({self._host.name} if silent else set())
 
     def _is_recent(self, time_s: float) -> bool:

@@ -146,7 +146,7 @@ class Archive:
                 answer = await self._calls.ask(
                     site, lambda ticket: Lend(self._host.name, ticket, number), LEND_WALL_S
                 )
-                segment = _opened(answer.product, number)
+                segment = _opened(answer.body, number)
                 if answer.code == 200:
                     answered.add(site)
         if segment is None and answered.issuperset(self._sites):

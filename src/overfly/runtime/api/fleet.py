@@ -54,7 +54,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         """Nodes believed down, the age of each one's last word, the fullest resources and the failure log."""
         require_operator(request)
         answer = await awaited(site.operators.overview())
-        return Response(answer.product, media_type="application/json") if answer.product else respond(answer)
+        return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
 
     @routes.get("/sky/{number}")
     async def sky(request: Request, number: int) -> Response:

@@ -36,7 +36,7 @@ def job_routes(desk: Desk) -> APIRouter:
         if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
             return respond(answer)
         if delivery.parts is None:
-            return send_whole(answer.product or b"", delivery, request.headers)
+            return send_whole(answer.body or b"", delivery, request.headers)
         try:
             return await send_parts(
                 lambda index: awaited(spawn(desk.part(record, index))),

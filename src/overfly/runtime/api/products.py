@@ -29,7 +29,7 @@ def product_routes(desk: Desk) -> APIRouter:
             head += part
             if len(head) >= HEAD_BYTES:
                 break
-        return Answer(200, record, product=head)
+        return Answer(200, record, body=head)
 
     # Satellites are forked from the process that loads this module, so it leaves GEOS until later.
     def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
@@ -41,18 +41,18 @@ def product_routes(desk: Desk) -> APIRouter:
     async def stac(request: Request, key: str) -> Response:
         """The product's STAC item: satellites, capture times, view angles, checksum and accepted attempts."""
         answer = await head_of(request, key)
-        if answer.product is None or answer.record is None:
+        if answer.body is None or answer.record is None:
             return respond(answer)
         job_url = f"{request.base_url}v1/jobs/{key}"
-        item = await asyncio.to_thread(item_of, answer.record, answer.product, job_url)
+        item = await asyncio.to_thread(item_of, answer.record, answer.body, job_url)
         return as_json(200, item, {"Content-Type": "application/geo+json"})
 
     @routes.get("/quicklook")
     async def picture(request: Request, key: str) -> Response:
         """The product as a PNG, transparent where clouds were cut out."""
         answer = await head_of(request, key)
-        if answer.product is None:
+        if answer.body is None:
             return respond(answer)
-        return Response(await asyncio.to_thread(quicklook, answer.product), media_type="image/png")
+        return Response(await asyncio.to_thread(quicklook, answer.body), media_type="image/png")
 
     return routes

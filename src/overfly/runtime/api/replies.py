@@ -40,8 +40,8 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
     """Anything but an `Answer` is what was asked for."""
     if not isinstance(answer, Answer):
         return as_json(200, answer)
-    if answer.product is not None:
-        return Response(answer.product, answer.code, media_type="image/tiff")
+    if answer.body is not None:
+        return Response(answer.body, answer.code, media_type="image/tiff")
     if answer.code < 300:
         return as_json(answer.code, answer.record)
     complaint = Complaint(

@@ -70,7 +70,7 @@ class HttpTransport:
         except (aiohttp.ClientError, OSError):
             return None
         if response.content_type == "image/tiff":
-            return Answer(code, product=content)
+            return Answer(code, body=content)
         if code < 300:
             return Answer(code, msgspec.json.decode(content, type=JobRecord))
         if response.content_type != "application/json":

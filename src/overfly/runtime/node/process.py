@@ -28,7 +28,7 @@ from overfly.runtime.layout import Deployment
 from overfly.runtime.metrics import Metrics
 from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
-from overfly.runtime.node.planners import PlannerPool, fork_keeper
+from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost, crash_on_loop_errors
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch, ground_tolerance_s
 from overfly.runtime.security.tokens import Tokens
@@ -52,8 +52,8 @@ class NodeProcess:
         hold_sigcont()
         if self._name in self._fleet.sites:
             go_first()  # Every job waits for a site, which would weigh no more than one satellite.
-            keeper = fork_keeper(planner)
-            uvloop.run(self._as_site(keeper, *self._fork_porter(founding)))
+            recruiter = fork_recruiter(planner)
+            uvloop.run(self._as_site(recruiter, *self._fork_porter(founding)))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())
         else:
@@ -84,13 +84,13 @@ class NodeProcess:
             fork("overfly porter", work)
         return ours, relay
 
-    async def _as_site(self, keeper: socket.socket, porter: socket.socket, relay: socket.socket) -> None:
+    async def _as_site(self, recruiter: socket.socket, porter: socket.socket, relay: socket.socket) -> None:
         deployment, name = self._deployment, self._name
         host = SiteProcessHost(deployment, name, self._contacts)
         host.records = intercom = SitesEnd(*await asyncio.open_unix_connection(sock=porter))
-        host.planners = pool = PlannerPool(keeper, host.log, partial(self._count, Vital.WORKER_CRASHES))
+        host.planners = pool = PlannerPool(recruiter, host.log, partial(self._count, Vital.WORKER_CRASHES))
         is_cut_from = partial(host.ether.cut, name)
-        lender = Lender(keeper, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
+        lender = Lender(recruiter, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
         host.network.on_hotline = lender.lend
         await _or_crash(
             host,

@@ -1,4 +1,4 @@
-"""Where a plan's time goes, and why a job is refused, in an analyst's words."""
+"""Why a job is refused, in an analyst's words. For a plan that is late, that is where its time goes."""
 
 from typing import NamedTuple
 

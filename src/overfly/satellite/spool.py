@@ -10,10 +10,10 @@ import google_crc32c
 
 from overfly.imaging.film import Film
 from overfly.model.plan import Output
-from overfly.model.ports import DRAFTS, Host, breathe_then
+from overfly.model.ports import SPOOLS, Host, breathe_then
 
 
-class Draft:
+class Spool:
     def __init__(
         self, host: Host, output: Output, film: Film, count: int, wanted: Callable[[], bool]
     ) -> None:
@@ -39,14 +39,14 @@ class Draft:
 
     def discard(self) -> None:
         for key in self.crcs:
-            self._host.disk.delete(DRAFTS, key)
+            self._host.disk.delete(SPOOLS, key)
 
     def _work(self) -> None:
         if not self._wanted():
             self.discard()
         elif not self.done:
             key, data = f"{self._name}/{len(self.crcs)}", next(self._parts)
-            self._host.disk.put(DRAFTS, key, b"", data)
+            self._host.disk.put(SPOOLS, key, b"", data)
             self.crcs[key] = google_crc32c.value(data)
             if self.done and self._on_done is not None:
                 self._on_done()
@@ -56,6 +56,6 @@ class Draft:
             self._host.at(self._host.now() + 1, self._work)
 
 
-def clear_drafts(host: Host) -> None:
-    for key, _ in list(host.disk.labels(DRAFTS)):
-        host.disk.delete(DRAFTS, key)
+def clear_spools(host: Host) -> None:
+    for key, _ in list(host.disk.labels(SPOOLS)):
+        host.disk.delete(SPOOLS, key)

@@ -1,6 +1,6 @@
 """Admissions a second on real processes, when the leader plans alone and when the other sites lend it workers.
 
-python benchmarks/lending.py examples/kestrel-x10.toml FOLDER
+python -m benchmarks.lending examples/kestrel-x10.toml FOLDER
 
 Each control site is a host on loopback, held to three cores so that it has one planner worker. The leader plans
 alone if they share an address. No satellite runs, and at speed 1 few are missed in so short a time. Jobs are sent

@@ -1,6 +1,6 @@
 """Counts, in a simulation, how much of the fleet's traffic reaches the leader.
 
-python benchmarks/who_hears.py FLEET WORKLOAD --faults FAULTS
+python -m benchmarks.who_hears FLEET WORKLOAD --faults FAULTS
 """
 
 import argparse

@@ -10,7 +10,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [baseline](baseline.md) | the first version that ran the reference day |
 | [alternatives](alternatives.md) | against contact graph routing, and against sending raw captures down |
 | [real constellation](real-constellation.md) | Planet's orbits, from an element file |
-| [scale](scale.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; real gigabytes; real hosts |
+| [scale](scale.md), [lending](lending.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; planning at other sites; real gigabytes; real hosts |
 | **Planning** | |
 | [contact plan](contact-plan.md) | which windows become contacts |
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |

@@ -24,7 +24,7 @@ already replace those. It needs no new port or key either, and the cores know no
 
 ## Measured
 
-`python benchmarks/lending.py examples/kestrel-x10.toml FOLDER`: five control sites with one worker each, 135 other
+`python -m benchmarks.lending examples/kestrel-x10.toml FOLDER`: five control sites with one worker each, 135 other
 stations and no satellites, over TLS on loopback with no delay. Sixteen clients sent 1,200 jobs as fast as they were
 answered. The host had nearly twice as much work as cores, so the time of a plan differed from run to run.
 

@@ -67,9 +67,36 @@ Wrong guesses: the ways down looked like a third of the cost, but only because t
 a node's contacts 150 s ahead and not 600 made the search a fifth slower. Skipping time in which a satellite is far from
 a target gained between nothing and a fifth.
 
-What is left of the gap, in order: the survey, since a dense fleet has more slots within its slack; the way up to all
-satellites, which every plan still works out; and looks, of which there are ten times as many in each minute. Sharing
-the way up between plans of the same few seconds, and surveying fewer slots in a dense fleet, have not been tried.
+## From 2.5 times to under twice
+
+A median plan at ten times was timed by its parts. Of its 14 ms more than Kestrel's, the survey had 3.5, the way up to all
+satellites 3.2, and looks 2.5. Counting showed what ailed the survey. A search *settled* 96 nodes, but read each one's
+contacts for an hour and a half ahead, and in a dense fleet nearly every one of those leads to a new node. So a survey
+kept 1,900 nodes, and Kestrel's can keep only 480.
+
+| x10 on paper | arrivals | wait mean / p95, min | median plan, ms | |
+|---|---|---|---|---|
+| before | 1 h | 28.7 / 52.0 | 23.0 | |
+| 3 slots for each strand, not 7 | 1 h | 30.8 / 55.1 | 23.1 | the trials lose what the survey saves |
+| 4 slots, 56 nodes | 1 h | 30.2 / 54.6 | 21.1 | |
+| a tile may travel 1,200 s | 1 h | 28.6 / 50.8 | 20.2 | |
+| 900 s | 1 h | 28.7 / 50.8 | 18.9 | |
+| 650 s | 1 h | 28.9 / 51.1 | 18.8 | |
+| 900 s, 56 nodes | 1 h | 29.0 / 51.6 | 17.6 | kept, as 990 s and 54 nodes |
+| and the three changes below | 100 min | 30.1 / 53.7 | 17.1 | kept |
+| and 12 joiners ranked, not 24 | 100 min | 30.0 / 53.3 | 16.2 | kept, as 13 |
+
+All of these shrink with the fleet's density, and none applies at 500 satellites or fewer. Three changes help any fleet.
+With them Kestrel's waits on paper are the same as before.
+
+- The way up finds a node's first contact by walking back from where the last search left off. On a cold cache that
+  takes 2.6 ms and not 3.6. It is still linear in the fleet.
+- Looks are not worked out again, with their overlap of 300 s, for the sake of a few seconds more.
+- An open look is crossed in strides of 20 s, with the same edges: 180 µs for each target and not 235.
+
+Tried and dropped: screening satellites by how long they need to come near (slower), and by their nearest approach (a
+twelfth of the time of looks, for six more lines). Sharing the way up between plans was dropped on paper: at ten times
+some node goes down or comes back every 9 s, which spoils it.
 
 ## What a satellite stores, hears and computes
 
@@ -83,9 +110,25 @@ a satellite picked at random, the worst case, 1.6 ms at ten times.
 
 ## What one process still sees
 
-No process sees the parcels or custody signals of others: those stay on their contact. But **the leader reads every
-report, checks every plan and makes every write**, and every planner worker applies every booking to its own ledger.
-Workers run at the leading site only; planning does not spread over control sites.
+`python -m benchmarks.who_hears`, on one hour of arrivals with churn:
+
+| | Kestrel | x10 |
+|---|---|---|
+| parcels received in all; by the leader's station; by the busiest node | 18,308; 1.2%; 2.0% | 340,259; 0.07%; 0.18% |
+| custody signals, likewise | 18,308; none; 0.7% | 340,255; none; 0.08% |
+| letters, at every hop, likewise | 51,365; 0.5%; 1.8% | 777,025; 0.03%; 0.3% |
+| at the leader, for each job: letters from orbit, and the reports in them | 13.4, 10.9 | 21.3, 20.8 |
+| ... reports that say what the one before did | 2.3 | 4.4 |
+| ... notes of what has landed | 5.7 | 6.9 |
+| ... pieces of products, as one of five keepers | 1.8 | 2.6 |
+
+So no process sees more than a fiftieth of the parcels or receipts, and the share falls as the fleet grows. But **the
+leader is one end of every letter**: it writes every order and reads every report. It also checks every plan and makes
+every write, and every planner worker applies every booking to its own ledger. Only the planning itself spreads over
+the control sites (`lending.md`).
+
+The reports that say nothing new were left. They are under a tenth of the notes that the leader hears, and a satellite
+repeats itself on purpose: when an order comes again, when something is overdue, and in case word of a job's end was lost.
 
 In a profile of the ten-times run the leader's code was 28% of the process that runs the nodes, which comes to about
 29 ms for each job, without sockets or etcd. So one core is full at no more than 34 jobs a second: fleet size times speed

@@ -10,8 +10,6 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
-from msgspec import msgpack
-
 from overfly.audit.case import Case
 from overfly.audit.custody import gap_after, gap_named, overdue
 from overfly.audit.events import Captured, Computed, Delivered, Output
@@ -86,10 +84,7 @@ class Products:
             case.flag(Rule.VANISHED, f"job {story.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
-        # Pickling them would take as long as the workers do.
-        batches = [
-            msgpack.encode(self._recipes[i : i + _BATCH]) for i in range(0, len(self._recipes), _BATCH)
-        ]
+        batches = [self._recipes[i : i + _BATCH] for i in range(0, len(self._recipes), _BATCH)]
         make = partial(_digests, self._case.fleet, self._case.record.summary.stand_ins)
         if len(batches) <= 1 or multiprocessing.current_process().daemon:
             digests = list(map(make, batches))
@@ -146,10 +141,10 @@ def _wrong_lineage(story: Story, job: Job, accepted: Delivered) -> str | None:
     return None
 
 
-def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: bytes) -> list[str]:
+def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: list[_Recipe]) -> list[str]:
     imager = Imager(fleet, stand_ins)
     digests = []
-    for job, sizes_mb, shots, _ in msgpack.decode(recipes, type=list[_Recipe]):
+    for job, sizes_mb, shots, _ in recipes:
         if job.product in shots and fleet.settings.is_bulky(sizes_mb[job.product]):
             digest = hashlib.sha256()
             for chunk in imager.film(shots[job.product], sizes_mb[job.product], product=True).chunks:

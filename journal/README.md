@@ -33,3 +33,4 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
+| [simulation speed](simulation-speed.md) | where a simulated day's time goes, and what did not help |

@@ -140,4 +140,19 @@ draws the same random numbers. Of seeds 0 to 599 that changed the events of one,
 | 24 | 23588 | No order could reach a lone holder for three hours, though it had found its anchor silent and had a neighbour. | It leaves a spare unasked, after an hour. |
 | 25 | 23948 | A repair waited three hours for a detour whose holder had been rolled back. Since only stuck jobs got spares, the anchor stayed alone. | A repair that is 90 minutes from its end gets spares too. The ground still believes such a detour, and the job is late for it. |
 
+One failure was the check's own. In seed 1223 a keeper stored a product, and was erased 0.1 s later and 0.4 s before the delivery.
+The check allows 2 s, but looked only at the two ends of them.
+
+| seeds | at | failed | wall time on 12 cores |
+|---|---|---|---|
+| 10,000-19,999 | after 16 to 21, with the first fix of 18 | 11202, 11210, 18214 (as 18) | 679 s |
+| 0-9,999 | `369bdec` | 1223 | 639 s |
+| 20,000-29,999 | `369bdec` | 23588, 23948, 26034 | 552 s |
+| 0-9,999 | `926d8f1`, with all of the above | none | 498 s |
+
+Each failing seed passed once its fix was put into the version that had failed. But any change moves what a seed meets, and each
+10,000 new ones have found three failures, half of them a slow second copy in the fleet of eight. More are likely.
+
+On a simulated slice of the reference day with churn, 16 and 23 together gave a p95 of 88.9 min, against 89.9 without them: one run each.
+
 For 20, 410 was considered in place of 503. The contract has no such answer, and a backup can bring the product back.

@@ -5,7 +5,8 @@
 - A hiccup costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for
   longer, and it goes back up, ever faster, as soon as they keep up.
 - A leader's work comes in bursts, and it has no look to miss. So a station's overrun is reported like any other,
-  but weighs on the clock only if it is longer than `ground_tolerance_s`. So does a wait that long for a planner.
+  but weighs on the clock only if it is longer than `ground_tolerance_s`.
+- A queue for the planners makes no timer late, so a site lags too while a job has waited `BACKLOG_S` in it.
 """
 
 import math
@@ -21,6 +22,9 @@ GUARDED_SPEED = 120
 """The guards of a fleet file are meant for speeds up to this."""
 REPEAT_S = 600
 """A node names the same job in an overrun at most this often."""
+
+BACKLOG_S = 120
+"""A shorter wait follows the loss of any busy node, and matters little beside a job's hour."""
 
 ROUND_WALL_S = 0.5
 ROUNDS = 10

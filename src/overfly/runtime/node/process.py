@@ -30,7 +30,7 @@ from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost, crash_on_loop_errors
-from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch, ground_tolerance_s
+from overfly.runtime.overrun import BACKLOG_S, ROUND_WALL_S, OverrunWatch
 from overfly.runtime.security.tokens import Tokens
 from overfly.runtime.vitals import Vital, Vitals
 from overfly.satellite.core import SatelliteCore
@@ -154,7 +154,7 @@ class NodeProcess:
     async def _watch_backlog(self, site: SiteCore) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            if site.leader and site.leader.office.booker.backlog_s > ground_tolerance_s(self._fleet.settings):
+            if site.leader and site.leader.office.booker.backlog_s > BACKLOG_S:
                 self._count(Vital.LAGS)
 
     def _count(self, vital: Vital) -> None:

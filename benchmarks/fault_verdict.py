@@ -81,11 +81,13 @@ def wrong_answers(calls: list[Exchange]) -> Iterator[str]:
             yield f"ended as {endings}: {call}"
 
 
-def wrong_ending(key: str, job: Event, calls: list[Exchange], events: list[Event]) -> Iterator[str]:
+def wrong_ending(
+    key: str, job: Event, calls: list[Exchange], events: list[Event], *, unseen: bool
+) -> Iterator[str]:
     """Promises 3 and 5, from the nodes' events."""
     own = [event for event in events if event.get("job") == key]
     delivered = [event for event in own if event["event"] == "delivered"]
-    if {e["sha256"] for e in delivered} != {call.sha256 for call in calls if call.sha256}:
+    if not unseen and {e["sha256"] for e in delivered} != {call.sha256 for call in calls if call.sha256}:
         yield "what was fetched is not what was delivered"
     due_s = min(call.sent for call in calls) + job.get("deadline_s", 10_800)
     late = bool(delivered) and min(event["t"] for event in delivered) > due_s
@@ -127,19 +129,32 @@ def judge(out: Path) -> int:
             problems += [f"{key}: refused, but seen: {call}" for call in calls if call.status][:1]
             tally["refused"] += 1
             continue
-        found = [*wrong_answers(calls), *wrong_ending(key, jobs[key], calls, events)]
+        unseen = _lost_before_anyone_asked(key, calls, events, two_lost_s)
+        found = [*wrong_answers(calls), *wrong_ending(key, jobs[key], calls, events, unseen=unseen)]
         tally.update({call.status for call in calls if call.status in ENDINGS})
         fetches = [call for call in calls if call.call == "product" and call.client.startswith("sweep")]
         if fetches and not any(call.sha256 for call in fetches[-5:]):
             last_s = max((call.returned for call in calls if call.sha256), default=0)
             tally["products lost with two disks"] += 1
-            if last_s < two_lost_s - 3600 or any(e["t"] > two_lost_s + 600 for e in _deliveries(key, events)):
+            too_early = last_s < two_lost_s - 3600 and not unseen
+            if too_early or any(e["t"] > two_lost_s + 600 for e in _deliveries(key, events)):
                 found.append(f"its product was last seen at {last_s:.0f} s")
         problems += [f"{key}: {problem}" for problem in found[:3]]
     tally["archived"] = sum(event["jobs"] for event in events if event["event"] == "archived")
     print(len(seen), "calls:", sorted(Counter(f"{call.call} {call.code}" for call in seen).items()))
     print(dict(tally), f"{len(problems)} problems", *problems[:30], sep="\n")
     return int(bool(problems))
+
+
+def _lost_before_anyone_asked(key: str, calls: list[Exchange], events: list[Event], lost_s: float) -> bool:
+    """It was delivered within the hour, to just the two sites whose disks then went together."""
+    if any(call.sha256 or (call.call == "product" and call.sent < lost_s) for call in calls):
+        return False
+    sites = {call.site for call in calls}
+    holders = {e["node"] for e in events if e["event"] == "stored" and e["job"] == key} & sites
+    struck = {e["node"] for e in events if e["event"] == "fault" and e["at"] == lost_s} & sites
+    in_time = any(lost_s - 3600 < e["t"] < lost_s for e in _deliveries(key, events))
+    return in_time and len(holders) == 2 and holders == struck
 
 
 def _at_site(event: Event, seen: list[Exchange]) -> bool:

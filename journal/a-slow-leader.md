@@ -20,5 +20,54 @@ The same two runs on a host that was busier still (a load average of 100, agains
 hours 10 to 12, where they had had 121 and 2,695. The second was stopped there, and the two hosts' loads were not
 controlled, so this shows that the collapse is gone and not how much each change gives.
 
-**Not done.** Giving the leader's process priority over the satellites' on a shared host, and moving the API off its
-loop (`status-reads.md`).
+## Keeping speed
+
+The main job reached 114.4 of its 120, and a figure counts only from 114. All runs below are of the reference day around
+its peak, on 32 cores that other work kept busy, and the load average is the whole host's. Each is a single run.
+
+**Where the time went.** At the peak, with churn, at a load average of 24, the leader's loop ran for 57% of the time and
+waited for a processor for 14%. Of the samples in which it was not idle, repairs and reviews had 26%, syncs 7%, and gRPC
+about 8%. We had expected HTTP and etcd's links to matter, and they had 2% each. Whenever the clock was slowed it was for
+the leader alone, whose bursts made a timer 42 ms late in most half seconds while half of its loop was idle.
+
+**What was done.**
+
+- etcd, gRPC and HTTP went to the porter (`status-reads.md`).
+- The usual leader keeps no products while two other sites are up. Its syncs fell from 10% of its samples to 3%.
+- A site asks for a niceness of -10, for its session too. Switched on and off eight times in one run at a load average of
+  57, the leader waited 0.33 s for each second that it ran, in place of 1.41. That takes a privilege. Shorter time slices
+  take none, and did nothing for it (1.44). Planner workers no longer take the processor from whoever wakes them.
+- A station's lag slows the clock only beyond `ground_tolerance_s`, and the planners' queue only once a job has waited
+  120 s in it. Before, a moment with all workers busy counted. A slowed clock comes back ever faster.
+- SQLite's pages are 1 KB. At speed 120 the fleet wrote 113 MB/s, and at 300 syncs took 40 ms after a second at
+  290 MB/s. A commit of a 2.5 KB piece now writes 14 KB in place of 36, and the highest sample at 300 was 177 MB/s.
+
+The leader's loop now runs for 35 to 40% of the time at that peak. Six runs with churn that had all 32 cores, at load
+averages of 33 to 87, all reached 120. To stand for a small host, the fleet was confined to 12 cores that it
+shared with the other work:
+
+| 1.5 hours with churn, asked for 120 | load average | reached | slowest 10 s | p95 wait |
+|---|--:|--:|--:|--:|
+| before | 32 to 73 | 112 | 85 | 88.7 min |
+| after, without the niceness, with the queue's limit at 30 s | 38 to 52 | 118 | 104 | 82.9 min |
+| after, with the limit at 30 s | 57 to 70 | 116 | 90 | 87.8 min |
+| after | 37 to 65 | 119 | 103 | 82.2 min |
+
+The guards were cut between the first row and the rest, so the waits do not compare.
+
+**Speed 300 is not reached** on this host. Hours 13 to 16, without faults:
+
+| | load average | reached | p95 wait | late |
+|---|--:|--:|--:|--:|
+| before | 31 to 40 | 243 | 80.1 min | 0 |
+| only the niceness and the tolerance, blind to the queue | 25 to 53 | 299 | 164.9 min | 34 |
+| with the porter, and the queue watched | 45 to 66 | 181 | 111.0 min | 0 |
+| with small pages, the faster return, and guards that grow with the speed | 47 to 66 | 287 | 84.2 min | 0 |
+| the same, a few commits later | 38 to 63 | 250 | 95.3 min | 0 |
+
+The second row is the warning: no timer was late, and admission fell minutes behind. What is left is that at 300 a job is
+planned again about once even without faults, and reviewing and repairing take a third of the leader. We did not trace why.
+
+**One run broke the contract**, at 300 with the old pages and a load average near 67. Hundreds of satellites stalled for
+300 ms at once, and four pieces were logged as stored too long after their contact. Nothing yet gives up a piece whose
+sync took longer than the quarter of a second that the contract allows.

@@ -17,7 +17,7 @@ and deleted an older row at random times, on the idle machine. Milliseconds per 
 | no SQLite: `pwrite` and `fdatasync` in a pre-grown file | 0.26 / 0.8 / 6 | |
 
 We expected to need a writer thread or a log of our own. At the real rate nothing comes near 40 ms, so the sync
-stays inline and the database plain, with a checkpoint every 256 pages so that the log is soon reused.
+stays inline and the database plain, with a checkpoint every megabyte so that the log is soon reused.
 Exclusive locking has the better tail at three times the rate (one run each), but it would hide the disk from outside.
 As it is, the injector flips bytes in the real database, and a run sees that stores are empty by looking at them.
 With a load average near 65, the finished disk gave 1.4 / 13 / 45 ms at 3,000/s (`benchmarks/disk_sync.py`): a
@@ -27,7 +27,7 @@ shortage of processors costs far more than any of these choices.
 
 Nodes are forked from a process that has loaded the kernels and made the first day's contact plan. Kestrel is ready
 in 19 to 27 s and peaks at 6.0 to 6.8 GB (PSS). Two hours of the reference day with churn took 855 s of CPU in 147 s.
-Loading gRPC is left to each site, after it has forked the recruiter of its planner workers.
+Loading gRPC is left to each site's porter, which forks nothing but etcd.
 
 A fleet stops by SIGSTOP to every node and then SIGKILL. Closing radios one by one would have the last nodes report
 the first as failures, and this way every stop of `up` tests recovery. The cost: contacts that are open when a node
@@ -46,7 +46,8 @@ of planning makes no timer late at all. With the machine less busy, the same job
 
 Now a node must lag in 7 of the last 10 rounds, or a tenth of the nodes in 4, and a site with no idle planner worker
 counts as lagging. Kestrel confined to 3 cores and asked for speed 240 ran at 56, with none of 90 jobs late and every
-promise held. On all cores, runs asked for 120 reached 119 or 120.
+promise held. On all cores, runs asked for 120 reached 119 or 120. The rule for
+sites has since been eased: see `a-slow-leader.md`.
 
 ## Ports
 

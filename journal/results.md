@@ -64,6 +64,6 @@ has not been measured. See `repair.md`.
 - Urgent jobs at 0.75 of routine: 0.99 with churn, 0.90 without.
 - At most 1% refused on other maps: 1.5% and 1.2%.
 - A whole day at 20% churn, checked.
-- Speed 300: 226 to 275 on the peak hours (`baseline.md`).
+- Speed 300: 250 and 287 on the peak hours, on a host that was busy with other work (`a-slow-leader.md`).
 - A simulated day in 5 min: it took 8.5, and has not been timed on a quiet host since (`simulation-speed.md`).
 - No job re-planned that did not depend on the missed window: the check counts 1.

@@ -172,6 +172,19 @@ def test_a_rolled_back_site_keeps_its_pieces_until_the_product_has_two_copies(tm
     assert depot in shelves(stage, "a")
 
 
+def test_a_site_fetches_a_lost_product_as_soon_as_it_can_read_the_records(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    stage.run(3000)
+    first, second = sorted(shelves(stage, "a"))
+    stage.inject(Fault(stage.now_s, "rollback", first, for_s=20, age_s=6000))
+    stage.run(800)
+    stage.strike("dropout", second, for_s=20)
+    stage.run(1500)
+    assert shelves(stage, "a") == {first, second}
+    stage.keeps_every_promise()
+
+
 def test_a_job_that_waited_out_a_loss_of_control_is_late_for_that_reason(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(deadline_s=6000))
     stage.run(SUBMITTED_S - 10)

@@ -64,18 +64,27 @@ class Stocktaking:
 
     async def work(self) -> None:
         host = self._host
-        due_s = 0.0
+        due_s, changed = 0.0, False
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
             checked, self._roster = self._roster, self._roll.roster()
-            if self._roster != checked or self._vault.has_lost_one:
+            changed |= self._roster != checked
+            if changed or self._vault.has_lost_one:
                 self._counted, self._vault.has_lost_one, due_s = 0, False, -math.inf
-            if host.now() >= due_s:
+            if host.now() >= due_s and await self._can_read_records():
                 # A product that was being delivered as a site went is not in the records yet, so look again soon.
-                settled = await self._round() and self._roster == checked
+                settled, changed = await self._round() and not changed, False
                 gap_s = LEAST_GAP_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
                 self._report_missing()
+
+    async def _can_read_records(self) -> bool:
+        """A site that has just lost its disk cannot at first, and must not then wait out the gap between rounds."""
+        try:
+            await self._host.records.get(HEAD)
+        except Unavailable:
+            return False
+        return True
 
     def _report_missing(self) -> None:
         fresh: dict[Absence, list[str]] = {}

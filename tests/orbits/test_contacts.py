@@ -36,13 +36,19 @@ def slow():
     return replace(small(), crosslink=replace(link, min_grazing_km=400, repoint_s=125))
 
 
+def rigid():
+    """Every crosslink must last the same, prime, number of seconds."""
+    link = replace(flock().crosslink, min_window_s=127, max_window_s=127, repoint_s=2.5)
+    return replace(flock(), crosslink=link)
+
+
 @cache
 def planned(make):
     fleet = make()
     return fleet, ContactPlan(fleet)
 
 
-FLEETS = pytest.mark.parametrize("make", [kestrel, small, flock, slow])
+FLEETS = pytest.mark.parametrize("make", [kestrel, small, flock, slow, rigid])
 
 
 @FLEETS
@@ -55,7 +61,7 @@ def test_geometry_holds_throughout_every_contact(make):
     stations = {s.name: s for s in fleet.stations}
     checked = set()
     for a, b, start_s, end_s, mbps in plan.rows(0, SPAN_S):
-        assert start_s % 5 == end_s % 5 == 0 <= start_s < end_s
+        assert start_s % link.tick_s == end_s % link.tick_s == 0 <= start_s < end_s
         during = slice(int(start_s), int(end_s) + 1)
         if a in km and b in stations:
             lat, lon = np.radians([stations[b].lat, stations[b].lon])

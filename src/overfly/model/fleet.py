@@ -48,6 +48,13 @@ class Crosslink(Struct, frozen=True):
     max_window_s: float
     repoint_s: float
 
+    @property
+    def tick_s(self) -> int | None:
+        """The longest step, up to 5 s, of which a crosslink may last a whole number."""
+        return next(
+            (s for s in (5, 4, 3, 2, 1) if self.max_window_s // s * s >= max(self.min_window_s, s)), None
+        )
+
 
 class GroundLink(Struct, frozen=True):
     min_elevation_deg: float

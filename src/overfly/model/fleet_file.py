@@ -192,12 +192,11 @@ def _crosslink(table: Fields, settings: Settings) -> Crosslink:
         max_window_s=table.positive("max_window_s"),
         repoint_s=table.number("repoint_s", 0, 86400),
     )
-    longest_s = link.max_window_s // 5 * 5
-    if longest_s < link.min_window_s:
+    if link.tick_s is None:
         raise table.error(
-            "no multiple of 5 s lies from `min_window_s` to `max_window_s`; raise `max_window_s`"
+            "no whole number of seconds lies from `min_window_s` to `max_window_s`; raise `max_window_s`"
         )
-    if longest_s <= settings.open_guard_s + settings.close_guard_s:
+    if link.max_window_s // link.tick_s * link.tick_s <= settings.open_guard_s + settings.close_guard_s:
         raise table.error(
             "the guard times leave nothing of `max_window_s`; "
             "raise it, or lower `open_guard_s` and `close_guard_s` in [overfly]"

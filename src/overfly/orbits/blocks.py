@@ -42,7 +42,8 @@ class BlockPlanner:
         self._fleet, self._tuning = fleet, tuning
         link = fleet.crosslink
         times_s = (link.min_window_s, link.max_window_s, link.repoint_s, fleet.ground_link.repoint_s)
-        self._tick_s = 5 if any(time_s % 10 for time_s in times_s) else 10
+        assert link.tick_s is not None
+        self._tick_s = link.tick_s if any(time_s % 10 for time_s in times_s) else 10
         self._guards_s = fleet.margin_s
         self._crosslink_rules, self._pass_rules = self._rules_for_crosslinks(), self._rules_for_passes()
         both = (self._crosslink_rules, self._pass_rules)

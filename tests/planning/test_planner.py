@@ -149,6 +149,16 @@ def test_orders_leave_later_when_the_uplink_is_full() -> None:
     assert len({order.route[0].start_s for plan in plans for order in plan.orders.values()}) > 1
 
 
+def test_orders_queue_within_a_pass_that_is_far_off() -> None:
+    slow = replace(small().ground_link, up_mbps=0.001)
+    fleet = replace(
+        small(), satellites=small().satellites[:1], stations=small().stations[3:4], ground_link=slow
+    )
+    desk = Desk(fleet, ContactPlan(fleet))
+    plans = [desk.admit(tiled(f"j{i}", 1, size_mb=100, hours=30)) for i in range(6)]
+    assert min(order.route[0].start_s for plan in plans for order in plan.orders.values()) > 1024
+
+
 def test_the_breakdown_accounts_for_the_whole_wait() -> None:
     job = tiled("j", 7)
     plan = planner.Planner(small(), small_contacts()).plan(PlanRequest(job, 100, 100, 3 * HOUR_S))

@@ -21,7 +21,7 @@ from overfly.planning.overflights import Scene, scenes_of
 from overfly.planning.placement import Placement
 from overfly.planning.prices import Market
 from overfly.planning.protection import protect
-from overfly.planning.publish import publish
+from overfly.planning.publish import UplinkFull, publish
 from overfly.planning.reopen import reopen
 from overfly.planning.repair import Remains
 from overfly.planning.situation import TUNED_FOR_SATELLITES, Effort, Situation, usable_storage_mb
@@ -38,10 +38,6 @@ LADDER = (
 _HORIZON_S = 30 * _HOUR_S
 """Nothing is planned later than this after a job's start."""
 _ORDER_DELAYS_S = (0, 64, 256, 1024)
-
-
-class _UplinkFull(Exception):
-    """The orders must leave later."""
 
 
 class Planner:
@@ -61,15 +57,17 @@ class Planner:
         self.ledger.unbook(old)
         try:
             prices = self._market.prices(request.now_s)
+            from_s = request.now_s
             for delay_s in _ORDER_DELAYS_S:
-                reach = self._router.from_ground(
-                    request.now_s + delay_s, request.avoid, self._last_s(request)
-                )
+                reach = self._router.from_ground(from_s + delay_s, request.avoid, self._last_s(request))
                 situation = Situation(self._fleet, self._contacts, self.ledger, request, reach, prices)
                 try:
                     return self._plan(situation, shape)
-                except _UplinkFull:
+                except UplinkFull as full:
                     undo(self.ledger.books, 0)
+                    # In a sparse fleet, orders pile up for a pass that is further off than any delay.
+                    if full.leaves_s > from_s + _ORDER_DELAYS_S[-1]:
+                        from_s = full.leaves_s
             return Refusal(refusals.NO_UPLINK)
         finally:
             undo(self.ledger.books, 0)
@@ -142,8 +140,7 @@ class Planner:
         plan = None
         if delivery_s is not None:
             protected = protect(draft, work, delivery_s)
-            if (plan := publish(draft, delivery_s, protected, remains)) is None:
-                raise _UplinkFull
+            plan = publish(draft, delivery_s, protected, remains)
         undo(draft.books, 0)
         return plan
 

@@ -19,8 +19,15 @@ _PRODUCT_GRACE_S = 60
 _BACKUP_GRACE_S = 1200
 
 
-def publish(draft: Draft, delivery_s: int, protected: set[str], remains: Remains | None) -> Plan | None:
-    """None if the orders find no room on their way up."""
+class UplinkFull(Exception):
+    """An order that was to leave the ground at this time finds no room on its way up."""
+
+    def __init__(self, leaves_s: float) -> None:
+        self.leaves_s = leaves_s
+
+
+def publish(draft: Draft, delivery_s: int, protected: set[str], remains: Remains | None) -> Plan:
+    """Raises `UplinkFull`."""
     job = draft.shape.job
     revision = remains.plan.revision + 1 if remains else 1
     tasks = _tasks(draft, revision, remains)
@@ -29,8 +36,6 @@ def publish(draft: Draft, delivery_s: int, protected: set[str], remains: Remains
         retimed = {tasks[step].output for step in remains.again}
         shipments[:0] = (shipment for shipment in remains.shipments if shipment.output not in retimed)
     orders = _orders(draft, _duties(list(tasks.values()), shipments), remains)
-    if orders is None:
-        return None
     return Plan(
         job=job.key,
         revision=revision,
@@ -105,7 +110,7 @@ def _duties(tasks: list[Task], shipments: list[Shipment]) -> dict[str, list[Task
 
 def _orders(
     draft: Draft, duties: dict[str, list[Task | Shipment]], remains: Remains | None
-) -> dict[str, OrderRoute] | None:
+) -> dict[str, OrderRoute]:
     before = _duties(list(remains.plan.tasks), list(remains.plan.shipments)) if remains else {}
     orders = {}
     for satellite in duties | before:
@@ -116,7 +121,7 @@ def _orders(
         if order := draft.situation.reach.order_route(satellite):
             size = sum(TASK_BYTES if isinstance(d, Task) else HOP_BYTES * (1 + len(d.route)) for d in now)
             if not _book_order(draft, order, ORDER_BYTES + size + HOP_BYTES * len(order.route)):
-                return None
+                raise UplinkFull(order.route[0].start_s)
             orders[satellite] = order
     return orders
 

@@ -33,4 +33,5 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
+| [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
 | [simulation speed](simulation-speed.md) | where a simulated day's time goes, and what did not help |

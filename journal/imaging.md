@@ -39,5 +39,19 @@ around every cloud; the mask now also has the haze test, blue minus half of red,
 cloud is a quarter opaque. On a real Landsat scene of the
 Bahamas it took bright shallows for cloud, so it now asks for some red too. A capture from that file takes 6 ms.
 
+**Wall time added up along a chain.** Bytes were made, and then written, after a step's time was up, so each step began
+later than the last. Past 10 s the ground called the plan broken. Four chains of 38 steps of 30 s, on
+`examples/tutorial.toml` at speed 120, one run each. Times are mean mission seconds a step.
+
+| | the step ends late by | writing | plans broken |
+|---|---|---|---|
+| at first | 0.25 | 0.52 | 8 |
+| bytes made as the step begins | 0.10 | 0.54 | 8 |
+| and a guard behind each step from the fifth of a row on (chosen) | 0.09 | 0.51 | 0 |
+
+The imaging had been taken for the whole cause, but the disk is the larger part. With ten times the bytes, ending
+late fell from 1.12 s to 0.10 s, while writing took 1.8 s. That is more than the guard, so such a fleet should raise
+`hop_guard_s`. The reference day has no row of five steps, and its plans are the same.
+
 **Limits.** The synthetic Earth does not follow real coasts, its features narrow toward the poles, and its finest
 hills are 300 m across however many pixels there are. Rectification undoes the view's skew, but there is no relief.

@@ -1,12 +1,13 @@
 """On real processes, imaging takes wall time. It must pass within a task, and not between two."""
 
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
 
 from overfly.imaging.imager import Imager
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 
 
 def test_the_bytes_of_a_task_are_made_once_as_it_begins(
@@ -27,3 +28,12 @@ def test_the_bytes_of_a_task_are_made_once_as_it_begins(
     tasks = [*stage.all("captured"), *stage.all("computed")]
     assert len(tasks) == 3
     assert made_s == pytest.approx([task["start"] for task in tasks], abs=0.5)
+
+
+def test_a_long_chain_is_booked_with_time_to_write_each_output(tmp_path: Path) -> None:
+    steps = [(f"s{i + 1}", "mosaic", f"s{i}") for i in range(12)]
+    stage = Stage(tmp_path, job("a", ("s0", "capture"), *steps))
+    stage.until("booked")
+    gaps_s = [after.start_s - task.end_s for task, after in pairwise(stage.plan("a").tasks[1:])]
+    assert max(gaps_s[:4]) < stage.world.fleet.settings.hop_guard_s <= min(gaps_s[4:])
+    stage.keeps_every_promise()

@@ -14,6 +14,10 @@ from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.model.plan import piece_count
 
+UNGUARDED_STEPS = 4
+"""A step's output is written to disk after its time is up, so each step of a row starts a little later than booked.
+A few such delays do no harm. Each further step of a strand or trunk is booked with a guard behind it."""
+
 
 class Strand(NamedTuple):
     capture: Step
@@ -45,6 +49,9 @@ class Shape:
                 members.setdefault(root, []).append(step)
         self.strands = {root: self._strand(steps) for root, steps in members.items()}
         self.trunk = tuple(step for step in self.steps if step.id not in self.strand_of)
+        for row in (self.trunk, *(strand.steps for strand in self.strands.values())):
+            for step in row[UNGUARDED_STEPS:]:
+                self.slot_s[step.id] = math.ceil(self.duration_s[step.id] + fleet.settings.hop_guard_s)
 
     def total_mb(self, steps: Collection[Step]) -> float:
         return sum(self.size_mb[step.id] for step in steps)

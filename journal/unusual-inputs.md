@@ -1,10 +1,10 @@
 # Unusual inputs
 
-The reference day is one fleet and one kind of job. So 14 fleets were written by hand and 24 drawn at random, all legal
+The reference day is one fleet and one kind of job. So 15 scenarios were written by hand and 24 drawn at random, all legal
 by the contract: 1 to 24 satellites, 0 to 4 terminals, 1 to 5 control sites, TLE and OMM files, odd windows, tight
 stores, uplinks of 10 kbps, and outputs larger than their inputs. Their jobs were bare captures, chains of 40 steps,
-wide diamonds, far-apart captures and the poles, with repeated keys, invalid lines, and on 13 fleets all eight faults.
-These were simulated, and two workloads were run on real processes.
+wide diamonds, far-apart captures and the poles, with repeated keys, invalid lines, and in 14 of them all eight faults.
+All but one were simulated, and two were run on real processes.
 
 Nothing crashed, and `overfly check` passed every record. Reading the refusals and failures showed more:
 

@@ -120,7 +120,7 @@ a satellite picked at random, the worst case, 1.6 ms at ten times.
 | at the leader, for each job: letters from orbit, and the reports in them | 13.4, 10.9 | 21.3, 20.8 |
 | ... reports that say what the one before did | 2.3 | 4.4 |
 | ... notes of what has landed | 5.7 | 6.9 |
-| ... pieces of products, as one of five keepers | 1.8 | 2.6 |
+| ... pieces of products, as one of five depots | 1.8 | 2.6 |
 
 So no process sees more than a fiftieth of the parcels or receipts, and the share falls as the fleet grows. But **the
 leader is one end of every letter**: it writes every order and reads every report. It also checks every plan and makes

@@ -1,8 +1,8 @@
 # Ten times Kestrel
 
 The targets, at 4,800 satellites, 140 stations and ten times the jobs: a p95 wait no worse than Kestrel's, a median
-plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. **The wait and the contact plan meet
-theirs. The plan time does not: it is 2.5 times Kestrel's**, down from five times.
+plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. **All three are met. The median
+plan takes 1.7 times Kestrel's**, down from five times. Its p99 is 3.7 times Kestrel's.
 
 ![Waits and planning time at one, three and ten times Kestrel](../docs/images/scale.png)
 
@@ -14,20 +14,27 @@ python -m benchmarks.contact_plan examples/kestrel-x10.toml
 ## The figures
 
 `overfly simulate` with 5% churn, faults at their full length, and then `overfly check`. One seed and one run each, on a
-host with one to three times as much work as cores, so planning times are processor time and good to about a tenth.
+host that was mostly busy with other work, so planning times are processor time and good to about a tenth.
 
 | arrivals | fleet | jobs | wait p50 / p95 / p99, min | refused, late | plan p50 / p99, ms | CPU, s | check |
 |---|---|---|---|---|---|---|---|
-| 3 h | Kestrel | 1,125 | 45.9 / 109.2 / 200.0 | 5, 7 | 11.0 / 117 | 139 | held |
-| 3 h | x3 | 3,375 | 35.0 / 80.2 / 158.4 | 18, 2 | 16.2 / 312 | 497 | held |
-| 3 h | x10 | 11,250 | 31.1 / 75.3 / 117.2 | 0, 0 | 27.6 / 491 | 2,561 | held |
-| 1 h | Kestrel | 375 | 40.6 / 84.8 / 111.2 | 0, 0 | 11.1 / 152 | 39 | held |
-| 1 h | x3 | 1,125 | 31.7 / 61.8 / 77.5 | 0, 0 | 17.6 / 149 | 179 | held |
-| 1 h | x10 | 3,750 | 28.1 / 64.0 / 83.3 | 0, 0 | 26.2 / 146 | 808 | held |
+| 3 h | Kestrel | 1,125 | 41.8 / 104.9 / 168.4 | 5, 4 | 11.4 / 108 | 134 | held |
+| 3 h | x3 | 3,375 | 32.8 / 76.1 / 158.8 | 18, 0 | 13.6 / 242 | 402 | held |
+| 3 h | x10 | 11,250 | 29.2 / 70.5 / 109.2 | 0, 0 | 18.8 / 405 | 1,870 | held |
+| 3 h, before | Kestrel | 1,125 | 45.9 / 109.2 / 200.0 | 5, 7 | 11.0 / 117 | 139 | held |
+| 3 h, before | x10 | 11,250 | 31.1 / 75.3 / 117.2 | 0, 0 | 27.6 / 491 | 2,561 | held |
+| 1 h | Kestrel | 375 | 40.6 / 84.2 / 115.5 | 0, 0 | 9.6 / 129 | 42 | held |
+| 1 h | x10 | 3,750 | 27.8 / 63.9 / 85.0 | 0, 0 | 18.1 / 91 | 609 | held |
+| 1 h, before | Kestrel | 375 | 40.6 / 84.8 / 111.2 | 0, 0 | 11.1 / 152 | 39 | held |
+| 1 h, before | x10 | 3,750 | 28.1 / 64.0 / 83.3 | 0, 0 | 26.2 / 146 | 808 | held |
 
-The plot shows the three-hour runs. They have the searches of `9f90862`, but the processor tolls of `12c08fb` and no
-batched writes; the one-hour runs were made later, with the new tolls and the batches. No job failed in any. All sizes share one map of demand, in which the hottest
-place gets 8% of the jobs. The map of this seed is harder than the reference day's, so compare the rows only with each other.
+The plot shows the first three rows, which are of `bf25a31`. The host grew quiet during them, so Kestrel was run twice
+more beside the rest of the ten-times run: 11.1 and 11.3 ms. The one-hour runs are of `c1e1530`, with the longer guards
+and not yet all of the changes below, and their ratio is 1.9. "Before" is with the searches of `9f90862`. The shorter
+waits in the three-hour runs are not due to the changes on this page. No job failed in any run.
+
+All sizes share one map of demand, in which the hottest place gets 8% of the jobs. The map of this seed is harder than the
+reference day's, so compare the rows only with each other.
 
 A day's contact plan at ten times takes 209 s and 535 MB, for 1.18 million crosslinks and 197,000 passes.
 
@@ -61,7 +68,7 @@ A day's contact plan at ten times takes 209 s and 535 MB, for 1.18 million cross
 | 128, 500 s | 45.5 min, 23.1 ms | |
 | 80, 500 s | 45.2 min, 21.2 ms | |
 
-96 nodes were kept, with a slack that falls from 900 s at Kestrel to 510 s at ten times.
+96 nodes were kept at first, with a slack that falls from 900 s at Kestrel to 510 s at ten times.
 
 Wrong guesses: the ways down looked like a third of the cost, but only because that fleet had kept 14 stations. Reading
 a node's contacts 150 s ahead and not 600 made the search a fifth slower. Skipping time in which a satellite is far from
@@ -100,7 +107,7 @@ some node goes down or comes back every 9 s, which spoils it.
 
 ## What a satellite stores, hears and computes
 
-In the three-hour runs, at 1, 3 and 10 times: the fullest store held 68, 61 and 61 GB; control traffic was 550, 430 and
+In the three-hour runs of `9f90862`, at 1, 3 and 10 times: the fullest store held 68, 61 and 61 GB; control traffic was 550, 430 and
 600 kB for each satellite; and crosslinks moved 33, 33 and 48 GB for each. A satellite hears only of
 jobs that it has a part in, and a report's way down costs the same at any size.
 

@@ -30,9 +30,11 @@ SLOW_S = 2400
 """A first plan that expects a longer wait than this is worth more trials."""
 RANKED = 24
 """The joiners whose way down is worked out."""
-TRIALS = 3
+TRIALS = 8
 TRIAL_EACH = 0.4
 """The most joiners that are booked on trial: a few, and more for each strand."""
+DOUBT_S = 400
+"""A trial can beat its estimate. So a wide search goes on to joiners whose estimate is this far behind the best."""
 
 
 class Candidate(NamedTuple):
@@ -68,8 +70,10 @@ class Placement:
         best: tuple[float, int, Sketch] | None = None
         mark = draft.mark()
         candidates = self._candidates(looks_s, gather_by_s)
-        for candidate in candidates[: self._breadth * int(TRIALS + TRIAL_EACH * len(self._work.strands))]:
-            if best and candidate.score_s >= best[0]:
+        trials = self._breadth * int(self._near**2 * (TRIALS + TRIAL_EACH * len(self._work.strands)))
+        doubt_s = DOUBT_S * self._near**2 if self._breadth > 1 else 0
+        for candidate in candidates[:trials]:
+            if best and candidate.score_s >= best[0] + doubt_s:
                 break
             delivery_s = self._try(candidate, NEVER if best is None else int(best[0]) + _MOVING_S)
             if delivery_s is not None:

@@ -42,7 +42,7 @@ class BlockPlanner:
         self._fleet, self._tuning = fleet, tuning
         link = fleet.crosslink
         times_s = (link.min_window_s, link.max_window_s, link.repoint_s, fleet.ground_link.repoint_s)
-        self._tick_s = 5 if any(time_s % 10 for time_s in times_s) else 10
+        self._tick_s = 5 if any(time_s % 10 for time_s in times_s) else tuning.tick
         self._guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
         self._crosslink_rules, self._pass_rules = self._rules_for_crosslinks(), self._rules_for_passes()
         both = (self._crosslink_rules, self._pass_rules)
@@ -59,7 +59,27 @@ class BlockPlanner:
         ticks = self.block_s // self._tick_s
         before = self._seams.get(block * ticks, self._seam) if block else _NONE
         after = self._seams.get((block + 1) * ticks, self._seam)
-        return self._table(_both(self._fill(block * ticks, ticks, _both(before, after)), after))
+        both = _both(self._fill(block * ticks, ticks, _both(before, after)), after)
+        if self._tuning.slots:
+            from overfly.orbits.slotted import slotted
+
+            T, k = self._tuning, self._tick_s
+            e = self._propagator.ephemeris(block * self.block_s, (block + 1) * self.block_s + 400)
+            tracks = tracks_km(e.km, block * self.block_s - e.first_s, float(k), ticks + 400 // k)
+            rows = slotted(
+                tracks,
+                block * ticks,
+                ticks,
+                self._crosslink_rules,
+                self._fleet.crosslink.terminals,
+                T.neighbours,
+                float(T.power),
+                T.rounds,
+                T.slots // k,
+            )
+            rows[:, [START, END]] += block * ticks
+            both = _Contacts(rows, both.passes)
+        return self._table(both)
 
     def _seam(self, border: int) -> _Contacts:
         reach = self._footprint * 3 // 2
@@ -145,6 +165,9 @@ class BlockPlanner:
             sphere_km=_GRAZING_SPHERE_KM + link.min_grazing_km,
             full_rate_km=float(link.full_rate_km),
             max_mbps=float(link.max_mbps),
+            beta=float(self._tuning.beta),
+            frag=float(self._tuning.frag),
+            gamma=float(self._tuning.gamma),
         )
 
     def _rules_for_passes(self) -> passes.Rules:

@@ -42,6 +42,9 @@ class Rules(NamedTuple):
     sphere_km: float
     full_rate_km: float
     max_mbps: float
+    beta: float
+    frag: float
+    gamma: float
 
 
 @kernel
@@ -61,6 +64,14 @@ def assign(tracks: Floats, stretches: Ints, busy: Ints, rules: Rules) -> Ints:
         worth = _best_window(tracks, busy, rules, contact, first, last, cost, scratch)
         worth *= discount[stretch[encounters.ENCOUNTER]]
         if worth > 0:
+            m = (contact[START] + contact[END]) // 2
+            va, vb = (
+                tracks[contact[A], m + 1] - tracks[contact[A], m],
+                tracks[contact[B], m + 1] - tracks[contact[B], m],
+            )
+            cos = (va * vb).sum() / math.sqrt((va * va).sum() * (vb * vb).sum())
+            r = math.sqrt(((tracks[contact[A], m] - tracks[contact[B], m]) ** 2).sum())
+            worth *= math.exp(rules.beta * cos) * ((r + 200) / 670) ** rules.gamma
             if not queue or worth >= -queue[0][0] * _NEARLY_BEST:
                 _take(busy, rules, contact)
                 count += 1
@@ -118,7 +129,13 @@ def _best_window(
                 break
             if length >= rules.shortest:
                 volume = rate * (length - rules.guards)
-                worth = volume / (length + cost) * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
+                waste = 0.0
+                if rules.frag and cost < 1e5 and volume > best * (length + cost):
+                    waste = rules.frag * (
+                        _waste(busy, a, start, start + length + rules.repoint, rules)
+                        + _waste(busy, b, start, start + length + rules.repoint, rules)
+                    )
+                worth = volume / (length + cost + waste) * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
                 if worth > best:
                     best = worth
                     contact[START], contact[END], contact[KBPS] = start, start + length, int(rate * 1000)
@@ -156,3 +173,19 @@ def _rate_mbps(tracks: Floats, a: int, b: int, tick: int, rules: Rules) -> float
     if range_km <= rules.reach_km and lowest2 >= (rules.sphere_km + _GRAZING_MARGIN_KM) ** 2:
         return rules.max_mbps * min(1.0, (rules.full_rate_km / range_km) ** 2)
     return 0.0
+
+
+@kernel
+def _waste(busy, node, start, end, rules):
+    need, least = rules.shortest + rules.repoint, 1000
+    for lane in range(busy.shape[1]):
+        line = busy[node, lane]
+        if line[start] != FREE or line[end - 1] != FREE or line[(start + end) // 2] != FREE:
+            continue
+        before = after = 0
+        while before < need and start - before > 0 and line[start - before - 1] == FREE:
+            before += 1
+        while after < need and end + after < len(line) and line[end + after] == FREE:
+            after += 1
+        least = min(least, before % need + after % need)
+    return least

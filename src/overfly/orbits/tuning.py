@@ -12,6 +12,13 @@ class Tuning(Struct, frozen=True):
     """Counted against a crosslink besides its time and repointing. More makes for fewer, longer ones."""
     repeat_discount: float = 0.6
     """What a further crosslink in one encounter is worth. Below 1, close companions also talk to others."""
+    beta: float = 0.0
+    gamma: float = 0.0
+    tick: int = 10
+    slots: int = 0
+    power: float = 1.0
+    rounds: int = 4
+    frag: float = 0.0
     pass_s: float = 120
     """A satellite's turn at an antenna. It keeps the antenna longer if no other wants it."""
     shortest_pass_s: float = 60

@@ -6,11 +6,12 @@ from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
+from overfly import switches as X
 from numpy.typing import NDArray
 
 from overfly.planning.prices import cost_s
 from overfly.planning.search import Network
-from overfly.planning.shipping import BEGINS, ENDS, LOT, RECEIVER, ship
+from overfly.planning.shipping import BEGINS, ENDS, LOT, RECEIVER, forget, ship
 from overfly.planning.situation import Situation
 from overfly.planning.survey import LINKS, PASSES, PROCESSORS, STORAGE
 from overfly.planning.timeline import (
@@ -88,6 +89,7 @@ class Draft:
 
     def undo(self, mark: Mark) -> None:
         undo(self.books, mark.rows)
+        forget(self.net, mark.rows)
         del self.runs[mark.runs :], self.sendings[mark.sendings :]
 
     def since(self, mark: Mark) -> Sketch:
@@ -98,6 +100,8 @@ class Draft:
         fitted = try_book_all(self.books, sketch.rows)
         assert fitted, "a sketch is redone only on the draft that it was made on"
         self.runs += sketch.runs
+        for s in sketch.sendings:
+            self.net.relied_from[s.hops[:, 1]] = 0
         self.sendings += sketch.sendings
 
     def capture(self, step: str, node: int, from_s: int, until_s: int) -> Run | None:
@@ -187,7 +191,13 @@ class Draft:
         net, steps = self.net, (run for run in self.runs[mark.runs :] if not run.look_end_s)
         air_s = sum(int((s.hops[:, ENDS] - s.hops[:, BEGINS]).sum()) for s in self.sendings[mark.sendings :])
         priced_s = sum(cost_s(net.prices, run.node, run.start_s, run.end_s) for run in steps)
-        return net.air_toll * air_s + net.processor_toll * priced_s
+        return (
+            net.air_toll * air_s
+            + net.processor_toll * priced_s
+            + X.SCORE
+            * net.relay_toll_s
+            * np.count_nonzero((net.relied_from >= mark.rows) & (net.relied_from < NEVER))
+        )
 
     def holders(self, stock: dict[str, list[Holders]]) -> dict[str, list[Holders]]:
         """By step and piece: the stock, and all that this draft makes or brings to rest."""

@@ -8,6 +8,7 @@ that will be slow gets more trials. Where no trunk is left to run, the ground it
 from typing import NamedTuple
 
 import numpy as np
+from overfly import switches as X
 from numpy.typing import NDArray
 
 from overfly.model.job import Step
@@ -65,16 +66,30 @@ class Placement:
         self._scenes = [SurveyedScene(draft, scene, self._effort) for scene in scenes]
         best: tuple[float, int, Sketch] | None = None
         mark = draft.mark()
+        tried = []
         candidates = self._candidates(looks_s, gather_by_s)
-        for candidate in candidates[: self._breadth * int(TRIALS + TRIAL_EACH * len(self._work.strands))]:
-            if best and candidate.score_s >= best[0]:
+        for candidate in candidates[
+            : self._breadth
+            * int((TRIALS if self._breadth > 1 else X.QUICK) + TRIAL_EACH * len(self._work.strands))
+        ]:
+            if best and candidate.score_s - X.OPT * (self._breadth > 1) >= best[0]:
                 break
             delivery_s = self._try(candidate, NEVER if best is None else int(best[0]) + _MOVING_S)
             if delivery_s is not None:
                 score_s = self._score_s(candidate.joiner, delivery_s, draft.tolls_s(mark))
+                tried.append((score_s, candidate._replace(gathered_s=self._gathered_s), candidate.gathered_s))
                 if best is None or score_s < best[0]:
                     best = score_s, delivery_s, draft.since(mark)
             draft.undo(mark)
+        if self._trunk and self._breadth > 1:
+            for _, c, was in sorted(tried)[: X.POLISH]:
+                for g in {c.gathered_s + 240, c.gathered_s, (was + c.gathered_s) // 2, was - 300} - {was}:
+                    delivery_s = self._try(c._replace(gathered_s=g), int(best[0]) + _MOVING_S)
+                    if delivery_s is not None:
+                        score_s = self._score_s(c.joiner, delivery_s, draft.tolls_s(mark))
+                        if score_s < best[0]:
+                            best = score_s, delivery_s, draft.since(mark)
+                    draft.undo(mark)
         if best is None:
             return None
         draft.redo(best[2])
@@ -208,6 +223,7 @@ class Placement:
         here_s = self._gather(candidate, by_s)
         if here_s is None:
             return None
+        self._gathered_s = max(here_s.values(), default=0)
         if not self._trunk:
             delivery_s = here_s[product] - draft.situation.hop_guard_s
             return delivery_s if draft.hold_to(delivery_s, mark) else None

@@ -7,6 +7,7 @@ is one that the job really gets when it comes back with a longer deadline.
 
 from datetime import UTC, datetime
 
+from overfly import switches as X
 from overfly.model.fleet import Crosslink, Elements, Fleet, GroundLink, Hardware, OpCost, Station
 from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
@@ -20,7 +21,7 @@ from overfly.planning.ledger import Ledger, encode
 from overfly.planning.overflights import Scene, scenes_of
 from overfly.planning.placement import Placement
 from overfly.planning.prices import Market
-from overfly.planning.protection import protect
+from overfly.planning.protection import protect, spare
 from overfly.planning.publish import publish
 from overfly.planning.reopen import reopen
 from overfly.planning.repair import Remains
@@ -104,7 +105,7 @@ class Planner:
         late: list[tuple[Plan, Draft]] = []
         for effort in LADDER:
             if situation.urgent:
-                effort = effort._replace(breadth=effort.breadth + 1)
+                effort = effort._replace(breadth=effort.breadth + (X.RBREADTH if remains else X.UBREADTH))
             limit_s = min(anchor_s + effort.deliver_s, last_s)
             draft = Draft(
                 situation, shape, situation.network(from_s, limit_s, effort), limit_s, admission.headroom
@@ -142,6 +143,8 @@ class Planner:
         plan = None
         if delivery_s is not None:
             protected = protect(draft, work, delivery_s)
+            if X.SPARE and len(draft.shape.strands) >= X.SPARE_CAPS:
+                spare(draft)
             if (plan := publish(draft, delivery_s, protected, remains)) is None:
                 raise _UplinkFull
         undo(draft.books, 0)

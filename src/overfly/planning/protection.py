@@ -44,3 +44,32 @@ def protect(draft: Draft, work: Work, delivery_s: int) -> set[str]:
             draft.send(step, pieces, relays.get(step, {}) | holders, KEEPER, by_s=limit_s)
     held = draft.holders(work.stock)
     return {step for step in guarded if step != product and all(len(holders) > 1 for holders in held[step])}
+
+
+def spare(draft):
+    from overfly import switches as X
+    import numpy as np
+
+    trunk = [r for r in draft.runs if r.step not in draft.shape.strand_of]
+    if not trunk:
+        return
+    joiner, start_s = trunk[0].node, trunk[0].start_s
+    made = {r.step: r for r in draft.runs}
+    usable = draft.net.usable
+    for sending in list(draft.sendings):
+        routes = sending.routes()
+        if routes[0][-1][RECEIVER] != joiner or sending.step not in made:
+            continue
+        relays = list({h[RECEIVER] for r in routes for h in r[:-1]})
+        pieces = [p for lot, r in zip(sending.lots, routes) if len(r) > 1 for p in lot]
+        if pieces:
+            usable[relays] = False
+            draft.send(
+                sending.step,
+                pieces,
+                {made[sending.step].node: made[sending.step].end_s},
+                joiner,
+                start_s,
+                start_s + X.SPARE,
+            )
+            usable[relays] = True

@@ -56,9 +56,15 @@ class Network(NamedTuple):
     reached: Ints
     """How many nodes the last search reached, and then those nodes. The others' KEY is NEVER."""
     frontier: Frontier
+    relay_toll_s: int
+    relied_from: Ints
+    block: int
+    slack_w: float
+    slack_mul: int
+    survey_w: float
 
 
-KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIR, SLOWEST = range(8)
+KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIR, WHOLE, RELAYS, SLOWEST = range(10)
 """LEAVES is when the lot leaves the PARENT; SINCE when it could first be here; AIR its time on the air so
 far, and SLOWEST that of its longest hop. A source has no CONTACT."""
 
@@ -83,6 +89,7 @@ def search(
     size_mb: float,
     limit_s: int,
     hold_until_s: int,
+    lots: int = 1,
 ) -> int:
     """Fills `net.tree`, and returns the node at which the goal is reached by the limit, or -1."""
     table, tree, usable, ground = net.contacts, net.tree, net.usable, net.satellites
@@ -96,7 +103,7 @@ def search(
     for i, node in enumerate(sources):
         reached[1 + i], size = node, offer(frontier, size, node, ready_s[i], False)
         tree[node] = 0
-        tree[node, KEY] = tree[node, ARRIVAL] = ready_s[i]
+        tree[node, KEY] = tree[node, ARRIVAL] = tree[node, WHOLE] = ready_s[i]
         tree[node, SINCE], tree[node, CONTACT] = ready_s[i] - net.hop_guard_s - 1, -1
     found, bound, settled = -1, NEVER, 0
     while size:
@@ -106,7 +113,9 @@ def search(
         if key >= bound or (goal == EVERYWHERE and settled > net.most_nodes):
             break
         relay = tree[node, CONTACT] >= 0
-        tolls_s = key - tree[node, ARRIVAL] + net.hop_toll_s
+        tolls_s = key - tree[node, WHOLE] + net.hop_toll_s
+        is_risk = relay and net.relied_from[node] == NEVER
+        tolls_s += net.relay_toll_s * is_risk
         free_s = tree[node, ARRIVAL] + (net.hop_guard_s if relay else 0)
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
         for c in range(low, first[node + 1]):
@@ -120,11 +129,11 @@ def search(
             if tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0:
                 continue
             air_s = airtime_s(size_mb, mbps[c], net.mb_per_mbit)
-            toll_s = tolls_s + int(net.air_toll * air_s)
+            toll_s = tolls_s + int(net.air_toll * air_s * lots)
             last_s = min(int(closes_s[c]) - net.close_guard_s, limit_s, to_beat - toll_s - 1)
-            if from_s + air_s > last_s:
+            if max(from_s + lots * air_s, tree[node, WHOLE] + air_s) > last_s:
                 continue
-            start_s = first_gap(busy, node * net.lanes_each + lanes[c], from_s, air_s, last_s)
+            start_s = first_gap(busy, node * net.lanes_each + lanes[c], from_s, lots * air_s, last_s)
             if start_s == NEVER:
                 continue
             end_s, since_s = start_s + air_s, max(tree[node, SINCE], int(opens_s[c]))
@@ -132,16 +141,18 @@ def search(
                 continue
             if goal == KEEPER and not has_room(level, peer, since_s, hold_until_s, parts):
                 continue
+            whole_s = max(start_s + lots * air_s, tree[node, WHOLE] + air_s)
             is_new = tree[peer, KEY] == NEVER
             if is_new:
                 count += 1
                 reached[count] = peer
-            tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = end_s + toll_s, end_s, start_s
+            tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = whole_s + toll_s, end_s, start_s
+            tree[peer, WHOLE], tree[peer, RELAYS] = whole_s, tree[node, RELAYS] + is_risk
             tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = c, node, since_s
             tree[peer, AIR], tree[peer, SLOWEST] = tree[node, AIR] + air_s, max(tree[node, SLOWEST], air_s)
             if goal in (peer, KEEPER):
-                found, bound = peer, end_s + toll_s
+                found, bound = peer, whole_s + toll_s
             else:
-                size = offer(frontier, size, peer, end_s + toll_s, not is_new)
+                size = offer(frontier, size, peer, whole_s + toll_s, not is_new)
     reached[0] = count
     return found

@@ -8,6 +8,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from overfly.planning.search import (
+    AIR,
     ARRIVAL,
     CONTACT,
     KEEPER,
@@ -20,7 +21,7 @@ from overfly.planning.search import (
     parts_of,
     search,
 )
-from overfly.planning.timeline import NEVER, TO_THE_END, Books, Ints, first_gap, try_book, undo
+from overfly.planning.timeline import NEVER, TO_THE_END, Books, Ints, first_gap, try_book, try_book_all, undo
 
 LOT, SENDER, RECEIVER, OPENS, BEGINS, ENDS, _CONTACT = range(7)
 """The columns of a hop."""
@@ -30,7 +31,63 @@ _STALL_S = 15
 
 
 @njit(cache=True)
-def ship(
+def ship(net, books, sources, ready_s, goal, lots_mb, enough_s, limit_s, hold_until_s):
+    mark = books.length[0]
+    if net.block < 0 and goal != KEEPER:
+        return _ship(net, books, sources, ready_s, goal, lots_mb, enough_s, limit_s, hold_until_s, -net.block)
+    if net.block == 0 or goal == KEEPER:
+        return _ship(net, books, sources, ready_s, goal, lots_mb, enough_s, limit_s, hold_until_s, 1)
+    hops = _ship(net, books, sources, ready_s, goal, lots_mb, enough_s, limit_s, hold_until_s, 1)
+    if len(hops) == 0 or len(lots_mb) == 1:
+        return hops
+    cost, new = _cost(net, hops, enough_s, mark)
+    if new <= 1:
+        return hops
+    rows = books.journal[mark : books.length[0]].copy()
+    undo(books, mark)
+    forget(net, mark)
+    other = _ship(
+        net,
+        books,
+        sources,
+        ready_s,
+        goal,
+        lots_mb,
+        enough_s,
+        min(limit_s, max(enough_s, hops[:, ENDS].max()) + new * net.relay_toll_s),
+        hold_until_s,
+        net.block,
+    )
+    if len(other) and _cost(net, other, enough_s, mark)[0] < cost:
+        return other
+    undo(books, mark)
+    forget(net, mark)
+    try_book_all(books, rows)
+    for n in hops[:, SENDER]:
+        net.relied_from[n] = min(net.relied_from[n], mark)
+    return hops
+
+
+@njit(cache=True)
+def forget(net, mark):
+    for n in range(len(net.relied_from)):
+        if net.relied_from[n] >= mark:
+            net.relied_from[n] = NEVER
+
+
+@njit(cache=True)
+def _cost(net, hops, enough_s, mark):
+    arrival = hops[:, ENDS].max()
+    new = 0
+    for n in np.unique(hops[:, SENDER]):
+        new += net.relied_from[n] >= mark
+    return max(arrival, enough_s) + net.slack_w * min(arrival, enough_s) + net.air_toll * (
+        hops[:, ENDS] - hops[:, BEGINS]
+    ).sum() + new * net.relay_toll_s, new
+
+
+@njit(cache=True)
+def _ship(
     net: Network,
     books: Books,
     sources: Ints,
@@ -40,6 +97,7 @@ def ship(
     enough_s: int,
     limit_s: int,
     hold_until_s: int,
+    block: int,
 ) -> Ints:
     """Books every lot on trial and returns their hops, lot by lot; or books nothing and returns none.
 
@@ -61,18 +119,29 @@ def ship(
                 if arrival_s > min(enough_s, limit_s):
                     undo(books, before)
         if arrival_s > min(enough_s, limit_s):
-            end = search(net, books, sources, ready_s, goal, size_mb, min(limit_s, arrival_s), hold_until_s)
+            end, lots = -1, min(block, len(lots_mb) - lot)
+            if lots > 1 and arrival_s == NEVER:
+                end = search(net, books, sources, ready_s, goal, size_mb, limit_s, hold_until_s, lots)
+            if end < 0:
+                end = search(
+                    net, books, sources, ready_s, goal, size_mb, min(limit_s, arrival_s), hold_until_s, 1
+                )
             if end >= 0 and net.tree[end, KEY] < arrival_s + toll_s:
                 route = _trace(net, end)
                 from_s = net.tree[route[0, SENDER], ARRIVAL]
-                toll_s, arrival_s = net.tree[end, KEY] - route[-1, ENDS], route[-1, ENDS]
+                toll_s, arrival_s = (
+                    len(route) * net.hop_toll_s + int(net.air_toll * net.tree[end, AIR]),
+                    route[-1, ENDS],
+                )
             if arrival_s == NEVER or not _book(net, books, route, from_s, size_mb, goal, hold_until_s):
                 undo(books, mark)
+                forget(net, mark)
                 return hops[:0]
         while count + len(route) > len(hops):
             hops = np.concatenate((hops, hops))
         for hop in route:
             hop[LOT] = lot
+            net.relied_from[hop[SENDER]] = min(net.relied_from[hop[SENDER]], mark)
             for column in range(7):
                 hops[count, column] = hop[column]
             count += 1

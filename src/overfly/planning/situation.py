@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from overfly import switches as X
 
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest
@@ -89,8 +90,8 @@ class Situation:
     def patience(self, wait_s: float, effort: Effort) -> float:
         """The factor on tolls in the choice of captures and joiner. It makes quick jobs yield to slow ones."""
         if self.urgent or effort.thorough:
-            return LEAST_PATIENCE
-        return float(np.interp(wait_s, (EASY_S, TIGHT_S), (MOST_PATIENCE, LEAST_PATIENCE)))
+            return X.RPAT if self.request.progress else X.UPAT
+        return float(np.interp(wait_s, (EASY_S, TIGHT_S, 3900), (MOST_PATIENCE, LEAST_PATIENCE, X.SLOWP)))
 
     def parts(self, size_mb: float) -> int:
         return max(1, math.ceil(min(size_mb * self.parts_per_mb, 2 * FULL)))
@@ -108,11 +109,17 @@ class Situation:
             mb_per_mbit=(1 - settings.control_share) / 8,
             parts_per_mb=self.parts_per_mb,
             hop_toll_s=HOP_TOLL_S,
-            air_toll=AIR_TOLL / 2 if self.urgent and not self.request.progress else AIR_TOLL,
+            air_toll=AIR_TOLL * (X.RAIR if self.request.progress else X.UAIR if self.urgent else 1.0),
             most_nodes=self.ground if effort.thorough else WIDE_NODES,
             prices=self.prices,
-            processor_toll=0.0 if self.urgent else PROCESSOR_TOLL,
+            processor_toll=X.RPROC if self.request.progress else X.UPROC if self.urgent else PROCESSOR_TOLL,
             tree=np.full((self.ground + 1, SLOWEST + 1), NEVER),
             reached=np.zeros(self.ground + 2, np.int64),
+            relay_toll_s=int(X.RISK * (X.URISK if self.urgent and not self.request.progress else 1)),
+            relied_from=np.full(self.ground + 1, NEVER),
+            block=X.BLOCK,
+            slack_w=X.SLACKW,
+            slack_mul=X.SLACKMUL,
+            survey_w=X.SURVEY,
             frontier=new_frontier(self.ground + 1),
         )

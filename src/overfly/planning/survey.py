@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 
 from overfly.planning.overflights import Overflights
 from overfly.planning.prices import cost_s
-from overfly.planning.search import AIR, ARRIVAL, EVERYWHERE, SLOWEST, Network, search
-from overfly.planning.shipping import BEGINS, ENDS, ship
+from overfly.planning.search import AIR, ARRIVAL, EVERYWHERE, RELAYS, WHOLE, SLOWEST, Network, search
+from overfly.planning.shipping import BEGINS, ENDS, _ship, forget
 from overfly.planning.timeline import NEVER, Books, Ints, first_gap, has_room, undo
 
 FLIGHT, RANK, READY, TOLL = range(4)
@@ -82,7 +82,7 @@ def spread(
 ) -> Ints:
     """By node: when the data could be there, and (second row) after how long on the air."""
     block_mb = min(block_mb, size_mb)
-    search(net, books, sources, ready_s, goal, block_mb, limit_s, 0)
+    search(net, books, sources, ready_s, goal, block_mb, limit_s, 0, 1)
     reached = np.full((2, len(net.tree)), NEVER)
     for node in net.reached[1 : 1 + net.reached[0]]:
         reached[0, node], reached[1, node] = _whole(net.tree, node, size_mb / block_mb)
@@ -132,7 +132,10 @@ def gather(
         if ready_s > limit_s:
             break
         source, leaves_s = flights.satellite[flight : flight + 1], np.full(1, ready_s + net.hop_guard_s)
-        search(net, books, source, leaves_s, goal, block_mb, limit_s, 0)
+        if net.slack_mul:
+            search(net, books, source, leaves_s, goal, block_mb / 3, limit_s, 0, net.slack_mul)
+        else:
+            search(net, books, source, leaves_s, goal, block_mb, limit_s, 0, 1)
         for node in net.reached[1 : 1 + net.reached[0]]:
             if goal not in (EVERYWHERE, node):
                 continue
@@ -141,7 +144,15 @@ def gather(
                 arrivals_s[rows], tolls_s[rows], soonest_s[rows], covered_s[rows] = NEVER, 0, NEVER, NEVER
                 rows += 1
             row, (arrival_s, air_s) = row_of[node], _whole(tree, node, strand.export_mb / block_mb)
-            arrivals_s[row, i], tolls_s[row, i] = arrival_s, toll_s + int(net.air_toll * air_s)
+            if net.slack_mul:
+                arrival_s, air_s = (
+                    tree[node, WHOLE] + max(0, 4 - net.slack_mul) * tree[node, SLOWEST],
+                    3 * air_s,
+                )
+            arrivals_s[row, i], tolls_s[row, i] = (
+                arrival_s,
+                toll_s + int(net.air_toll * air_s + net.survey_w * net.relay_toll_s * tree[node, RELAYS]),
+            )
             entry_s, last_s = arrival_s, 0
             for k in range(wanted):
                 if entry_s < soonest_s[row, k]:
@@ -235,11 +246,12 @@ def come_down(
     down = np.full((2, len(joiners)), NEVER)
     mark = books.length[0]
     for i, node in enumerate(joiners):
-        hops = ship(
-            net, books, joiners[i : i + 1], done_s[node : node + 1], net.satellites, lots_mb, 0, limit_s, 0
+        hops = _ship(
+            net, books, joiners[i : i + 1], done_s[node : node + 1], net.satellites, lots_mb, 0, limit_s, 0, 1
         )
         if len(hops):
             down[0, i], down[1, i] = hops[:, ENDS].max(), (hops[:, ENDS] - hops[:, BEGINS]).sum()
             limit_s = min(limit_s, down[0, i] + slack_s)
             undo(books, mark)
+            forget(net, mark)
     return down

@@ -10,6 +10,7 @@ import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from overfly import switches as X
 from overfly.model.messages import Silence
 
 NOTICE_S = 20
@@ -54,7 +55,11 @@ class Health:
             return False
         node.accusations.append((witness, silence.at_s))
         self.accused[silence.peer] = None
-        if len({name for name, _ in node.accusations}) < 2 and len(node.accusations) < LONE_WITNESS_SILENCES:
+        if (
+            not X.LONE
+            and len({name for name, _ in node.accusations}) < 2
+            and len(node.accusations) < LONE_WITNESS_SILENCES
+        ):
             return False
         self.down[silence.peer] = min(at_s for _, at_s in node.accusations) - NOTICE_S
         return True

@@ -19,6 +19,7 @@ from overfly.ground.control.news import News
 from overfly.ground.control.office import Office
 from overfly.ground.control.spares import Spares
 from overfly.ground.records.books import Live
+from overfly import switches as X
 from overfly.model.errors import Unavailable
 from overfly.model.job import JobRecord
 from overfly.model.messages import Bulletin, Dispatch, Report
@@ -68,6 +69,7 @@ class Repairer:
         self._replaced: set[Output] = set()
         self._superseded: set[Output] = set()
         self._hopeful = False
+        self._again_s = math.inf
         self._in_doubt = False
         self.look_ahead(first)
 
@@ -100,11 +102,14 @@ class Repairer:
     def due_s(self, plan: Plan) -> float:
         """When the job should next be reviewed."""
         return max(
-            self._rest_until_s, 0 if self._in_doubt else min(self._look_ahead_s, plan.delivery_s + OVERDUE_S)
+            self._rest_until_s,
+            0 if self._in_doubt else min(self._again_s, self._look_ahead_s, plan.delivery_s + OVERDUE_S),
         )
 
     async def review(self, record: JobRecord, live: Live) -> Revision | GivenUp | None:
         self._in_doubt = False
+        if self._host.now() >= self._again_s:
+            self._again_s, self._hopeful = math.inf, True
         belief = self._believe(live, live.plan)
         try:
             if belief.is_delayed or belief.lacks_second_copy:
@@ -157,6 +162,9 @@ class Repairer:
         self._spares.unplanned = isinstance(plan, Refusal)
         if not isinstance(plan, Refusal):
             self._rest(BETWEEN_REPAIRS_S)
+            if X.SECOND and plan.delivery_s > live.plan.delivery_s + 240:
+                self._hopeful = True
+                self._rest(X.SECOND, then_review=True)
             return self._revise(live, plan, cause, setback)
         if delayed and self._host.now() > record.due_s + KEEP_TRYING_S:
             return GivenUp(f"no new plan could be found ({plan.reason})")
@@ -185,6 +193,8 @@ class Repairer:
     async def _improve(self, record: JobRecord, live: Live) -> Revision | None:
         self._hopeful = False
         delivery_s = live.plan.delivery_s
+        if X.PERIODIC and delivery_s > self._first_delivery_s + 300 and delivery_s > self._host.now() + 900:
+            self._again_s = self._host.now() + X.PERIODIC
         least_s = max(self._first_delivery_s + WORTHWHILE_S, self._host.now() + TOO_LATE_TO_IMPROVE_S)
         if delivery_s < least_s or 2 * live.plan.revision > MOST_REVISIONS or 2 * live.reruns > MOST_RERUNS:
             return None

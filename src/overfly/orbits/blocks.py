@@ -140,6 +140,7 @@ class BlockPlanner:
             guards=self._guards_s / self._tick_s,
             extra_cost=self._tuning.extra_cost_s / self._tick_s,
             repeat_discount=float(self._tuning.repeat_discount),
+            sliver_cost=float(self._tuning.sliver_cost),
             piece=settings.piece_mb * 8 / (1 - self._fleet.margin_share) / self._tick_s,
             reach_km=float(min(link.max_range_km, slowest_km)),
             sphere_km=_GRAZING_SPHERE_KM + link.min_grazing_km,

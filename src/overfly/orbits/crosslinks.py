@@ -47,6 +47,7 @@ class Rules(NamedTuple):
     guards: float
     extra_cost: float
     repeat_discount: float
+    sliver_cost: float
     piece: float
     """In Mbps times ticks."""
     reach_km: float
@@ -130,11 +131,36 @@ def _best_window(
                 break
             if length >= rules.shortest:
                 volume = rate * (length - rules.guards)
-                worth = volume / (length + cost) * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
+                volume *= 1.0 if volume >= rules.piece else _LETTERS_ONLY
+                if volume <= best * (length + cost):
+                    continue
+                slivers = _slivers(busy, a, start, length, rules) + _slivers(busy, b, start, length, rules)
+                worth = volume / (length + cost + rules.sliver_cost * slivers)
                 if worth > best:
                     best = worth
                     contact[START], contact[END], contact[KBPS] = start, start + length, int(rate * 1000)
     return best
+
+
+@kernel
+def _slivers(busy: Ints, node: int, start: int, length: int, rules: Rules) -> int:
+    """The ticks before and after this window in which the terminal could serve no other contact."""
+    end, needed = start + length + rules.repoint, rules.shortest + rules.repoint
+    fewest = 2 * needed
+    for lane in range(busy.shape[1]):
+        if (
+            busy[node, lane, start]
+            == busy[node, lane, (start + end) // 2]
+            == busy[node, lane, end - 1]
+            == FREE
+        ):
+            before = after = 0
+            while before < min(needed, start) and busy[node, lane, start - before - 1] == FREE:
+                before += 1
+            while after < min(needed, busy.shape[2] - end) and busy[node, lane, end + after] == FREE:
+                after += 1
+            fewest = min(fewest, before % needed + after % needed)
+    return fewest
 
 
 @kernel

@@ -6,12 +6,14 @@ from msgspec import Struct
 class Tuning(Struct, frozen=True):
     longest_s: float = 600
     """No contact is longer, unless the hardware's shortest is."""
-    neighbours: int = 8
+    neighbours: int = 14
     """Each minute, a satellite considers crosslinks to this many of its nearest."""
-    extra_cost_s: float = 300
+    extra_cost_s: float = 30
     """Counted against a crosslink besides its time and repointing. More makes for fewer, longer ones."""
     repeat_discount: float = 0.6
     """What a further crosslink in one encounter is worth. Below 1, close companions also talk to others."""
+    sliver_cost: float = 0.3
+    """Counted against a crosslink for each second that it leaves beside it in a gap too short for another."""
     pass_s: float = 120
     """A satellite's turn at an antenna. It keeps the antenna longer if no other wants it."""
     shortest_pass_s: float = 60

@@ -8,6 +8,8 @@ that will be slow gets more trials. Where no trunk is left to run, the ground it
 from typing import NamedTuple
 
 import numpy as np
+from overfly import switches as X
+from overfly.planning.search import search, ARRIVAL
 from numpy.typing import NDArray
 
 from overfly.model.job import Step
@@ -30,9 +32,11 @@ SLOW_S = 2400
 """A first plan that expects a longer wait than this is worth more trials."""
 RANKED = 24
 """The joiners whose way down is worked out."""
-TRIALS = 3
+TRIALS = 8
 TRIAL_EACH = 0.4
 """The most joiners that are booked on trial: a few, and more for each strand."""
+DOUBT_S = 400
+"""A trial can beat its estimate. Where more trials are worth it, they go on to estimates this far behind the best."""
 
 
 class Candidate(NamedTuple):
@@ -67,21 +71,64 @@ class Placement:
         self._scenes = [SurveyedScene(draft, scene, self._effort) for scene in scenes]
         best: tuple[float, int, Sketch] | None = None
         mark = draft.mark()
+        tried = []
         candidates = self._candidates(looks_s, gather_by_s)
         for candidate in candidates[: self._breadth * int(TRIALS + TRIAL_EACH * len(self._work.strands))]:
-            if best and candidate.score_s >= best[0]:
+            if best and candidate.score_s >= best[0] + (DOUBT_S if self._breadth > 1 else 0):
                 break
             delivery_s = self._try(candidate, NEVER if best is None else int(best[0]) + _MOVING_S)
             if delivery_s is not None:
-                score_s = self._score_s(candidate.joiner, delivery_s, draft.tolls_s(mark))
+                score_s = self._score_s(candidate.joiner, delivery_s, draft.tolls_s(mark)) + self._fragile(
+                    candidate.joiner, mark
+                )
+                tried.append((score_s, candidate._replace(gathered_s=self._gathered_s), candidate.gathered_s))
                 if best is None or score_s < best[0]:
                     best = score_s, delivery_s, draft.since(mark)
             draft.undo(mark)
+        if self._trunk and self._breadth > 1:
+            for _, c, was in sorted(tried)[: X.POLISH]:
+                for g in {c.gathered_s + 240, c.gathered_s, (was + c.gathered_s) // 2, was - 300} - {was}:
+                    delivery_s = self._try(c._replace(gathered_s=g), int(best[0]) + _MOVING_S)
+                    if delivery_s is not None:
+                        score_s = self._score_s(c.joiner, delivery_s, draft.tolls_s(mark)) + self._fragile(
+                            c.joiner, mark
+                        )
+                        if score_s < best[0]:
+                            best = score_s, delivery_s, draft.since(mark)
+                    draft.undo(mark)
         if best is None:
             return None
         draft.redo(best[2])
         draft.hold_until_s = max(best[1], draft.situation.now_s) + draft.situation.linger_s
         return best[1]
+
+    def _fragile(self, joiner, mark):
+        draft = self._draft
+        if not X.FRAGILE or not self._trunk or len(self._shape.strands) < 4:
+            return 0.0
+        by = {}
+        for s in draft.sendings[mark.sendings :]:
+            if s.hops[-1, 2] == joiner:
+                by.setdefault(int(s.hops[0, 1]), []).append(s.hops)
+        total, need = 0.0, draft.runs[-len(self._trunk)].start_s
+        for source, hops in by.items():
+            h = np.concatenate(hops)
+            relayed = h[h[:, 1] != source]
+            if len(relayed):
+                at = int(relayed[:, 4].mean()) + X.LAG
+                end = search(
+                    draft.net,
+                    draft.books,
+                    np.array([source]),
+                    np.array([at]),
+                    joiner,
+                    500.0,
+                    min(draft.limit_s, need + 1800),
+                    0,
+                )
+                loss = 1800 if end < 0 else max(0, draft.net.tree[end, ARRIVAL] - need)
+                total += 0.02 * len(set(relayed[:, 1].tolist())) * loss
+        return X.FRAGILE * total
 
     def _score_s(self, joiner: int, delivery_s: int, tolls_s: float) -> float:
         return delivery_s + self._patience * tolls_s - (_MOVING_S if joiner == self._old_joiner else 0)
@@ -217,6 +264,7 @@ class Placement:
         here_s = self._gather(candidate, by_s)
         if here_s is None:
             return None
+        self._gathered_s = max(here_s.values(), default=0)
         if not self._trunk:
             delivery_s = here_s[product] - draft.situation.hop_guard_s
             return delivery_s if draft.hold_to(delivery_s, mark) else None

@@ -10,7 +10,7 @@ from overfly.planning.shipping import ENDS, RECEIVER
 from overfly.planning.timeline import NEVER
 from overfly.planning.work import Holders, Work
 
-WORTHWHILE_S = 600
+WORTHWHILE_S = 1200
 """A backup is booked if it ends the exposure at least this much sooner."""
 
 

@@ -15,11 +15,11 @@ from overfly.planning.prices import Prices
 from overfly.planning.search import SLOWEST, Network
 from overfly.planning.timeline import FULL, NEVER
 
-PROCESSOR_TOLL = 2.0
+PROCESSOR_TOLL = 3.5
 """Routine first plans alone pay it."""
-EASY_S, TIGHT_S = 900, 2100
-MOST_PATIENCE, LEAST_PATIENCE = 3.0, 1.0
-"""A job that expects a wait of EASY_S counts its tolls the most; from TIGHT_S on it has no slack to give."""
+EXPECTED_WAITS_S, PATIENCES = (900, 2100, 3900), (3.0, 1.0, 0.5)
+"""A job that will be quick anyway counts its tolls for more, and one that will be slow for less."""
+REPAIR_PATIENCE = 0.35
 LINGER_S = 1200
 """Copies are booked at least this long past the delivery, while word of the job's end travels."""
 TUNED_FOR_SATELLITES = 500
@@ -27,8 +27,8 @@ TUNED_FOR_SATELLITES = 500
 NEAR_NODES, WIDE_NODES = 96, 600
 """A search without a goal settles this many: for a scene by itself, or for parts that may lie far apart."""
 LOT_MB = 250
-HOP_TOLL_S = 30
-AIR_TOLL = 0.6
+HOP_TOLL_S = 15
+AIR_TOLL = 0.7
 """Time on the air is taken from other jobs, and each relay may fail. An urgent job's first plan pays half."""
 
 
@@ -88,9 +88,11 @@ class Situation:
 
     def patience(self, wait_s: float, effort: Effort) -> float:
         """The factor on tolls in the choice of captures and joiner. It makes quick jobs yield to slow ones."""
+        if self.request.progress:
+            return REPAIR_PATIENCE
         if self.urgent or effort.thorough:
-            return LEAST_PATIENCE
-        return float(np.interp(wait_s, (EASY_S, TIGHT_S), (MOST_PATIENCE, LEAST_PATIENCE)))
+            return 1.0
+        return float(np.interp(wait_s, EXPECTED_WAITS_S, PATIENCES))
 
     def parts(self, size_mb: float) -> int:
         return max(1, math.ceil(min(size_mb * self.parts_per_mb, 2 * FULL)))

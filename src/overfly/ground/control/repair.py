@@ -38,6 +38,9 @@ BETWEEN_REPAIRS_S = 45
 OVERDUE_S = 75
 WORTHWHILE_S = 150
 TOO_LATE_TO_IMPROVE_S = 480
+SET_BACK_S = 300
+HOPE_AGAIN_S = 300
+"""A job that is set back by more than SET_BACK_S is planned afresh this often, news or no news."""
 MOVE_MARGIN_S = 300
 SETTLE_WALL_S = 1.0
 """A new leader listens for this long before it repairs anything."""
@@ -72,6 +75,7 @@ class Repairer:
         self._stuck_s = math.inf
         """Since when no search for a repair has found one."""
         self._hopeful = False
+        self._hope_s = math.inf
         self._in_doubt = False
         self.look_ahead(first)
 
@@ -104,11 +108,14 @@ class Repairer:
     def due_s(self, plan: Plan) -> float:
         """When the job should next be reviewed."""
         return max(
-            self._rest_until_s, 0 if self._in_doubt else min(self._look_ahead_s, plan.delivery_s + OVERDUE_S)
+            self._rest_until_s,
+            0 if self._in_doubt else min(self._hope_s, self._look_ahead_s, plan.delivery_s + OVERDUE_S),
         )
 
     async def review(self, record: JobRecord, live: Live) -> Revision | GivenUp | None:
         self._in_doubt = False
+        if self._host.now() >= self._hope_s:
+            self._hope_s, self._hopeful = math.inf, True
         belief = self._believe(live, live.plan)
         try:
             if belief.is_delayed or belief.lacks_second_copy:
@@ -161,6 +168,7 @@ class Repairer:
         plan = await self._office.booker.obtain(REPAIR, request)
         if not isinstance(plan, Refusal):
             self._stuck_s = math.inf
+            self._keep_hoping(plan, BETWEEN_REPAIRS_S)
             self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
             return self._revise(live, plan, cause, setback)
         self._stuck_s = min(self._stuck_s, self._host.now())
@@ -190,6 +198,7 @@ class Repairer:
 
     async def _improve(self, record: JobRecord, live: Live) -> Revision | None:
         self._hopeful = False
+        self._keep_hoping(live.plan, HOPE_AGAIN_S)
         delivery_s = live.plan.delivery_s
         least_s = max(self._first_delivery_s + WORTHWHILE_S, self._host.now() + TOO_LATE_TO_IMPROVE_S)
         if delivery_s < least_s or live.plan.revision > MANY_REVISIONS or 2 * live.reruns > MOST_RERUNS:
@@ -201,6 +210,12 @@ class Repairer:
                 if not isinstance(plan, Refusal):
                     return self._revise(live, plan, "improved", record.setback)
         return None
+
+    def _keep_hoping(self, plan: Plan, after_s: float) -> None:
+        """Other jobs' repairs free capacity too, and of that no news comes."""
+        at_s = self._host.now() + after_s
+        is_worth_it = plan.delivery_s > max(self._first_delivery_s + SET_BACK_S, at_s + TOO_LATE_TO_IMPROVE_S)
+        self._hope_s = at_s if is_worth_it else math.inf
 
     def _with_former_attempts(self, plan: Plan) -> Plan | None:
         """The plan as if it had kept the attempts that it gave up, if any of those has turned up again."""

@@ -25,6 +25,8 @@ from overfly.orbits.windows import Sight, screen, windows
 
 _TWO_HOURS_S = 7200
 _GRAZING_SPHERE_KM = 6378.135
+_SPARSE_TO_DENSE = (160, 480)
+"""In satellites."""
 
 
 class _Contacts(NamedTuple):
@@ -134,12 +136,14 @@ class BlockPlanner:
         shortest = self._ticks(link.min_window_s)
         wanted = self._ticks(max(self._tuning.longest_s, 2 * self._guards_s))
         slowest_km = link.full_rate_km * math.sqrt(link.max_mbps / max(link.min_mbps, 1e-3))
+        costs_s = self._tuning.extra_cost_s, self._tuning.dense_extra_cost_s
         return crosslinks.Rules(
             shortest=shortest,
             longest=min(int(link.max_window_s // self._tick_s), max(shortest, wanted)),
             repoint=self._ticks(link.repoint_s),
             guards=self._guards_s / self._tick_s,
-            extra_cost=self._tuning.extra_cost_s / self._tick_s,
+            extra_cost=float(np.interp(len(self._fleet.satellites), _SPARSE_TO_DENSE, costs_s))
+            / self._tick_s,
             repeat_discount=float(self._tuning.repeat_discount),
             piece=settings.piece_mb * 8 / (1 - self._fleet.margin_share) / self._tick_s,
             reach_km=float(min(link.max_range_km, slowest_km)),

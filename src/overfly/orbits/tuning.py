@@ -6,10 +6,12 @@ from msgspec import Struct
 class Tuning(Struct, frozen=True):
     longest_s: float = 600
     """No contact is longer, unless the hardware's shortest is."""
-    neighbours: int = 8
+    neighbours: int = 14
     """Each minute, a satellite considers crosslinks to this many of its nearest."""
     extra_cost_s: float = 300
     """Counted against a crosslink besides its time and repointing. More makes for fewer, longer ones."""
+    dense_extra_cost_s: float = 30
+    """The same in a large fleet. Short crosslinks pay only where there is always another good peer to turn to."""
     repeat_discount: float = 0.6
     """What a further crosslink in one encounter is worth. Below 1, close companions also talk to others."""
     pass_s: float = 120

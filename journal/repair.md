@@ -122,6 +122,6 @@ There were also three needless ways to fail a job:
 What is left is storage. From about 09:30, with over 600 jobs under way, first plans and repairs are refused for want of it,
 while the median store really holds 44 GB of 128, and the fullest 100. We have not found out how much of what is booked is needed.
 
-## Not tried
+## Since
 
-Choosing the joiner by how soon a tile could get there if its route broke; a spare capture for the largest jobs.
+`the-tail-under-churn.md` measures these again with less noise, and tries more. A spare capture is still not tried.

@@ -21,6 +21,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
+| [guards](guards.md) | how much slack plans need for real processes |
 | [imaging](imaging.md) | real pixels, the same on every machine |
 | **On the ground** | |
 | [ground records](ground-records.md), [archive](archive.md) | etcd on disks that may be old or empty; keeping it small |

@@ -169,3 +169,10 @@ def test_the_breakdown_accounts_for_the_whole_wait() -> None:
 
 def test_warming_up_plans_a_job() -> None:
     planner.warm_up()
+
+
+def test_a_step_guard_keeps_the_steps_of_one_processor_apart() -> None:
+    fleet = replace(small(), settings=replace(small().settings, step_guard_s=7))
+    capture, mask, ortho, _ = Desk(fleet).admit(tiled("a", 1), 0).tasks
+    assert mask.start_s == capture.end_s
+    assert ortho.start_s == mask.end_s + 7

@@ -36,7 +36,6 @@ class Shape:
         self.steps = job.steps[:-1]
         self.size_mb = output_sizes_mb(job, fleet)
         self.duration_s = {step.id: duration_s(step, self.size_mb, fleet) for step in self.steps}
-        self.slot_s = {step: max(1, math.ceil(seconds)) for step, seconds in self.duration_s.items()}
         piece_mb = fleet.settings.piece_mb
         self.pieces = {step.id: range(piece_count(self.size_mb[step.id], piece_mb)) for step in self.steps}
         self.strand_of: dict[str, str] = {}
@@ -49,9 +48,11 @@ class Shape:
                 members.setdefault(root, []).append(step)
         self.strands = {root: self._strand(steps) for root, steps in members.items()}
         self.trunk = tuple(step for step in self.steps if step.id not in self.strand_of)
+        guards_s = {step.id: 0 if step.op == CAPTURE else fleet.settings.step_guard_s for step in self.steps}
         for row in (self.trunk, *(strand.steps for strand in self.strands.values())):
             for step in row[UNGUARDED_STEPS:]:
-                self.slot_s[step.id] = math.ceil(self.duration_s[step.id] + fleet.settings.hop_guard_s)
+                guards_s[step.id] = max(guards_s[step.id], fleet.settings.hop_guard_s)
+        self.slot_s = {step: max(1, math.ceil(s + guards_s[step])) for step, s in self.duration_s.items()}
 
     def total_mb(self, steps: Collection[Step]) -> float:
         return sum(self.size_mb[step.id] for step in steps)

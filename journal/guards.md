@@ -75,11 +75,16 @@ there is a `step_guard_s`, which also grows above speed 120. One run each, no fa
 | | 1.5 | 300 | 0.3 / 6.5 | 6 | 41.3 |
 | `small.toml` at 120 on two shared cores, the old guards | 0 | 120 | | 45 | |
 | the new guards | 0 | 120 | | 26 | |
+| | 0.5 (chosen) | 120 | | 4 | |
 | | 1 | 120 | | 0 | |
 
 The host was shared, and busier in the first run than in the second. Without a step guard, hours 13 to 15.5 at 300 on
 the quiet host had 949 re-plans with the old guards, at speed 283, and 1,616 with the new, at 222, on a machine that was kept
 waiting by its own host. Six more such runs, three of them with the guard, were cut off after 150 s and gave no figures.
+
+On paper, with the other guards as they are now, a step guard of 0, 0.5 and 1 s gives a mean of 38.3, 38.5 and 38.6 min and
+a band of 63.2, 63.8 and 64.8. Half a second doubles the delay that a host may have, for about half a minute. At speed 300
+it becomes 2 s. The runs at 120 further up were made before there was one.
 
 ## Tried and left
 

@@ -46,7 +46,7 @@ def test_guards_grow_with_the_speed_as_far_as_the_contact_plan_has_room(
     guarded = guarded_for(fleet, speed)
     assert guarded.settings.close_guard_s == factor * fleet.settings.close_guard_s
     assert guarded.settings.look_guard_s == factor * fleet.settings.look_guard_s
-    assert guarded.settings.step_guard_s == factor - 1
+    assert guarded.settings.step_guard_s + 0.5 == factor * (fleet.settings.step_guard_s + 0.5)
     assert guarded.margin_s == fleet.margin_s
 
 

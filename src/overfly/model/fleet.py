@@ -85,7 +85,7 @@ class Settings(Struct, frozen=True):
     """Nothing is booked this late in a contact: a piece may be late, and its signal must get back."""
     hop_guard_s: float = 1
     """From a bundle's arrival, or a step's end, until the next thing that is booked on it."""
-    step_guard_s: float = 0
+    step_guard_s: float = 0.5
     """A processor is booked this much longer than a step takes, and then to the next whole second."""
     look_guard_s: float = 3
     """A capture is booked to end this long before its look does."""

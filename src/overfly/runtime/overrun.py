@@ -56,8 +56,8 @@ def guarded_for(fleet: Fleet, speed: float) -> Fleet:
     factor = max(1.0, min(speed / GUARDED_SPEED, most))
     names = (name for name in Settings.__struct_fields__ if name.endswith("_guard_s"))
     longer = {name: factor * getattr(settings, name) for name in names}
-    # Up to that speed, rounding slots to whole seconds is guard enough between two steps.
-    longer["step_guard_s"] += factor - 1
+    # Rounding slots to whole seconds adds half a second between two steps, and that does not grow.
+    longer["step_guard_s"] += (factor - 1) / 2
     return replace(fleet, settings=replace(settings, **longer))
 
 

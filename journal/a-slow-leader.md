@@ -69,5 +69,10 @@ The second row is the warning: no timer was late, and admission fell minutes beh
 planned again about once even without faults, and reviewing and repairing take a third of the leader. We did not trace why.
 
 **One run broke the contract**, at 300 with the old pages and a load average near 67. Hundreds of satellites stalled for
-300 ms at once, and four pieces were logged as stored too long after their contact. Nothing yet gives up a piece whose
-sync took longer than the quarter of a second that the contract allows.
+300 ms at once, and four pieces were logged as stored too long after their contact. Nothing gave up a piece whose
+sync took longer than the quarter of a second that the contract allows. Now the store reads the clock once after the sync,
+and either dates `stored` by that reading or deletes the piece and refuses it. Past the end of a contact it allows only 10 s,
+since the check goes by the speed that the whole run achieved.
+
+To try it, the small fleet ran 60 jobs at 300, with 0.6 s added to one in 43 of the syncs that had something to write. Before,
+a piece was stored with no contact, and p95 was 69.9 min. After, every promise held, and p95 was 61.0 min. Each is one run.

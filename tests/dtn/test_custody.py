@@ -3,6 +3,7 @@
 A ships the piece, and so is its anchor. It is to go from A to B to C, and from there to the ground.
 """
 
+import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody
@@ -26,6 +27,7 @@ class Node:
     """B's custody, with all that surrounds it: its host, its router, and the core that it works for."""
 
     name = B
+    speed = 300.0
 
     def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
         self.disk, self.now_s = disk or MemoryDisk(), boot_s
@@ -57,6 +59,16 @@ class Node:
         self.links.closed(self.links.up[peer], broken=True)
         self.custody.link_down(peer)
         return self.did()
+
+    def stalls(self, for_s: float) -> None:
+        """In each sync from now on."""
+        sync = self.disk.sync
+
+        def slow_sync() -> None:
+            sync()
+            self.now_s += for_s
+
+        self.disk.sync = slow_sync
 
     def did(self) -> list[str]:
         transcript, self._transcript = self._transcript, []
@@ -107,7 +119,7 @@ def test_a_relay_lets_go_once_it_knows_of_two_other_holders() -> None:
 
 def test_an_anchor_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
     b = Node()
-    (held,) = b.store.add([(PIECE, DATA)], source=None)
+    (held,) = b.store.add([(PIECE, DATA)])
     b.custody.ship([(held, replace(WAYBILL, anchor=B, route=(TO_C, DOWN)))])
     assert b.did() == ["stored", f"sent to {C}"]
     assert b.is_confirmed_by(C) == ["saved"]
@@ -125,6 +137,25 @@ def test_a_piece_rests_at_the_end_of_its_route() -> None:
 
 def test_bad_bytes_are_refused() -> None:
     assert Node().gets(data=b"pixelz") == [f"refused {A}"]
+
+
+@pytest.mark.parametrize(("came_s", "most_s"), [(100, 75), (595, 15)], ids=["mid-contact", "at-its-close"])
+def test_a_piece_that_is_durable_too_late_has_never_come(came_s: float, most_s: float) -> None:
+    prompt, late = Node(), Node()
+    prompt.now_s = late.now_s = came_s
+    prompt.stalls(most_s - 1)
+    late.stalls(most_s + 1)
+    assert prompt.gets() == TAKEN_AND_PASSED_ON
+    assert late.gets() == ["failure", f"refused {A}"]
+    assert not late.store.jobs
+    assert not late.disk.after_crash().holds_pieces()
+
+
+def test_a_piece_that_was_here_already_stays_through_a_stall_and_is_not_logged_again() -> None:
+    b = Node()
+    b.gets()
+    b.stalls(100)
+    assert b.gets() == [f"confirmed to {A}", f"sent to {C}"]
 
 
 def test_a_relay_keeps_its_copy_if_the_next_holder_is_the_anchor() -> None:

@@ -71,7 +71,7 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_only_if_it_is_back(
     stage.run(1)
     if is_back:
         core.links.opened(contact)
-    (held,) = core.store.add(cut(output, b"1", 1, 10, {"cap": 1}, 9000), "s-001")
+    held = core.store.take(*cut(output, b"1", 1, 10, {"cap": 1}, 9000)[0], "s-001")
     core.read_letter(encode(Dispatch(spare=(Holding(output, (0,)),))))
     assert [waybill.destination for waybill in held.waybills] == [contact.peer] * is_back
 
@@ -88,7 +88,7 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     route = Hop("s-000", 0, 90, 100), Hop("s-007", wait_s, wait_s, wait_s + 10)
     ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
     waybill = Waybill("anchor", "s-007", route[1:], wait_s + 10, 90, detours=int(trouble == "detour"))
-    relay.store.add([(piece, data)], "anchor", waybill)
+    relay.store.take(piece, data, "anchor", waybill)
     relay.custody.resume()
     if trouble == "silence":
         relay.links.silent_s["anchor"] = stage.now_s

@@ -89,7 +89,8 @@ def an_order_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
         tasks = list(order.tasks)
         for i, task in enumerate(tasks):
             if task.output.step == "join" and order.revision == 2:
-                self.store.add(kept, side["node"])
+                for piece, data in kept:
+                    self.store.take(piece, data, side["node"])
                 tasks[i] = replace(task, inputs=tuple(old if s.step == old.step else s for s in task.inputs))
         take(self, replace(order, tasks=tuple(tasks)))
 

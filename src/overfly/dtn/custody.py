@@ -155,16 +155,18 @@ class Custody:
 
     def receive(self, peer: str, parcel: Parcel) -> None:
         piece, waybill = parcel.piece, parcel.waybill
-        if not (
+        arrived = self._on_ground or waybill.destination == self._host.name or len(waybill.route) < 2
+        onward = None if arrived else replace(waybill, route=waybill.route[1:])
+        held = None
+        if (
             is_intact(piece, parcel.data)
             and self._consignee.wants(piece.output.job)
             and self._has_room(parcel)
         ):
+            held = self._store.take(piece, parcel.data, peer, onward, self._links.closes_s(peer))
+        if held is None:
             self._host.transmit(peer, CustodySignal(refused=(parcel.sequence,)))
             return
-        arrived = self._on_ground or waybill.destination == self._host.name or len(waybill.route) < 2
-        onward = None if arrived else replace(waybill, route=waybill.route[1:])
-        (held,) = self._store.add([(piece, parcel.data)], peer, onward)
         self._host.transmit(peer, CustodySignal(accepted=(parcel.sequence,)))
         if waybill.spare:
             self._spares[held.key] = held

@@ -36,6 +36,9 @@ class Links:
         if broken:
             self.silent_s[contact.peer] = self._host.now()
 
+    def closes_s(self, peer: str) -> float:
+        return self.up[peer].end_s if peer in self.up else math.inf
+
     def is_still_silent(self, peer: str, since_s: float) -> bool:
         """Whether it was found silent since then, and no contact with it has come up after that."""
         return self.silent_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))

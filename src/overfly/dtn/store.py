@@ -2,8 +2,12 @@
 
 The record of a run must never show more than is true, so `stored` is logged after the sync and `released`
 before the delete. Deletes are not synced: a piece that comes back after a crash is only freed again.
+
+A piece crosses within one contact. So one that a stalled host has made durable too long after it came is given up,
+as if it had never come. One reading of the clock both decides that and dates `stored`.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import google_crc32c
@@ -31,6 +35,8 @@ _decode = msgpack.Decoder(Held).decode
 _SCRUB_BYTES = 8_000_000
 """After reading this much, a scrub lets the node get on with other things."""
 _NOTHING: dict[int, Held] = {}
+_STORE_S, _STORE_WALL_S = 10.0, 0.25
+"""A piece must be durable within the longer of these after it came."""
 
 
 def is_intact(piece: Piece, data: bytes) -> bool:
@@ -93,27 +99,38 @@ class Store:
             return pieces[0].piece
         return None
 
-    def add(
-        self, parts: Sequence[tuple[Piece, bytes]], source: str | None, waybill: Waybill | None = None
-    ) -> list[Held]:
-        """Make pieces durable. They rest here, unless they come with a waybill."""
-        added = []
-        for piece, data in parts:
-            held = self.pieces(piece.output).get(piece.index)
-            if held is None:
-                self._serial += 1
-                held = Held(str(self._serial), piece, False, [])
-                self._index(held)
-            if waybill is None:
-                held.resting = True
-            else:
-                held.waybills = [w for w in held.waybills if w.destination != waybill.destination] + [waybill]
-            # Written even if it was here already: the old bytes may have gone bad unnoticed.
-            self._disk.put(PIECES, held.key, _encode(held), data)
-            added.append(held)
+    def add(self, parts: Sequence[tuple[Piece, bytes]]) -> list[Held]:
+        """Take in a new output. Its pieces rest here."""
+        added = [self._put(piece, data, None) for piece, data in parts]
         self._disk.sync()
-        self._log("stored", added, **{"from": source})
+        self._log("stored", added, **{"from": None})
         return added
+
+    def take(
+        self,
+        piece: Piece,
+        data: bytes,
+        source: str,
+        waybill: Waybill | None = None,
+        closes_s: float = math.inf,
+    ) -> Held | None:
+        """Make a piece durable that has just come. It rests here unless it has a waybill. None if that took too long.
+
+        After its contact `closes_s`, wall time is no excuse: the speed that a run will have reached is not known yet.
+        """
+        host = self._host
+        by_s = min(host.now() + max(_STORE_S, _STORE_WALL_S * host.speed), closes_s + _STORE_S)
+        is_new = piece.index not in self.pieces(piece.output)
+        held = self._put(piece, data, waybill)
+        self._disk.sync()
+        if (now_s := host.now()) <= by_s:
+            self._log("stored", [held], t=round(now_s, 3), **{"from": source})
+        elif is_new:
+            self.remove([held])
+            self._disk.sync()  # Or a restart would find what the record never had here.
+            host.log("failure", kind="overrun", about=[host.name], jobs=[piece.output.job])
+            return None
+        return held
 
     def add_spools(self, spools: Mapping[str, Piece]) -> None:
         """Take in a new output, whose pieces are on the shelf of spools under these keys."""
@@ -182,6 +199,20 @@ class Store:
                     del self.jobs[piece.output.job]
             self.used_mb -= piece.size_mb
             self._disk.delete(PIECES, held.key)
+
+    def _put(self, piece: Piece, data: bytes, waybill: Waybill | None) -> Held:
+        held = self.pieces(piece.output).get(piece.index)
+        if held is None:
+            self._serial += 1
+            held = Held(str(self._serial), piece, False, [])
+            self._index(held)
+        if waybill is None:
+            held.resting = True
+        else:
+            held.waybills = [w for w in held.waybills if w.destination != waybill.destination] + [waybill]
+        # Written even if it was here already: the old bytes may have gone bad unnoticed.
+        self._disk.put(PIECES, held.key, _encode(held), data)
+        return held
 
     def _index(self, held: Held) -> None:
         output = held.piece.output

@@ -82,8 +82,8 @@ class StationCore(Agent):
             case Uplink():
                 self.post.forward(note.letter)
             case Forward() if is_intact(note.piece, note.data):
-                if note.piece.index not in self.store.pieces(note.piece.output):
-                    self.store.add([(note.piece, note.data)], note.station)
+                is_new = note.piece.index not in self.store.pieces(note.piece.output)
+                if is_new and self.store.take(note.piece, note.data, note.station) is not None:
                     self._take_in(note.piece.output)
             case Offer():
                 self._bulky.offered(note)

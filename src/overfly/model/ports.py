@@ -88,7 +88,10 @@ class Host(Clock, Protocol):
         """A running total of the time that this node has woken to find gone. It may be too high, never too low."""
 
     def log(self, event: str, **fields: object) -> None:
-        """Add an event, with `t` and `node`, to the run's record. It is there even if the node dies next."""
+        """Add an event, with `t` and `node`, to the run's record. It is there even if the node dies next.
+
+        An event that is true only if it is timely gives its own `t`: the reading that has just shown it to be.
+        """
 
     @property
     def letter_key(self) -> bytes | None:

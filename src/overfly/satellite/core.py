@@ -147,7 +147,7 @@ class SatelliteCore(Agent):
         if isinstance(data, Spool):
             self._await_spool(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
         else:
-            self.store.add(cut(output, data, count, task.size_mb, lineage, expires_s), None)
+            self.store.add(cut(output, data, count, task.size_mb, lineage, expires_s))
             self._stored(task, assignment)
 
     def _await_spool(self, task: Task, spool: Spool, label: Piece) -> None:

@@ -97,12 +97,13 @@ class Camera:
     def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
         task, target = execution.task, execution.task.target
         assert target is not None
-        if execution.stalled or self._host.now() > target.until_s:
+        now_s = self._host.now()
+        if execution.stalled or now_s > target.until_s:
             self._owner.drop(task, "spoiled_capture")
             return
         data = begun if isinstance(begun, Spool) else begun()
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
-        self._owner.made(task, data, {}, "captured", start=shot.time_s, **angles)
+        self._owner.made(task, data, {}, "captured", t=round(now_s, 3), start=shot.time_s, **angles)
 
     def _shot(self, task: Task, start_s: float) -> Shot:
         target, start_s = task.target, round(start_s, 3)

@@ -138,7 +138,7 @@ draws the same random numbers. Of seeds 0 to 599 that changed the events of one,
 | 22 | 11210 | A piece whose note to a depot was lost stayed at one station until the whole product was down, hours later. | Stations forward what they hold every hour. |
 | 23 | 11210 | A piece on a detour waited four hours at a relay, while its anchor was gone. Reports leave such pieces out. | The relay leaves a spare unasked. Sending the repair's order to booked relays was tried first, and changed no event. |
 | 24 | 23588 | No order could reach a lone holder for three hours, though it had found its anchor silent and had a neighbour. | It leaves a spare unasked, after an hour. |
-| 25 | 23948 | A repair waited three hours for a detour whose holder had been rolled back. Since only stuck jobs got spares, the anchor stayed alone. | A repair that is 90 minutes from its end gets spares too. The ground still believes such a detour, and the job is late for it. |
+| 25 | 23948 | A repair waited three hours for a detour whose holder had been rolled back. Since only stuck jobs got spares, the anchor stayed alone. | A repair that is 90 minutes from its end gets spares too. Later, the ground stopped believing a detour whose holder restarted or went down before it could leave, and any copy that a repair had promised on it. |
 
 One failure was the check's own. In seed 1223 a depot stored a product, and was erased 0.1 s later and 0.4 s before the delivery.
 The check allows 2 s, but looked only at the two ends of them.

@@ -158,3 +158,24 @@ def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(
     )
     stage = Stage(tmp_path, chain(deadline_s=43200))
     assert stage.until("delivered")["attempts"]["cap"] >= in_time
+
+
+@pytest.mark.parametrize(
+    ("lon", "revision"), [(20, 1), (-140, 2)], ids=["as-reported", "as-a-repair-counted-on-it"]
+)
+def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
+    tmp_path: Path, lon: float, revision: int
+) -> None:
+    stage = Stage(tmp_path, chain(lon=lon, deadline_s=30_000), shape="slow")
+    holder = stage.until("captured")["node"]
+    stage.strike("miss", holder)
+    detours = stage.world.machines[stage.leader()].core.leader.cases["a"].news.detours
+    while not detours:
+        stage.run(5)
+    stage.run(60)
+    assert stage.plan("a").revision == revision
+    stage.inject(Fault(stage.now_s, "rollback", holder, for_s=10, age_s=1))
+    assert holder in stage.until("replanned")["about"]
+    assert all(copy.ready_s <= stage.now_s for copy in stage.plan("a").copies)
+    stage.keeps_every_promise()
+    assert len(stage.all("replanned")) == revision

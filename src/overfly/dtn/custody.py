@@ -317,9 +317,18 @@ class Custody:
                 rerouted.append(Transit(held, waybill))
             elif not held.resting:
                 self._rest(held)
-            arrival_s = route[-1].end_s if route else None
+            leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             piece, about = held.piece, (missed, self._host.name)
             self._consignee.detoured(
-                Detour(piece.output, piece.index, old.destination, old.issued_s, now_s, arrival_s, about)
+                Detour(
+                    piece.output,
+                    piece.index,
+                    old.destination,
+                    old.issued_s,
+                    now_s,
+                    arrival_s,
+                    about,
+                    leaves_s,
+                )
             )
         self._move(rerouted)

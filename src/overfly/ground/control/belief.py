@@ -11,7 +11,7 @@ from collections.abc import Collection
 from overfly.ground.control.health import Health
 from overfly.ground.control.news import News
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import ON_TIME_S
+from overfly.model.messages import ON_TIME_S, Detour
 from overfly.model.plan import Copy, Output, Plan, Progress, Shipment, Task, piece_count
 
 DETOUR_DOUBT_S = 20
@@ -88,15 +88,20 @@ class Belief:
         )
 
     def _follow_timetable(self) -> None:
-        for copy in self._plan.copies:
-            if copy.output in self._counts:
-                self._expect(copy.output, copy.pieces, copy.node, copy.ready_s, copy.ready_s + UNHEARD_S)
+        lost = set()
         for detour in self._news.detours.values():
             if detour.output in self._counts and detour.arrival_s is not None:
+                output, piece, node = detour.output, detour.piece, detour.destination
                 arrival_s = detour.arrival_s + DETOUR_DOUBT_S
-                self._expect(
-                    detour.output, (detour.piece,), detour.destination, arrival_s, arrival_s + UNHEARD_S
-                )
+                if self._can_leave(detour):
+                    self._expect(output, (piece,), node, arrival_s, arrival_s + UNHEARD_S)
+                else:
+                    lost.add((output, piece, node, arrival_s))
+        for copy in self._plan.copies:
+            if copy.output in self._counts:
+                # A repair may have counted on a detour that has since been lost.
+                pieces = [i for i in copy.pieces if (copy.output, i, copy.node, copy.ready_s) not in lost]
+                self._expect(copy.output, pieces, copy.node, copy.ready_s, copy.ready_s + UNHEARD_S)
         shipments: dict[Output, list[Shipment]] = {}
         for shipment in sorted(self._plan.shipments, key=lambda s: s.route[0].start_s):
             shipments.setdefault(shipment.output, []).append(shipment)
@@ -156,6 +161,15 @@ class Belief:
             self.blamed.update((shipment.source, *(hop.to for hop in shipment.route)))
         elif len(on_route) == len(shipment.pieces):
             self._shipments.append(shipment)
+
+    def _can_leave(self, detour: Detour) -> bool:
+        """Whether its holder lasts until then. A restart forgets a detour, but an outage that has passed does not."""
+        holder, health = detour.about[-1], self._health
+        is_gone = holder in health.down or health.boot_s(holder) > detour.at_s
+        if is_gone and health.was_out(holder, detour.at_s, detour.leaves_s):
+            self.blamed.add(holder)
+            return False
+        return True
 
     def _is_clear(self, shipment: Shipment) -> bool:
         """Whether each holder is up from when it takes the pieces until it has passed them on."""

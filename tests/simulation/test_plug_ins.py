@@ -36,12 +36,17 @@ def test_a_plug_in_that_raises_fails_its_job_at_once_and_says_why(
     assert not stage.all("replanned")
 
 
+@pytest.mark.parametrize("is_stand_in", [False, True])
 def test_only_a_plug_in_may_fail_a_job_without_a_fault(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_stand_in: bool
 ) -> None:
     def broken(*_: object) -> None:
         raise OverflyError("a bug of our own")
 
-    monkeypatch.setitem(BUILT_IN, "change", broken)
+    if is_stand_in:
+        monkeypatch.delitem(BUILT_IN, "change")
+        monkeypatch.setattr(imager, "mosaic", broken)
+    else:
+        monkeypatch.setitem(BUILT_IN, "change", broken)
     (problem,) = play(tmp_path)[1]
     assert problem.startswith("promise-5") and "job a: failed" in problem

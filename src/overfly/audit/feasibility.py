@@ -47,12 +47,9 @@ def explained(case: Case, story: Story) -> bool:
 
 
 def plug_in_failed(case: Case, story: Story) -> bool:
-    """A satellite with an order for the job said so, of a step whose operation is not built in."""
-    steps = (
-        [step.id for step in story.job.steps if step.op not in (CAPTURE, DOWNLINK, *BUILT_IN)]
-        if story.job
-        else []
-    )
+    """A satellite with an order for the job said so, of a step whose operation is neither built in nor stood in for."""
+    ours = (CAPTURE, DOWNLINK, *BUILT_IN, *case.record.summary.stand_ins)
+    steps = [step.id for step in story.job.steps if step.op not in ours] if story.job else []
     ordered = {order.node for order in story.all(Ordered)}
     return any(
         failure.kind == "operation_failed"

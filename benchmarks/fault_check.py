@@ -1,10 +1,13 @@
 """Clients of its own against real processes, while ground control is attacked and satellites churn.
 
-    python -m benchmarks.fault_check OUT [SEED]
+    python -m benchmarks.fault_check OUT [SEED [parts]]
 
 Three clients race to submit each job, others clash with its key, cancel it, poll, list and fetch at all five sites.
 The faults are aimed at the leader of the moment. `fault_verdict.py` then judges what the clients saw, and OUT is
 a record for `overfly check` as well.
+
+With `parts`, each fault strikes just one of the leader's processes, and every fifth job has a deadline that may be
+refused. The contract has no such faults, so that run is not for `overfly check`.
 """
 
 import asyncio
@@ -12,15 +15,17 @@ import hashlib
 import json
 import random
 import shutil
+import signal
 import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 import aiohttp
+import psutil
 
 from benchmarks.fault_verdict import ENDINGS, Exchange, judge
 from overfly.model.fleet_file import load_fleet
@@ -39,6 +44,7 @@ from overfly.traffic.workload import Submission, write_workload
 SMALL = Path(__file__).parents[1] / "examples" / "small.toml"
 SPEED, HOURS, JOBS, POLLERS = 120, 7, 800, 6
 ACTS = ("reboot", "pause", "isolate", "dropout", "all", "isolate two", "rollback", "two")
+PARTS = ("overfly porter", "site", "etcd", "overfly planner", "overfly recruiter")
 
 
 class Clients:
@@ -145,14 +151,45 @@ def aim(act: str, now_s: float, leader: str, others: list[str]) -> list[Fault]:
     }[act]
 
 
-async def attack(supervisor: Supervisor, clients: Clients, log: EventLog, faults: list[Fault]) -> None:
+async def leader_at(supervisor: Supervisor, clients: Clients, share_of_run: float) -> str:
+    """Waits until then, and until every site serves."""
     sites, events = list(clients.urls), supervisor.deployment.folders.events
+    await clients.until(share_of_run * HOURS * 3600)
+    while not all(supervisor.vitals[site, Vital.SERVING] for site in sites):
+        await asyncio.sleep(0.1)
+    bookings = (e for site in sites for e in skim_file(events / f"{site}.jsonl", ("booked",)))
+    return str(max(bookings, key=lambda event: event["t"])["node"])
+
+
+async def attack_parts(supervisor: Supervisor, clients: Clients, log: EventLog) -> None:
+    acts = [(part, number) for number in (signal.SIGSTOP, signal.SIGKILL) for part in PARTS]
+    for turn, (part, number) in enumerate(acts, 1):
+        leader = await leader_at(supervisor, clients, turn / (len(acts) + 1))
+        site, now_s = psutil.Process(supervisor.pid(leader)), clients.clock.now()
+        family = site.children(recursive=True)
+        struck = [site] if part == "site" else [p for p in family if p.name().startswith(part[:15])]
+        assert struck, f"{leader} has no {part}"
+        print(f"{now_s:7.0f} s  {number.name} {part}: {leader}; {len(clients.known)} jobs", flush=True)
+        log.write(now_s, leader, "fault", {"at": now_s, "kind": f"{number.name} {part}", "phase": "begin"})
+        for sent, for_s in ((number, 900), (signal.SIGCONT, 600)):
+            for process in struck:
+                with suppress(psutil.NoSuchProcess):
+                    process.send_signal(sent)
+            await clients.until(clients.clock.now() + for_s)
+        await clients.sweep()
+
+
+def orphans_among(family: dict[psutil.Process, str], sites: int) -> list[str]:
+    """Once the fleet has stopped. The fork server adopts orphans, so `family` had them all just before."""
+    names = Counter(name[:15] for name in family.values())
+    surplus = [name for name in ("overfly porter", "etcd", "overfly recruit") if names[name] != sites]
+    return [*(f"{names[name]} of {name}" for name in surplus), *(str(p) for p in family if p.is_running())]
+
+
+async def attack(supervisor: Supervisor, clients: Clients, log: EventLog, faults: list[Fault]) -> None:
+    sites = list(clients.urls)
     for number, act in enumerate(ACTS, 1):
-        await clients.until(number * HOURS * 3600 / (len(ACTS) + 1))
-        while not all(supervisor.vitals[site, Vital.SERVING] for site in sites):
-            await asyncio.sleep(0.1)
-        bookings = (e for site in sites for e in skim_file(events / f"{site}.jsonl", ("booked",)))
-        leader = max(bookings, key=lambda event: event["t"])["node"]
+        leader = await leader_at(supervisor, clients, number / (len(ACTS) + 1))
         others = clients.chance.sample([site for site in sites if site != leader], len(sites) - 1)
         aimed = aim(act, clients.clock.now(), leader, others)
         print(f"{aimed[0].at:7.0f} s  {act}: {leader}; {len(clients.known)} jobs", flush=True)
@@ -163,7 +200,9 @@ async def attack(supervisor: Supervisor, clients: Clients, log: EventLog, faults
         await clients.sweep()
 
 
-async def play(supervisor: Supervisor, log: EventLog, work: list[Submission], seed: int) -> list[Exchange]:
+async def play(
+    supervisor: Supervisor, log: EventLog, work: list[Submission], seed: int, parts: bool
+) -> tuple[list[Exchange], list[str]]:
     deployment = supervisor.deployment
     faults = make_churn(deployment.fleet, seed, HOURS, 0.1)
     churn = Injector(supervisor, list(faults), log)
@@ -175,7 +214,10 @@ async def play(supervisor: Supervisor, log: EventLog, work: list[Submission], se
         tasks.create_task(churn.play())
         supervisor.run_clock()
         pollers = [tasks.create_task(clients.poll(f"poller-{n}")) for n in range(POLLERS)]
-        await asyncio.gather(attack(supervisor, clients, log, faults), *map(clients.order, work))
+        attacking = (
+            attack_parts(supervisor, clients, log) if parts else attack(supervisor, clients, log, faults)
+        )
+        await asyncio.gather(attacking, *map(clients.order, work))
         for poller in pollers:
             poller.cancel()
         limit_s = work[-1].at_s + 12 * 3600
@@ -183,12 +225,19 @@ async def play(supervisor: Supervisor, log: EventLog, work: list[Submission], se
         while clients.clock.now() < limit_s and any(map(churn.may_hold_pieces, satellites)):
             await asyncio.sleep(0.5)
         await clients.sweep()
+        family = {}
+        for process in psutil.Process().children(recursive=True):
+            with suppress(psutil.NoSuchProcess):
+                family[process] = process.name()
     write_faults(deployment.folders.events.parent / "faults.jsonl", sorted(faults, key=lambda f: f.at))
-    return clients.seen
+    return clients.seen, orphans_among(family, len(clients.urls))
 
 
-def main(out: Path, seed: int) -> int:
+def main(out: Path, seed: int, parts: bool) -> int:
     work = make_workload(seed, JOBS, HOURS, max_tiles=3, deadline_s=14_400)
+    jobs: list[Any] = [line.job for line in work]
+    for job in jobs[::5] if parts else ():
+        job["deadline_s"] = 1200
     with tempfile.TemporaryDirectory() as temporary:
         inputs = Path(temporary)
         (inputs / "fleet.toml").write_text(SMALL.read_text() + "\n[overfly]\narchive_after_h = 0.05\n")
@@ -199,7 +248,7 @@ def main(out: Path, seed: int) -> int:
     shutil.rmtree(folders.work, ignore_errors=True)
     with ExitStack() as held:
         supervisor = Supervisor(deploy_locally(fleet, folders, held), fleet.names, SPEED, 0.0)
-        seen = asyncio.run(play(supervisor, record.events("_injector"), work, seed))
+        seen, orphans = asyncio.run(play(supervisor, record.events("_injector"), work, seed, parts))
     for name, calls in (
         ("exchanges", seen),
         ("history", [s for s in seen if s.call not in ("list", "clash")]),
@@ -209,8 +258,11 @@ def main(out: Path, seed: int) -> int:
     record.write_contacts(ContactPlan(fleet, folders.contacts).rows(0, supervisor.clock.now()), Counter())
     record.finish(speed=SPEED, wall_s=wall_s, cpu_s=0, peak_memory_mb=0, crashes=supervisor.crashes)
     print(f"{end_s / 3600:.1f} mission hours in {wall_s:.0f} s; {supervisor.crashes} crashes")
-    return judge(out)
+    print("orphans:", orphans)
+    return judge(out) or int(bool(orphans))
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1]).absolute(), int(sys.argv[2]) if sys.argv[2:] else 1))
+    sys.exit(
+        main(Path(sys.argv[1]).absolute(), int(sys.argv[2]) if sys.argv[2:] else 1, "parts" in sys.argv[3:])
+    )

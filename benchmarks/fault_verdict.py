@@ -12,6 +12,8 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from itertools import combinations
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +28,9 @@ CODES = {
     "cancel": (200, 409),
 }
 """Only a submission is sent before the job is acknowledged, so 404 is never right."""
+
+CUT_S = 30
+"""For a site to feel a fault: a quarter of a second of wall time."""
 
 Event = dict[str, Any]
 
@@ -98,6 +103,20 @@ def wrong_ending(
             yield "late or failed, and no failure names it and a faulty node"
 
 
+def answers_while_out(seen: list[Exchange], faults: list[Event]) -> Iterator[str]:
+    """A site that is dead, frozen or cut off with a minority cannot be sure of anything."""
+    begun_s = {(e["node"], e["at"]): e["t"] for e in faults if e["phase"] == "begin"}
+    for end in (event for event in faults if event["phase"] == "end"):
+        since_s, out = begun_s[end["node"], end["at"]] + CUT_S, end.get("nodes", [end["node"]])
+        for call in seen:
+            if (
+                call.site in out
+                and call.code not in (None, 503)
+                and since_s < call.sent <= call.returned < end["t"]
+            ):
+                yield f"answered during its {end['kind']}: {call}"
+
+
 def judge(out: Path) -> int:
     seen = [Exchange(**line) for line in _lines(out / "exchanges.jsonl")]
     events = [event for path in (out / "events").iterdir() for event in _lines(path)]
@@ -118,27 +137,26 @@ def judge(out: Path) -> int:
         if missing or len(keys) != len(set(keys)):
             problems.append(f"the list of {call.site} at {call.sent:.0f} s repeats a job, or lacks {missing}")
 
-    # Products survive one lost disk, not two at once.
-    losses = Counter(
-        e["at"] for e in events if e.get("kind") in ("dropout", "rollback") and _at_site(e, seen)
-    )
-    two_lost_s = min((at_s for at_s, count in losses.items() if count > 1), default=math.inf)
+    last = {(call.key, call.call, call.site): call for call in seen if call.client.startswith("sweep")}
+    sites = {call.site for call in seen}
+    faults = [event for event in events if event["event"] == "fault" and event["node"] in sites]
+    problems += answers_while_out(seen, faults)
     tally = Counter[str]()
     for key, calls in by_key.items():
         if key not in known_s:
             problems += [f"{key}: refused, but seen: {call}" for call in calls if call.status][:1]
             tally["refused"] += 1
             continue
-        unseen = _lost_before_anyone_asked(key, calls, events, two_lost_s)
+        is_lost = _lost_with_two_disks(key, events, faults, sites)
+        unseen = is_lost and not any(call.sha256 for call in calls)
         found = [*wrong_answers(calls), *wrong_ending(key, jobs[key], calls, events, unseen=unseen)]
         tally.update({call.status for call in calls if call.status in ENDINGS})
-        fetches = [call for call in calls if call.call == "product" and call.client.startswith("sweep")]
-        if fetches and not any(call.sha256 for call in fetches[-5:]):
-            last_s = max((call.returned for call in calls if call.sha256), default=0)
-            tally["products lost with two disks"] += 1
-            too_early = last_s < two_lost_s - 3600 and not unseen
-            if too_early or any(e["t"] > two_lost_s + 600 for e in _deliveries(key, events)):
-                found.append(f"its product was last seen at {last_s:.0f} s")
+        for kind in ("status", "product"):
+            codes = [last[key, kind, site].code for site in sites if (key, kind, site) in last]
+            if kind == "product" and is_lost and codes and 200 not in codes:
+                tally["products lost with two disks"] += 1
+            elif codes and (503 in codes or 200 not in codes):
+                found.append(f"at the end, with every site up, its {kind} gets {codes}")
         problems += [f"{key}: {problem}" for problem in found[:3]]
     tally["archived"] = sum(event["jobs"] for event in events if event["event"] == "archived")
     print(len(seen), "calls:", sorted(Counter(f"{call.call} {call.code}" for call in seen).items()))
@@ -146,23 +164,17 @@ def judge(out: Path) -> int:
     return int(bool(problems))
 
 
-def _lost_before_anyone_asked(key: str, calls: list[Exchange], events: list[Event], lost_s: float) -> bool:
-    """It was delivered within the hour, to just the two sites whose disks then went together."""
-    if any(call.sha256 or (call.call == "product" and call.sent < lost_s) for call in calls):
-        return False
-    sites = {call.site for call in calls}
-    holders = {e["node"] for e in events if e["event"] == "stored" and e["job"] == key} & sites
-    struck = {e["node"] for e in events if e["event"] == "fault" and e["at"] == lost_s} & sites
-    in_time = any(lost_s - 3600 < e["t"] < lost_s for e in _deliveries(key, events))
-    return in_time and len(holders) == 2 and holders == struck
-
-
-def _at_site(event: Event, seen: list[Exchange]) -> bool:
-    return event.get("phase") == "begin" and any(call.site == event["node"] for call in seen)
-
-
-def _deliveries(key: str, events: list[Event]) -> list[Event]:
-    return [event for event in events if event["event"] == "delivered" and event["job"] == key][:1]
+def _lost_with_two_disks(key: str, events: list[Event], faults: list[Event], sites: set[str]) -> bool:
+    """Products survive one lost disk. This one was on just two, and both lost it at the same moment."""
+    wipes = [e for e in faults if e["kind"] in ("dropout", "rollback") and e["phase"] == "begin"]
+    for pair in (pair for pair in combinations(wipes, 2) if pair[0]["at"] == pair[1]["at"]):
+        lost_s = max(wipe["t"] for wipe in pair)
+        own = sorted((e for e in events if e.get("job") == key and e["t"] <= lost_s), key=itemgetter("t"))
+        latest = {e["node"]: e for e in own if e["event"] in ("stored", "released") and e["node"] in sites}
+        stored_s = {site: e["t"] for site, e in latest.items() if e["event"] == "stored"}
+        if stored_s.keys() == {wipe["node"] for wipe in pair}:
+            return all(stored_s[w["node"]] > w["at"] - w.get("age_s", math.inf) - CUT_S for w in pair)
+    return False
 
 
 def _lines(path: Path) -> list[Event]:

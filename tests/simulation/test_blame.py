@@ -165,3 +165,32 @@ def test_good_news_takes_no_planner_while_they_are_behind(
     stage.keeps_every_promise()
     assert stage.all("replanned")
     assert any(request.afresh for request in requests) != behind
+
+
+def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_late_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stuck, cluster = stage.until("booked")["node"], stage.world.cluster
+    answers = cluster.answers
+    monkeypatch.setattr(cluster, "answers", lambda site: site != stuck and answers(site))
+    leader = stage.until("elected")["node"]
+    assert stage.ask(leader, "submit", "b", chain("b")).code == 201
+    case = leader_of(stage).cases["b"]
+    assert case.live.unseen_s > 0
+    assert case._repairer.troubled(case.record, case.live) == {stuck}
+
+
+@pytest.mark.parametrize("planning_s", [4, 300])
+def test_a_refusal_that_came_too_late_to_be_heard_counts_towards_the_next_try(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, planning_s: float
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    with monkeypatch.context() as patch:
+        patch.setattr("overfly.simulation.planners.PLANNING_S", planning_s)
+        stage.ask(leader, "submit", "b", chain("b", deadline_s=1))
+        stage.run(600)
+    assert stage.all("refused", job="b")
+    assert stage.ask(leader, "submit", "b", chain("b")).code == 201
+    assert (leader_of(stage).cases["b"].live.unseen_s > 900) == (planning_s == 300)

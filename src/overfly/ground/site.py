@@ -131,6 +131,8 @@ class SiteCore(StationCore):
             return
         term = await self.host.records.commit({LEADER: seen}, {LEADER: self.host.name.encode()})
         if term is not None:
+            if entry is not None:  # It may never have been silent, if only its porter was stuck.
+                self.roll.troubled_s[holder] = self.host.now()
             leader = Leader(
                 Office(self.host, self.fleet, self.roll, self._contacts, self.router, self.tell, term),
                 self.registry,

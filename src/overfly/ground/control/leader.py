@@ -169,6 +169,9 @@ class Leader:
         if isinstance(plan, Refusal):
             # A deposed leader's ledger is out of date, and the key may be in use by now.
             await office.pen.check()
+            if self._host.now() - received_s > SILENT_WALL_S * self._host.speed:
+                # Its client may have stopped listening and asked again, and still counts from this try.
+                office.roll.troubled_s[self._host.name] = self._host.now()
             self._host.log("refused", job=job.key, priority=job.priority, reason=plan.reason)
             return _refused(plan)
         record = JobRecord(

@@ -156,3 +156,49 @@ Each failing seed passed once its fix was put into the version that had failed. 
 On a simulated slice of the reference day with churn, 16 and 23 together gave a p95 of 88.9 min, against 89.9 without them: one run each.
 
 For 20, 410 was considered in place of 503. The contract has no such answer, and a backup can bring the product back.
+
+## A second independent check, after the porter
+
+### Real processes
+
+`python -m benchmarks.fault_check OUT SEED` takes under six minutes on a busy host. Its verdict was too kind: it passed a record with
+four planted violations. They were an old product that vanished, a new one that vanished from disks that nobody struck, a site that
+never answered for a job again, and an answer from a site that was cut off. It now catches all four, and the run looks for orphans.
+
+With `parts` after the seed, the leader's porter, site, etcd, planners and recruiter are each frozen alone for 900 s, and then each
+killed alone. Every fifth job is then due in 20 minutes, so some are refused and some are late.
+
+| seed | calls | delivered | cancelled | refused | own verdict | `overfly check` | products lost with two disks |
+|---|---|---|---|---|---|---|---|
+| 11 | 115,807 | 733 | 67 | 0 | held | held | 0 |
+| 12 | 124,497 | 739 | 61 | 0 | held | held | 3 |
+| 14 | 122,847 | 755 | 45 | 0 | held | held | 0 |
+| 13, `parts` | 117,438 | 651 | 49 | 100 | **3 late jobs with no failure** | | 0 |
+| 13, `parts`, after 26 and 27 | 116,611 | 663 | 40 | 97 | held | | 0 |
+
+No run had a step backward, a 404 or a second product, and the last three, which looked, left no orphan. Each of the three jobs was on time from the try that was admitted,
+and late from its client's first. They are still late, but a failure now names the site.
+
+| | what was wrong | now |
+|---|---|---|
+| 26 | A leader whose porter was frozen resigned, but was never silent. Its successor knew of no trouble. | Whoever takes over counts the last leader as troubled. |
+| 27 | Frozen planners refused a job after its client had stopped listening, and admitted its next try. | A refusal that took over a second of wall time counts as trouble at the leader. |
+
+These runs are on one host, so no planner is lent in them: only `tests/cluster/test_lending.py` does that.
+
+### Changes to the tests and the check
+
+| change | as strict as the contract? |
+|---|---|
+| The nemesis waits for a wiped site to catch up | Yes. A replay of 6510 shows two of three disks erased while the third site was paused. A site that never catches up still breaks `settling`. |
+| A second copy that came and went within 2 s | Yes. Two sites must really have held it at one moment of those 2 s. |
+| An order from a repair is word of a loss | Stricter than before. |
+| A plug-in may fail its job without a fault | The contract has no plug-ins, and `docs/promises.md` states the exception. But it also excused a stand-in, which is our own code. It no longer does. |
+| A product lost with two disks before anyone fetched it | Yes. Its two holders were struck 0.5 s apart, and it was newer than the rolled-back disk. The older excuse beside it did not ask who the holders were. One rule that does has replaced both. |
+| Shared reads are tested in the porter | Yes. The site no longer shares reads, and the new test holds a read open across a write. |
+| Contacts start on the fleet's tick, and not on 5 s | Yes. The contract has no grid. |
+| Letters go at the full rate | Yes. They take that time from job data, and the test says so. |
+| A repair names a whole route | Yes, and seldom. Of 380 repairs in seeds 11 and 12, 333 named one node, and 21 four or more. Of the 333, 323 named one that was at fault during the job. |
+
+A `late` failure is wider. It names every node of the job that has had or seen trouble: from 1 to 12 in the `parts` runs. And the check, like
+the contract, takes any earlier fault of a named node. So under long churn promise 5 shows that a failure was logged, more than that it names the cause.

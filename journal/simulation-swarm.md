@@ -175,8 +175,9 @@ killed alone. Every fifth job is then due in 20 minutes, so some are refused and
 | 14 | 122,847 | 755 | 45 | 0 | held | held | 0 |
 | 13, `parts` | 117,438 | 651 | 49 | 100 | **3 late jobs with no failure** | | 0 |
 | 13, `parts`, after 26 and 27 | 116,611 | 663 | 40 | 97 | held | | 0 |
+| 15, after 26 and 27 | 117,716 | 747 | 53 | 0 | held | held | 0 |
 
-No run had a step backward, a 404 or a second product, and the last three, which looked, left no orphan. Each of the three jobs was on time from the try that was admitted,
+No run had a step backward, a 404 or a second product, and those from 13 on, which looked for orphans, found none. Each of the three jobs was on time from the try that was admitted,
 and late from its client's first. They are still late, but a failure now names the site.
 
 | | what was wrong | now |

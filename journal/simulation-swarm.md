@@ -203,3 +203,11 @@ These runs are on one host, so no planner is lent in them: only `tests/cluster/t
 
 A `late` failure is wider. It names every node of the job that has had or seen trouble: from 1 to 12 in the `parts` runs. And the check, like
 the contract, takes any earlier fault of a named node. So under long churn promise 5 shows that a failure was logged, more than that it names the cause.
+
+## Seed 4298
+
+With the planner and contact plan of `the-tail-under-churn.md`, one of seeds 0 to 9,999 failed. In a sparse fleet a piece
+lost its anchor, and its holder waited an hour for a repair before it would leave a spare. In that hour it had a good
+crosslink. For the next three it had only passes, and crosslinks that were missed or led to dead peers. A holder whose
+letters take over ten minutes to get down now leaves the spare at once. Spares still never go to a station, which takes
+all that it gets for a product.

@@ -18,6 +18,7 @@ FOUND = {
     "no second copy was made of a replaced attempt": 230,
     "no second copy was made of a replaced attempt that was half shipped": 4888,
     "an attempt that an earlier leader had replaced was never superseded": 2170,
+    "a lone piece waited for a repair while its last good contact went by": 4298,
     "a restart that nobody noticed was taken for a long outage": 2642,
     "the check took a relay to know of a loss that it had no word of": 7275,
     "a cancelled job's slots were given away while it still used them": 296,

@@ -43,6 +43,8 @@ REMEMBER_END_S = 3 * 3600
 SPARE_WITHIN_S = 3 * 3600
 LONGEST_ALONE_S = 3600
 """A piece that may be alone for longer gets a spare unasked: the ground may not know of it, or not get through."""
+NEAR_GROUND_S = 600
+"""A satellite whose letters take longer to get down does not wait for a repair, since its chances are few."""
 ERROR_CHARACTERS = 300
 GATHER_NEWS_S = 2
 """News that comes together leaves in one letter."""
@@ -225,6 +227,15 @@ class SatelliteCore(Agent):
         ]
         self._leave_spares(waiting)
 
+    def _forsaken(self) -> list[Held]:
+        """Pieces whose anchor is silent. They are left to a repair for a while, if the ground is near."""
+        now_s = self.host.now()
+        if not (forsaken := self.custody.forsaken(now_s)):
+            return []
+        down = self.links.find(GROUND, now_s, 0.0, ())
+        is_near = down is not None and down[-1].end_s <= now_s + NEAR_GROUND_S
+        return self.custody.forsaken(now_s - LONGEST_ALONE_S) if is_near else forsaken
+
     def _leave_spares(self, waiting: list[Held]) -> None:
         """Over the next contacts, each half filled. The ground asks again if no copy is reported."""
         now_s, name = self.host.now(), self.host.name
@@ -354,9 +365,7 @@ class SatelliteCore(Agent):
                 self._end(job)
             elif now_s - assignment.mentioned_s > REMIND_S or job in overdue:
                 self._tell(job)
-        if orphans := self.custody.forsaken(now_s - LONGEST_ALONE_S) + self.custody.adopt(
-            now_s + LONGEST_ALONE_S
-        ):
+        if orphans := self._forsaken() + self.custody.adopt(now_s + LONGEST_ALONE_S):
             self._leave_spares(orphans)
         self.post.review()
         self.custody.review()

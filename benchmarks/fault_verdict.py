@@ -155,7 +155,7 @@ def judge(out: Path) -> int:
             codes = [last[key, kind, site].code for site in sites if (key, kind, site) in last]
             if kind == "product" and is_lost and codes and 200 not in codes:
                 tally["products lost with two disks"] += 1
-            elif codes and (503 in codes or 200 not in codes):
+            elif any(code != 200 for code in codes):
                 found.append(f"at the end, with every site up, its {kind} gets {codes}")
         problems += [f"{key}: {problem}" for problem in found[:3]]
     tally["archived"] = sum(event["jobs"] for event in events if event["event"] == "archived")

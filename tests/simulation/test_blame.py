@@ -63,17 +63,19 @@ def test_a_missed_look_does_not_name_the_way_of_a_later_order(tmp_path: Path) ->
 
 
 def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain(), shape="dense")
+    stage = Stage(tmp_path, chain(lon=20), shape="dense")
     stage.until("captured")
     plan = stage.plan("a")
     route = {hop.to for hop in plan.shipments[0].route}
-    bystander = min(plan.nodes() - route - {plan.tasks[0].node})  # It only carried the order.
-    leader_of(stage).office.health.accuse(bystander, Silence(bystander, stage.now_s))
+    bystanders = plan.nodes() - route - {plan.tasks[0].node}  # They only carried the order.
+    assert plan.orders[plan.tasks[0].node].station in bystanders
+    for bystander in sorted(bystanders):
+        leader_of(stage).office.health.accuse(bystander, Silence(bystander, stage.now_s))
     relay = stage.world.machines[plan.shipments[0].route[0].to].core
     relay.custody._move = lambda _: None  # It sits on what it is given, and says nothing.
     about = stage.until("replanned")["about"]
     assert route <= set(about)
-    assert bystander not in about
+    assert bystanders.isdisjoint(about)
 
 
 def test_nothing_new_is_planned_over_a_window_that_was_cut(tmp_path: Path) -> None:
@@ -194,3 +196,20 @@ def test_a_refusal_that_came_too_late_to_be_heard_counts_towards_the_next_try(
     assert stage.all("refused", job="b")
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     assert (leader_of(stage).cases["b"].live.unseen_s > 900) == (planning_s == 300)
+
+
+def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    first_try_s = stage.now_s
+    with monkeypatch.context() as patch:
+        patch.setattr("overfly.simulation.planners.PLANNING_S", 300)
+        stage.ask(leader, "submit", "b", chain("b", deadline_s=1))
+        stage.run(600)
+    for machine in stage.world.machines.values():
+        machine.speed /= 10
+    stage.run(30)
+    assert stage.ask(leader, "submit", "b", chain("b")).code == 201
+    assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s

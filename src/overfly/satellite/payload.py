@@ -99,7 +99,8 @@ class Camera:
         assert target is not None
         now_s = self._host.now()
         if execution.stalled or now_s > target.until_s:
-            self._owner.drop(task, "spoiled_capture")
+            # It began in time, so if it was not frozen it is the host that fell behind.
+            self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
             return
         data = begun if isinstance(begun, Spool) else begun()
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}

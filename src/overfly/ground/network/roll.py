@@ -33,6 +33,8 @@ class Roll:
         self.led_s = -math.inf
         self._ticked_s = host.now()
         self._woke_s = -math.inf
+        self._top_speed = host.speed
+        """The clock may have been slowed since a client's first try, so wall time is counted back at this speed."""
         self.troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
         """When each station was last found to have been away."""
 
@@ -59,7 +61,7 @@ class Roll:
     def unserved_since(self, time_s: float) -> float:
         """How far back the first try may lie of a client that is still trying at this time."""
         from_s, until_s = self._unled_s
-        earliest_s = time_s - CLIENT_RETRY_WALL_S * self._host.speed
+        earliest_s = time_s - CLIENT_RETRY_WALL_S * self._top_speed
         return min(from_s, earliest_s) if until_s >= earliest_s else earliest_s
 
     def tick(self) -> None:
@@ -67,6 +69,7 @@ class Roll:
         if not self._is_recent(self._ticked_s):
             self._woke_s = self.troubled_s[self._host.name] = self._host.now()
         self._ticked_s = self._host.now()
+        self._top_speed = max(self._top_speed, self._host.speed)
 
     @property
     def has_just_woken(self) -> bool:

@@ -211,3 +211,29 @@ lost its anchor, and its holder waited an hour for a repair before it would leav
 crosslink. For the next three it had only passes, and crosslinks that were missed or led to dead peers. A holder whose
 letters take over ten minutes to get down now leaves the spare at once. Spares still never go to a station, which takes
 all that it gets for a product.
+
+## The last independent checks
+
+Each run of `benchmarks.fault_check` below was made once.
+
+| at | seed | calls | delivered | cancelled | refused | own verdict | `overfly check` | products lost with two disks |
+|---|---|---|---|---|---|---|---|---|
+| `817b1b6` | 21 | 116,896 | 748 | 52 | 0 | held | held | 6 |
+| `817b1b6` | 22, `parts` | 117,910 | 657 | 37 | 106 | held | | 0 |
+| `817b1b6` | 23 | 115,290 | 746 | 54 | 0 | held | held | 1 |
+| `817b1b6` | 24, `parts` | 124,226 | 687 | 28 | 85 | **1 late job with no failure** | | 0 |
+| `ce80080`, after 28 | 24, `parts` | 130,274 | 679 | 31 | 90 | held | | 0 |
+| `ce80080` | 25, `parts` | 133,584 | 672 | 38 | 90 | held | | 0 |
+| `ce80080` | 26 | 129,489 | 752 | 48 | 0 | held | held | 0 |
+
+| | what was wrong | now |
+|---|---|---|
+| 28 | Frozen planners slowed the clock from 120 to about 1. The leader counted the wall time back to a client's first try at that speed, and so took a late job to be on time. | It counts at the highest speed that it has seen. |
+
+The second run of 24 met the same case. The clock slowed again, the same job was 180 s late from its first try, and a `late` failure
+named it and the site whose planners were frozen. That run had three late jobs and 25 had two, all named. Most `late` entries are
+for jobs that were on time: those runs logged 106 and 109, and 26, with no late job, logged 166.
+
+The verdict now wants 200 from every site in the last sweep, and the test of blame accuses every bystander. Both are stricter than
+before. That test fails if the order's station is blamed, and the test of 28 fails without its fix. A capture that a slow host
+spoils is now logged as an `overrun`: no test covers that, and none of the last three runs met it.

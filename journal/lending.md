@@ -41,5 +41,5 @@ side wasted little: 5 or 6% of the plans were made again. In run 3 the first loa
 `tests/cluster/test_lending.py` freezes a lender's host, and then kills one, while eight clients keep the leader's one
 worker saturated. Admission goes on, no acknowledged job is lost, and the site that was killed lends again.
 
-Not measured: lending between real machines, with delay between them or with satellites running. The 4,800 real
+Lending has run between real machines, with delay and faults (`many-machines.md`), but its gain there was not measured. The 4,800 real
 satellites have not been run again. The simulation has no lenders, since its workers take no core.

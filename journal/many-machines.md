@@ -40,8 +40,8 @@ connections are dropped after 3 s without an acknowledgement.
 
 Virtual machines on AMD EPYC, with 4 GiB a core. Their traffic ran through tunnels that use their own cores, with
 packets of up to 60,000 bytes, and the same work took from 113 to 182 s on different ones. So the figures for
-processor time are rough. Each run below was made once, at commit 12166b2, with TLS everywhere, the default guards,
-and seed 0. The steps are at the top of `benchmarks/many_machines.py`.
+processor time are rough. Each run below was made once, with TLS everywhere, the default guards and seed 0,
+at commit 12166b2 unless it says otherwise. The steps are at the top of `benchmarks/many_machines.py`.
 
 ## Kestrel on eleven machines
 
@@ -86,6 +86,35 @@ What this does not show:
 - The outage of all five sites is a loss of the majority, in which the promise is only that nothing is lost.
 - 23 `rejected` events were logged with no attacker about: 22 letters that came twice, and one TLS handshake that a
   partition broke.
+
+## The same again, with porters and lending
+
+At `817b1b6`, where a control site is two processes and a leader can borrow planners. The machines, delay, jobs and churn
+were as above. So were the eight faults, each within four mission minutes of its time. The ground's power cut came at 5:04.
+
+**`overfly check`: every promise held.** No process crashed.
+
+| | before | now |
+|---|---|---|
+| admitted, delivered, failed | 2,215, 2,215, 0 | 2,212, 2,212, 0 |
+| refused | 35 | 38 |
+| late, each after a failure that explains it | 43 | 22 |
+| wait, p50 / p95 | 59.9 / 161.0 min | 51.8 / 136.8 min |
+| saved outputs lost | 0 | 0 |
+| products copied again; the last within | 44; 186 s | 42; 242 s |
+| longest gap in admission, as the check counts it | 35 s of wall time | 31 s |
+| overruns, none of which made a job late | 18 | 27, of which 25 on the ground |
+| a machine of 80 satellites | 0.3 to 0.5 cores, 1.4 GB | 0.5 to 0.6 cores, 1.5 GB |
+| a ground machine | 0.1 to 0.3 cores, 0.9 GB | 0.3 to 0.5 cores, 1.0 GB |
+
+Leaders borrowed a planner 14 times. Three loans were open when a partition cut them, and ended within two seconds.
+
+**Found: sites can depose each other while they take office.** The first four changes of leader took one election each, 2.6
+to 3.1 s of wall time after the fault. But the third partition had five elections, about 3 s apart, among the three sites
+that could hear each other, and no job was logged as admitted for 23 s, though the cut lasted 14. The return of power had
+three elections, and a pause of 48 s. The likely cause is from reading the code: a new leader reads and books every live job
+before its first heartbeat as leader, and the others give it 2 s (`TAKE_OFFICE_WALL_S`). With 80 ms between sites, 342 jobs
+fitted in that, and 377 did not. Nothing was lost, but with more live jobs it might not settle. It was not mended at that commit.
 
 ## 4,800 satellites
 

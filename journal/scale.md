@@ -38,6 +38,21 @@ reference day's, so compare the rows only with each other.
 
 A day's contact plan at ten times takes 209 s and 535 MB, for 1.18 million crosslinks and 197,000 passes.
 
+### Again, on one quiet machine
+
+At `5379c6f`, one run after another on a virtual machine of 8 cores that did nothing else.
+
+| arrivals | fleet | jobs | wait p50 / p95 / p99, min | refused, late | plan p50 / p99, ms | CPU, s | check |
+|---|---|---|---|---|---|---|---|
+| 1 h | Kestrel | 375 | 37.8 / 79.5 / 102.4 | 0, 0 | 11.9 / 162 | 98 | held |
+| 1 h | x3 | 1,125 | 30.4 / 58.1 / 72.7 | 0, 0 | 14.3 / 115 | 149 | held |
+| 1 h | x10 | 3,750 | 26.5 / 60.4 / 76.8 | 0, 0 | 19.6 / 107 | 740 | held |
+| 3 h | Kestrel | 1,125 | 42.8 / 101.9 / 169.3 | 6, 4 | 14.0 / 143 | 139 | held |
+| 3 h | x3 | 3,375 | 32.7 / 74.8 / 164.9 | 22, 1 | 14.6 / 552 | 504 | held |
+
+A median plan at ten times took 1.6 times Kestrel's. No job failed. The first row's CPU includes compiling the kernels.
+Three hours at ten times was stopped at 2:46 for want of time, unchecked.
+
 ## What grew with the fleet
 
 | | Kestrel: before, after | x10: before, after | how |

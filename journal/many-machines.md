@@ -107,7 +107,7 @@ were as above. So were the eight faults, each within four mission minutes of its
 | a machine of 80 satellites | 0.3 to 0.5 cores, 1.4 GB | 0.5 to 0.6 cores, 1.5 GB |
 | a ground machine | 0.1 to 0.3 cores, 0.9 GB | 0.3 to 0.5 cores, 1.0 GB |
 
-Leaders borrowed a planner 14 times. Three loans were open when a partition cut them, and ended within two seconds.
+Leaders borrowed a planner 14 times. The four loans that a partition cut each ended within about a second.
 
 **Found: sites can depose each other while they take office.** The first four changes of leader took one election each, 2.6
 to 3.1 s of wall time after the fault. But the third partition had five elections, about 3 s apart, among the three sites

@@ -1,69 +1,81 @@
 # Results, 4 January 2027
 
-One run each, on 32 cores that had up to twice as much work as they could do. `overfly check` passed on all but the
-paper run, which leaves no record. The commands are `overfly run --speed 120` and `overfly simulate`, with `--fleet`,
-`--workload`, `--faults` and `--out`.
+One run each, unless it says otherwise. `overfly check` passed on every run that finished. The commands are
+`overfly run --speed 120` and `overfly simulate`, with `--fleet`, `--workload`, `--faults` and `--out`.
 
 ## The main job
 
-The reference day with its churn, on real processes, at `93492b1`. Three small changes to the cores came after it: what
-counts against a job's budget, short pauses of a camera, and what a new leader supersedes.
+The reference day with its churn, on real processes, at `ce80080`. The 32 cores were shared with fault tests.
 
 | | |
 |---|---|
-| wait p50 / p95 / p99 | 41.7 / 84.1 / 120.0 min |
-| p95 by captures: 1, 2 to 4, 5 to 8, 9 or more | 39.8, 56.3, 77.3, 102.4 min |
-| p95 of urgent jobs, of routine ones | 83.6, 84.3 min |
-| refused, failed, late | 12, 0, 5 |
+| wait p50 / p95 / p99 | 38.9 / **73.6** / 101.3 min |
+| p95 by captures: 1, 2 to 4, 5 to 8, 9 or more | 35.6, 48.9, 68.8, 85.2 min |
+| p95 of urgent jobs, of routine ones | 72.5, 73.7 min |
+| refused, failed, late | 12, 0, 0 |
 | executions per step | 1.01 |
-| moved | 130 TB, 1.23 times the simulated day without faults |
-| exposure p95 | 29.7 min; all stores empty at the end |
-| second copies made again | 368, in 9.9 min at p50, 20.7 at p95 and 35.8 at most |
-| saved outputs that lost every copy | 5. Simulated, the day lost 1, which `custody.md` traces |
-| planning p50 / p99 | 18.1 / 165 ms |
-| speed, start-up, memory | 114.4, 27 s, 8.1 GB |
+| moved | 119 TB, 1.28 times the simulated day without faults |
+| exposure p95 | 33.7 min; all stores empty at the end |
+| second copies made again | 319, in 9.2 min at p50, 21.8 at p95 and 36.7 at most |
+| saved outputs that lost every copy | 3, not traced. The one that was, in a simulation, had both holders erased |
+| planning p50 / p99 | 11.4 / 126 ms |
+| speed, start-up, memory | 120.0, 17 s, 8.0 GB |
 
-## Others
+| the same day, earlier | wait p50 / p95 / p99 | refused, late | planning p50 / p99 | speed |
+|---|---|---|---|---|
+| `817b1b6` | 38.9 / 73.6 / 104.2 | 10, 1 | 13.2 / 136 | 120.0 |
+| `08333b3`, on a busier host | 39.3 / 74.2 / 102.8 | 9, 0 | 18.9 / 214 | 120.0 |
+| `93492b1`, before `guards.md` and `the-tail-under-churn.md` | 41.7 / 84.1 / 120.0 | 12, 5 | 18.1 / 165 | 114.4 |
+
+## Simulated days
+
+At `5379c6f`, which has the same planner. Times are minutes. No job failed in any. Seeds 1302 and 1303 are other maps
+of demand, from `overfly generate`, and were not used in tuning.
+
+| day | wait p50 / p95 / p99 | p95 by captures | urgent, routine p95 | refused, late | exposure p95 | TB |
+|---|---|---|---|---|---|---|
+| reference, no faults | 35.9 / 60.4 / 78.1 | 29.7, 42.7, 58.5, 67.0 | 57.4, 60.8 | 5, 0 | 33.6 | 93 |
+| with `misses.jsonl` | 36.2 / 61.7 / 82.9 | 30.7, 43.0, 58.8, 69.0 | 59.5, 61.8 | 5, 0 | 33.5 | 95 |
+| `day-double`, no faults | 53.3 / 97.8 / inf | 61.6, 76.9, 94.3, 140.9 | 85.7, 98.5 | 311, 0 | 45.8 | 229 |
+| seed 1302, no faults | 37.2 / 65.8 / 168.4 | 37.7, 50.0, 66.8, 86.7 | 60.0, 66.0 | 80, 0 | 34.1 | 95 |
+| seed 1302, 5% churn | 40.5 / 85.2 / inf | 45.3, 68.7, 82.8, 118.2 | 81.8, 85.5 | 99, 14 | 33.9 | 124 |
+| seed 1303, no faults | 37.3 / 90.6 / inf | 60.2, 69.5, 90.5, 151.1 | 78.8, 92.2 | 113, 0 | 33.7 | 92 |
+| seed 1303, 5% churn | 40.6 / 112.8 / inf | 71.4, 82.2, 109.9, 167.4 | 97.9, 114.7 | 142, 21 | 33.3 | 119 |
+
+A missed window re-planned 0.88 jobs. The check counts one job as not depending on a miss. When we traced such a job, it had:
+its second repair named only its own satellite, which the check put down to a neighbour's earlier miss.
+
+## Two days that collapsed
+
+Both were simulated, stopped unfinished, and **not checked**.
+
+| day | reached | delivered | refused | failed | never answered | p95 of the first six hours |
+|---|---|---|---|---|---|---|
+| 24,000 jobs, 5% churn | 20:08 | 13,021 | 2,350 | 70 | 3,695 | 159 min |
+| reference, 20% churn | 17:58 | 3,460 | 5 | 603 | 1,243 | 123 min |
+
+Once plans queue for longer than a site waits for the leader (`LEADER_WALL_S`), every client gets 503 and asks again. A refusal
+is not remembered, so each try is planned anew, up to 16 times, and the queue does not drain. No refusal reached a client after
+13:06 in the first, or 10:40 in the second. **This is not mended.** The likely cure is to let a retry join the try that is
+still queued, to keep its refusal for a while, and to refuse at once when the queue is long.
+
+## Older runs
+
+These have not been repeated since the planner, the guards and the control sites changed.
 
 | run | commit | wait p50 / p95 / p99, min | refused, failed, late | also |
 |---|---|---|---|---|
-| no faults, simulated | `93492b1` | 37.6 / 64.2 / 84.6 | 3, 0, 0 | 106 TB; urgent p95 57.8; 824 s of CPU in the main process |
-| `misses.jsonl`, real | after `93492b1` | 37.9 / 66.1 / 88.0 | 5, 0, 0 | 0.85 jobs re-planned a miss; see below |
 | leader killed at 14:00, real, hours 12.5 to 15 | after `93492b1` | 48.3 / 71.2 for the 355 in flight | 0, 0, 0 | admissions resumed in 3.1 s |
-| seed 901 with churn, simulated | `93492b1` | 43.7 / 109.2 / inf | 138, 0, 22 | not used in tuning |
-| seed 902 with churn, simulated | `93492b1` | 41.8 / 111.5 / inf | 112, 0, 34 | not used in tuning |
 | 20% churn, first six hours, simulated | `93492b1` | 45.7 / 149.8 / 202.1 | 0, 0, 28 | 1.03 executions per step |
 | a plane of ten reboots at 14:00, simulated | `305c104` | 38.1 / 65.6 / 92.1 | 0, 0, 0 | 95 jobs re-planned |
 | three times the load for 8 h, simulated | `305c104` | 75.0 / inf / inf | 674, 0, 0 | a refusal took at most 8 mission seconds |
-| `day-double`, **on paper** | after `93492b1` | 55.9 / 104.1 / inf | 297 of 18,000 | `benchmarks/paper_day.py` |
 
 The fault files for the leader and the plane are in `examples/faults/`. The leader's run is
-`benchmarks/main_job.py --workload day.jsonl.gz --faults examples/faults/leader-killed.jsonl --from-hour 13.5 --hours 1.5`.
-
-In the real run with misses, 19 re-planned jobs had not depended on a miss. The host logged 388 overruns, and the baseline
-re-planned 34 jobs with no fault at all on such a host. But that is not all of it: simulated, with no overruns, the same day
-re-planned 0.76 jobs a miss, and the check counted 8 of the 197 as not depending on one. That
-simulation had a quiet host, took 510 s, and gave a p95 of 65.2 min against the real run's 66.1. The ground was naming the
-wrong nodes (`repair.md`). At `84c058b` the check passes, and counts 1 of 226, at 0.85 jobs a miss; that job did depend on one.
-
-A whole day at 20% churn, at `305c104`, was stopped at 12:26 with a p95 so far of 178 min and 39 jobs failed, and was not
-checked. So the first six hours flatter it: they are the quiet ones. Two more tries were stopped at 11:00, **unchecked**,
-since an hour of that day took up to six minutes to simulate on a busy host. No whole day at 20% has been run to its end.
-
-| 20% churn, simulated, at 11:00 | sent | delivered | under way | refused | failed | p95 so far |
-|---|---|---|---|---|---|---|
-| `1554bce` | 3,294 | 2,445 | 840 | 7 answered, 128 logged | 3 | 156 min |
-| about `87d3c45`, with the planners kept for repairs | 3,381 | 2,418 | 732 | 226 | 5 | 148 min |
-
-All of those failures, and nearly all refusals, were for want of storage. `aa3184b` lets such a job try for an hour longer, and
-has not been measured. See `repair.md`.
+`python -m benchmarks.main_job --workload day.jsonl.gz --faults examples/faults/leader-killed.jsonl --from-hour 13.5 --hours 1.5`.
 
 ## Targets missed
 
-- The aims of 60 min with churn and 50 without. `shorter-waits.md` and `repair.md` say where the time goes.
-- Urgent jobs at 0.75 of routine: 0.99 with churn, 0.90 without.
-- At most 1% refused on other maps: 1.5% and 1.2%.
-- A whole day at 20% churn, checked.
-- Speed 300: 250 and 287 on the peak hours, on a host that was busy with other work (`a-slow-leader.md`).
-- A simulated day in 5 min: it took 8.5, and has not been timed on a quiet host since (`simulation-speed.md`).
-- No job re-planned that did not depend on the missed window: the check counts 1.
+- The aims of 60 min with churn and 50 without, and of 24,000 jobs with churn. `the-tail-under-churn.md` has what was tried.
+- Urgent jobs at 0.75 of routine: 0.98 with churn, 0.94 without.
+- At most 1% refused on other maps: 0.9 to 1.6%. On such maps the hottest place gets more captures than its cameras can take.
+- On seed 1303, the 110 min with churn and 90 without: 112.8 and 90.6.

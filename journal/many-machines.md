@@ -116,6 +116,10 @@ three elections, and a pause of 48 s. The likely cause is from reading the code:
 before its first heartbeat as leader, and the others give it 2 s (`TAKE_OFFICE_WALL_S`). With 80 ms between sites, 342 jobs
 fitted in that, and 377 did not. Nothing was lost, but with more live jobs it might not settle. It was not mended at that commit.
 
+Since then `tests/simulation/test_elections.py` has reproduced it: a leader that needs 6 s was deposed for ever. Now each
+winner in a quick row of terms gets twice as long, up to 32 s, so it settles. It still takes a few elections, and has not
+been on real machines again.
+
 ## 4,800 satellites
 
 `examples/kestrel-x10.toml` on 19 machines: five of 8 cores with a control site each, two of 4 with the other 135

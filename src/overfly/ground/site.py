@@ -33,7 +33,8 @@ from overfly.model.job import Answer
 from overfly.model.ports import SiteHost, sleep
 from overfly.orbits.contacts import ContactPlan
 
-TAKE_OFFICE_WALL_S = 2.0
+TAKE_OFFICE_WALL_S, LONGEST_TAKE_OFFICE_WALL_S = 2.0, 32.0
+"""Taking office is slower the more jobs are live. So when terms follow fast, each winner gets twice as long."""
 
 
 class SiteCore(StationCore):
@@ -51,6 +52,7 @@ class SiteCore(StationCore):
         self._leader: Leader | None = None
         self._rival = (0, 0.0)
         """The latest term seen in the records, and when it was first seen."""
+        self._take_office_wall_s = TAKE_OFFICE_WALL_S
 
     @property
     def leader(self) -> Leader | None:
@@ -147,5 +149,8 @@ class SiteCore(StationCore):
         if self.roll.lead is not None and self.roll.lead.term == term:
             return self.roll.leader is None
         if self._rival[0] != term:
+            is_in_a_row = self.host.now() - self._rival[1] < LONGEST_TAKE_OFFICE_WALL_S * self.host.speed
+            longer_wall_s = min(2 * self._take_office_wall_s, LONGEST_TAKE_OFFICE_WALL_S)
+            self._take_office_wall_s = longer_wall_s if self._rival[0] and is_in_a_row else TAKE_OFFICE_WALL_S
             self._rival = term, self.host.now()
-        return self.host.now() - self._rival[1] > TAKE_OFFICE_WALL_S * self.host.speed
+        return self.host.now() - self._rival[1] > self._take_office_wall_s * self.host.speed

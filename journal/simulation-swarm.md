@@ -225,6 +225,8 @@ Each run of `benchmarks.fault_check` below was made once.
 | `ce80080`, after 28 | 24, `parts` | 130,274 | 679 | 31 | 90 | held | | 0 |
 | `ce80080` | 25, `parts` | 133,584 | 672 | 38 | 90 | held | | 0 |
 | `ce80080` | 26 | 129,489 | 752 | 48 | 0 | held | held | 0 |
+| `7ea2d40` | 27 | 120,673 | 747 | 53 | 0 | held | held | 2 |
+| `7ea2d40` | 28, `parts` | 116,840 | 664 | 40 | 96 | held | | 0 |
 
 | | what was wrong | now |
 |---|---|---|
@@ -236,4 +238,4 @@ for jobs that were on time: those runs logged 106 and 109, and 26, with no late 
 
 The verdict now wants 200 from every site in the last sweep, and the test of blame accuses every bystander. Both are stricter than
 before. That test fails if the order's station is blamed, and the test of 28 fails without its fix. A capture that a slow host
-spoils is now logged as an `overrun`: no test covers that, and none of the last three runs met it.
+spoils is now logged as an `overrun`: no test covers that, and none of the three runs at `ce80080` met it.

@@ -34,6 +34,21 @@ It uses only the command line and the record, so `--checkout` can name any versi
 
 ## Against the baseline
 
+Alternating runs of `eabe79d` and `5379c6f` on hours 13 to 16, on a 32-core machine that ran nothing else. None refused
+a job, and every promise held in all six. **The baseline stayed under 95% of the speed, so by the contract its three
+runs do not count.** Two of its earlier runs, below, do.
+
+| speed 120, with churn | p50 / p95 / p99, min | failed, late | speed reached |
+|---|---|---|---|
+| baseline | 50.7 / 110.6 / 149.8 | 2, 2 | 108.8 |
+| | 51.0 / 114.6 / 161.9 | 4, 6 | 109.0 |
+| | 50.4 / 110.9 / 156.5 | 9, 2 | 106.9 |
+| `5379c6f` | 43.8 / 79.0 / 109.6 | 0, 0 | 120.0 |
+| | 43.6 / 81.0 / 105.7 | 0, 0 | 120.0 |
+| | 44.1 / 79.8 / 97.7 | 0, 0 | 120.0 |
+
+## An earlier comparison
+
 Alternating runs on a 32-core machine that ran nothing else, of `eabe79d` and of `5634071`, which has the changes of
 `repair.md` and `shorter-waits.md`. Hours 13 to 16 are the day's peak, so waits are longer than the whole day's.
 

@@ -27,6 +27,15 @@ The reference day with its churn, on real processes, at `ce80080`. The 32 cores 
 | `08333b3`, on a busier host | 39.3 / 74.2 / 102.8 | 9, 0 | 18.9 / 214 | 120.0 |
 | `93492b1`, before `guards.md` and `the-tail-under-churn.md` | 41.7 / 84.1 / 120.0 | 12, 5 | 18.1 / 165 | 114.4 |
 
+## Speed
+
+The reference day without faults, at `817b1b6`, on 32 cores that ran nothing else.
+
+| | wall time | wait p50 / p95 / p99, min | refused, late | re-planned |
+|---|---|---|---|---|
+| `run --speed 300`, which reached 299.98 | 355 s | 38.5 / 64.3 / 81.8 | 7, 0 | 41, after 153 overruns |
+| `simulate`, twice | 407 and 367 s | 36.0 / 60.4 / 78.8 | 5, 0 | 0 |
+
 ## Simulated days
 
 At `5379c6f`, which has the same planner. Times are minutes. No job failed in any. Seeds 1302 and 1303 are other maps
@@ -76,6 +85,7 @@ The fault files for the leader and the plane are in `examples/faults/`. The lead
 ## Targets missed
 
 - The aims of 60 min with churn and 50 without, and of 24,000 jobs with churn. `the-tail-under-churn.md` has what was tried.
+- A simulated day in 5 min: it takes 6.1 to 6.8.
 - Urgent jobs at 0.75 of routine: 0.98 with churn, 0.94 without.
 - At most 1% refused on other maps: 0.9 to 1.6%. On such maps the hottest place gets more captures than its cameras can take.
 - On seed 1303, the 110 min with churn and 90 without: 112.8 and 90.6.

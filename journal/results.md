@@ -5,24 +5,25 @@ One run each, unless it says otherwise. `overfly check` passed on every run that
 
 ## The main job
 
-The reference day with its churn, on real processes, at `ce80080`. The 32 cores were shared with fault tests.
+The reference day with its churn, on real processes, at `7ea2d40`. The 32 cores were shared with fault tests.
 
 | | |
 |---|---|
-| wait p50 / p95 / p99 | 38.9 / **73.6** / 101.3 min |
-| p95 by captures: 1, 2 to 4, 5 to 8, 9 or more | 35.6, 48.9, 68.8, 85.2 min |
-| p95 of urgent jobs, of routine ones | 72.5, 73.7 min |
-| refused, failed, late | 12, 0, 0 |
+| wait p50 / p95 / p99 | 39.0 / **74.0** / 102.2 min |
+| p95 by captures: 1, 2 to 4, 5 to 8, 9 or more | 34.6, 50.3, 68.9, 88.3 min |
+| p95 of urgent jobs, of routine ones | 72.0, 74.1 min |
+| refused, failed, late | 11, 0, 3 |
 | executions per step | 1.01 |
-| moved | 119 TB, 1.28 times the simulated day without faults |
-| exposure p95 | 33.7 min; all stores empty at the end |
-| second copies made again | 319, in 9.2 min at p50, 21.8 at p95 and 36.7 at most |
-| saved outputs that lost every copy | 3, not traced. The one that was, in a simulation, had both holders erased |
-| planning p50 / p99 | 11.4 / 126 ms |
-| speed, start-up, memory | 120.0, 17 s, 8.0 GB |
+| moved | 120 TB, 1.29 times the simulated day without faults |
+| exposure p95 | 34.0 min; all stores empty at the end |
+| second copies made again | 332, in 9.1 min at p50, 22.5 at p95 and 45.4 at most |
+| saved outputs that lost every copy | 2, not traced. The one that was, in a simulation, had both holders erased |
+| planning p50 / p99 | 12.9 / 136 ms |
+| speed, start-up, memory | 120.0, 26 s, 8.1 GB |
 
 | the same day, earlier | wait p50 / p95 / p99 | refused, late | planning p50 / p99 | speed |
 |---|---|---|---|---|
+| `ce80080` | 38.9 / 73.6 / 101.3 | 12, 0 | 11.4 / 126 | 120.0 |
 | `817b1b6` | 38.9 / 73.6 / 104.2 | 10, 1 | 13.2 / 136 | 120.0 |
 | `08333b3`, on a busier host | 39.3 / 74.2 / 102.8 | 9, 0 | 18.9 / 214 | 120.0 |
 | `93492b1`, before `guards.md` and `the-tail-under-churn.md` | 41.7 / 84.1 / 120.0 | 12, 5 | 18.1 / 165 | 114.4 |
@@ -86,6 +87,6 @@ The fault files for the leader and the plane are in `examples/faults/`. The lead
 
 - The aims of 60 min with churn and 50 without, and of 24,000 jobs with churn. `the-tail-under-churn.md` has what was tried.
 - A simulated day in 5 min: it takes 6.1 to 6.8.
-- Urgent jobs at 0.75 of routine: 0.98 with churn, 0.94 without.
+- Urgent jobs at 0.75 of routine: 0.97 with churn, 0.94 without.
 - At most 1% refused on other maps: 0.9 to 1.6%. On such maps the hottest place gets more captures than its cameras can take.
 - On seed 1303, the 110 min with churn and 90 without: 112.8 and 90.6.

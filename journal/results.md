@@ -39,7 +39,8 @@ The reference day without faults, at `817b1b6`, on 32 cores that ran nothing els
 
 ## Simulated days
 
-At `5379c6f`, which has the same planner. Times are minutes. No job failed in any. Seeds 1302 and 1303 are other maps
+At `5379c6f`, before the step guard of 0.5 s and the last fixes. The guard costs about 0.6 min on paper, though the
+reference day gave the same p95 with it (see above). Times are minutes. No job failed in any. Seeds 1302 and 1303 are other maps
 of demand, from `overfly generate`, and were not used in tuning.
 
 | day | wait p50 / p95 / p99 | p95 by captures | urgent, routine p95 | refused, late | exposure p95 | TB |

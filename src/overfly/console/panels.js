@@ -18,6 +18,7 @@ const KINDS = {
   product_lost: ["Product lost", "bad"],
   archive_lost: ["Archive lost", "bad"],
   late: ["Delivered late", "bad"],
+  maybe_late: ["May be late", "dim"],
   given_up: ["Job given up", "bad"],
 };
 

@@ -115,14 +115,14 @@ class SiteCore(StationCore):
                 elif self.roll.leader in (None, self.host.name):
                     await self._campaign()
             except (Deposed, Unavailable):
-                self.roll.troubled_s[self.host.name] = self.host.now()
+                self.roll.first_tries.trouble(self.host.name)
                 if self._leader is not None:
                     self._leader.resign()
             asleep_s = self.host.now()
             await sleep(self.host, BEAT_WALL_S * self.host.speed)
             if self.host.now() - asleep_s > SILENT_WALL_S * self.host.speed:
                 # It is this site that was silent. Listen before blaming the leader.
-                self.roll.troubled_s[self.host.name] = self.host.now()
+                self.roll.first_tries.trouble(self.host.name)
                 await sleep(self.host, 2 * BEAT_WALL_S * self.host.speed)
 
     async def _campaign(self) -> None:
@@ -134,7 +134,7 @@ class SiteCore(StationCore):
         term = await self.host.records.commit({LEADER: seen}, {LEADER: self.host.name.encode()})
         if term is not None:
             if entry is not None:  # It may never have been silent, if only its porter was stuck.
-                self.roll.troubled_s[holder] = self.host.now()
+                self.roll.first_tries.trouble(holder)
             leader = Leader(
                 Office(self.host, self.fleet, self.roll, self._contacts, self.router, self.tell, term),
                 self.registry,

@@ -12,6 +12,7 @@ from overfly.ground.control.courier import Sent, orders_of
 from overfly.ground.control.news import News
 from overfly.ground.control.office import Office
 from overfly.ground.control.repair import GRACE_S, GivenUp, Repairer
+from overfly.ground.network.first_try import lateness
 from overfly.ground.network.notes import Ended, Landed, Resend
 from overfly.ground.records.schema import Live
 from overfly.model.future import Future
@@ -228,13 +229,10 @@ class Case:
 
     async def _end(self, record: JobRecord) -> None:
         now_s = self._host.now()
-        is_late = record.status == "delivered" and now_s > record.due_s - self.live.unseen_s
-        if is_late or record.status == "failed":
-            kind, troubled = "late" if is_late else "given_up", self._repairer.troubled(record, self.live)
-            if troubled:
-                record = replace(
-                    record, setback=self._repairer.log_failure(kind, sorted(troubled), record.key)
-                )
+        kind = lateness(now_s, record.due_s, self.live.unseen_s) if record.status == "delivered" else None
+        if (kind or record.status == "failed") and (troubled := self._repairer.troubled(record, self.live)):
+            setback = self._repairer.log_failure(kind or "given_up", sorted(troubled), record.key)
+            record = replace(record, setback=setback)
         record = replace(record, ended_s=now_s)
         await self._office.pen.end(
             self.live.story(record, self.news.runs(), self._office.fleet.settings.piece_mb)

@@ -169,9 +169,7 @@ class Leader:
         if isinstance(plan, Refusal):
             # A deposed leader's ledger is out of date, and the key may be in use by now.
             await office.pen.check()
-            if self._host.now() - received_s > SILENT_WALL_S * self._host.speed:
-                # Its client may have stopped listening and asked again, and still counts from this try.
-                office.roll.troubled_s[self._host.name] = self._host.now()
+            office.roll.first_tries.refused(received_s)
             self._host.log("refused", job=job.key, priority=job.priority, reason=plan.reason)
             return _refused(plan)
         record = JobRecord(
@@ -186,7 +184,8 @@ class Leader:
             submitted_s=received_s,
         )
         chapter = Chapter(plan.revision, self._host.now(), plan.delivery_s, "admitted")
-        live = Live(job, plan, frozenset(plan.nodes()), unseen_s=self._unseen_s(), chapters=(chapter,))
+        unseen_s = office.roll.first_tries.unseen_s()
+        live = Live(job, plan, frozenset(plan.nodes()), unseen_s=unseen_s, chapters=(chapter,))
         await office.pen.open(record, live)
         self._host.log("admitted", job=job.key, priority=job.priority, owner=who.name)
         case = self.cases[job.key] = Case(office, record, live)
@@ -199,12 +198,6 @@ class Leader:
             lambda from_s: PlanRequest(job, from_s, start_s, start_s + job.deadline_s, self.office.avoid())
         )
         return _refused(quote) if isinstance(quote, Refusal) else Answer(200, quote=quote)
-
-    def _unseen_s(self) -> float:
-        """A client's clock runs from its first try, which after trouble on the ground no site may have seen."""
-        now_s, roll = self._host.now(), self.office.roll
-        first_try_s = roll.unserved_since(now_s)
-        return now_s - first_try_s if roll.sites_troubled_since(first_try_s) else 0.0
 
     async def _cancel(self, key: str) -> Answer:
         if key not in self.cases:

@@ -76,5 +76,4 @@ class Office:
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Those of these nodes, and of the control sites, that something is known to have gone wrong with."""
         troubled = {node for node in nodes if self.health.troubled_since(node, time_s)}
-        troubled |= {node for node, at_s in self.roll.troubled_s.items() if node in nodes and at_s >= time_s}
-        return troubled | (self.cut_off() & nodes) | self.roll.sites_troubled_since(time_s)
+        return troubled | (self.cut_off() & nodes) | self.roll.first_tries.troubled_since(nodes, time_s)

@@ -7,6 +7,7 @@ import hashlib
 import math
 from itertools import takewhile
 
+from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.notes import Heartbeat
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
@@ -14,8 +15,6 @@ from overfly.model.ports import Host
 # These are times of computers and networks, so they are in seconds of wall time.
 BEAT_WALL_S = 0.25
 SILENT_WALL_S = 1.0
-CLIENT_RETRY_WALL_S = 20
-"""A client that got no answer has asked again, and at a site that works, within this time."""
 
 
 class Roll:
@@ -23,20 +22,15 @@ class Roll:
         self._host = host
         self._sites = fleet.sites
         self._depots = fleet.depots
-        self._unled_s = (-math.inf, -math.inf)
-        """The start and end of the latest spell in which no leader was heard for long enough to serve everyone."""
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
         """In the order of hearing, so that the silent come first."""
         self._boot_s: dict[str, float] = {}
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
-        self.led_s = -math.inf
+        self._led_s = -math.inf
         self._ticked_s = host.now()
         self._woke_s = -math.inf
-        self._top_speed = host.speed
-        """The clock may have been slowed since a client's first try, so wall time is counted back at this speed."""
-        self.troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
-        """When each station was last found to have been away."""
+        self.first_tries = FirstTries(host, fleet, self.hears)
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
@@ -46,30 +40,26 @@ class Roll:
         if was_silent:
             self.missed(beat.station)
         if beat.boot_s > self._boot_s.get(beat.station, 0):
-            self.troubled_s[beat.station] = now_s if beat.station in self._boot_s else beat.boot_s
+            self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.leader is None:
-                self._unled_s = self.unserved_since(max(0.0, self.led_s)), now_s
-            self.lead, self.led_s = beat, now_s
+                self.first_tries.unled(max(0.0, self._led_s))
+            self.lead, self._led_s = beat, now_s
 
     def missed(self, station: str) -> None:
         """It was silent. Either end may be the one that was cut off."""
-        self.troubled_s[station] = self.troubled_s[self._host.name] = self._host.now()
-
-    def unserved_since(self, time_s: float) -> float:
-        """How far back the first try may lie of a client that is still trying at this time."""
-        from_s, until_s = self._unled_s
-        earliest_s = time_s - CLIENT_RETRY_WALL_S * self._top_speed
-        return min(from_s, earliest_s) if until_s >= earliest_s else earliest_s
+        self.first_tries.trouble(station)
+        self.first_tries.trouble(self._host.name)
 
     def tick(self) -> None:
         """Called at every beat, so a long gap means that this station was frozen."""
         if not self._is_recent(self._ticked_s):
-            self._woke_s = self.troubled_s[self._host.name] = self._host.now()
+            self._woke_s = self._host.now()
+            self.first_tries.trouble(self._host.name)
         self._ticked_s = self._host.now()
-        self._top_speed = max(self._top_speed, self._host.speed)
+        self.first_tries.tick()
 
     @property
     def has_just_woken(self) -> bool:
@@ -86,7 +76,7 @@ class Roll:
 
     @property
     def leader(self) -> str | None:
-        return self.lead.station if self.lead and self._is_recent(self.led_s) else None
+        return self.lead.station if self.lead and self._is_recent(self._led_s) else None
 
     def roster(self) -> dict[str, float]:
         """The depots of products that are up, and when each started."""
@@ -107,11 +97,6 @@ class Roll:
     def sites_by_leisure(self) -> list[str]:
         """The control sites that are up, with the leader last."""
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
-
-    def sites_troubled_since(self, time_s: float) -> set[str]:
-        silent = {site for site in self._depots if not self.hears(site)}
-        troubled = {site for site in self._depots if self.troubled_s.get(site, -math.inf) >= time_s}
-        return troubled | silent | ({self._host.name} if silent else set())
 
     def _is_recent(self, time_s: float) -> bool:
         return self._host.now() - time_s < SILENT_WALL_S * self._host.speed

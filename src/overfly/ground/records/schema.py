@@ -47,7 +47,7 @@ class Live(Struct, frozen=True):
     reruns: int = 0
     """How many repairs have ordered a step again."""
     unseen_s: float = 0.0
-    """How long the client may have been trying before any site saw the job."""
+    """How long the client may have been trying before any site saw the job: see `network/first_try.py`."""
     chapters: tuple[Chapter, ...] = ()
     runs: tuple[Run, ...] = ()
     """What had been reported when this plan was made."""

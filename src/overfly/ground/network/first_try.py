@@ -1,0 +1,79 @@
+"""How long a client may have been trying before any site saw its job.
+
+Promise 5 counts a job from its client's first try. While all is well on the ground, that is the try that is admitted.
+After trouble it may have been lost, or answered 503, and the leader cannot know. So it assumes the earliest:
+
+- A client that got no answer has asked again, at a site that works, within `CLIENT_RETRY_WALL_S`.
+- While no site led, no try could succeed. So a span that reaches into such a spell reaches back to before it.
+- If no site or depot was in trouble in that span, no try was lost.
+
+The guess changes no deadline. It decides how far back blame may lie, and whether a delivery may have been late.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Literal
+
+from overfly.model.fleet import Fleet
+from overfly.model.ports import Host
+
+CLIENT_RETRY_WALL_S = 20
+CLIENT_LISTENS_WALL_S = 1.0
+"""After this long, a client may have stopped listening and asked again."""
+
+
+def lateness(delivered_s: float, due_s: float, unseen_s: float) -> Literal["late", "maybe_late"] | None:
+    """The kind of failure that a delivery is. `due_s` counts from the try that was admitted."""
+    if delivered_s > due_s:
+        return "late"
+    return "maybe_late" if delivered_s > due_s - unseen_s else None
+
+
+class FirstTries:
+    """What one station knows of trouble on the ground."""
+
+    def __init__(self, host: Host, fleet: Fleet, hears: Callable[[str], bool]) -> None:
+        self._host = host
+        self._depots = fleet.depots
+        self._hears = hears
+        self._troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
+        """When each station was last found to have been away."""
+        self._unled_s = (-math.inf, -math.inf)
+        """The start and end of the latest spell in which no leader was heard for long enough to serve everyone."""
+        self._top_speed = host.speed
+        """The clock may have been slowed since a client's first try, so wall time is counted back at this speed."""
+
+    def tick(self) -> None:
+        self._top_speed = max(self._top_speed, self._host.speed)
+
+    def trouble(self, station: str, at_s: float | None = None) -> None:
+        """It could not serve clients, until now or until that time."""
+        self._troubled_s[station] = self._host.now() if at_s is None else at_s
+
+    def unled(self, since_s: float) -> None:
+        """A leader is heard again."""
+        self._unled_s = self._earliest_s(since_s), self._host.now()
+
+    def refused(self, received_s: float) -> None:
+        """A refusal leaves no record, and a client that does not hear it still counts from this try."""
+        if self._host.now() - received_s > CLIENT_LISTENS_WALL_S * self._host.speed:
+            self.trouble(self._host.name)
+
+    def unseen_s(self) -> float:
+        """For a job that is admitted now."""
+        now_s = self._host.now()
+        first_try_s = self._earliest_s(now_s)
+        return now_s - first_try_s if self.troubled_since(frozenset(), first_try_s) else 0.0
+
+    def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
+        """Of these nodes and the depots. If a depot is silent, it may be this station that is cut off."""
+        troubled = {name for name, at_s in self._troubled_s.items() if at_s >= time_s}
+        silent = {site for site in self._depots if not self._hears(site)}
+        ours = {name for name in troubled if name in nodes or name in self._depots}
+        return ours | silent | ({self._host.name} if silent else set())
+
+    def _earliest_s(self, time_s: float) -> float:
+        """How far back the first try may lie of a client that is still trying at this time."""
+        from_s, until_s = self._unled_s
+        earliest_s = time_s - CLIENT_RETRY_WALL_S * self._top_speed
+        return min(from_s, earliest_s) if until_s >= earliest_s else earliest_s

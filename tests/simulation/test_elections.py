@@ -1,30 +1,129 @@
-"""A change of leader must settle, however long the new one needs to read the live jobs."""
+"""A change of leader must settle, however long the winner needs to read the live jobs, and whatever befalls it."""
 
 from pathlib import Path
 
 import pytest
 
-from overfly.ground import site
+from overfly.ground.control import leader as leading
 from overfly.ground.control.leader import Leader
-from overfly.model.ports import sleep
+from overfly.ground.records.schema import LEADER, LIVE
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.ports import Entry, sleep
+from overfly.simulation.records import SiteRecords
+from overfly.simulation.timeline import NOMINAL_SPEED
 from tests.simulation.stage import Stage, chain
 
+WALL_S = NOMINAL_SPEED
+"""One second of wall time."""
 
-def test_a_leader_that_is_slow_to_take_office_is_not_deposed_for_ever(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+
+def led(folder: Path) -> Stage:
+    stage = Stage(folder, chain(not_before_s=40_000))
+    stage.until("booked")
+    return stage
+
+
+def next_winner(stage: Stage) -> str:
+    term, end_s = stage.world.cluster.get(LEADER).revision, stage.now_s + 60 * WALL_S
+    while stage.world.cluster.get(LEADER).revision == term:
+        assert stage.now_s < end_s, "nobody has stood"
+        stage.run(1)
+    return stage.leader()
+
+
+def admits(stage: Stage) -> bool:
+    return stage.ask(stage.leader(), "submit", "b", chain("b")).code == 201
+
+
+@pytest.mark.parametrize("needs_wall_s", [6, 28, 60])
+def test_a_winner_that_is_slow_to_take_office_is_not_deposed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, needs_wall_s: float
 ) -> None:
-    stage = Stage(tmp_path, chain(not_before_s=40_000))
-    first = stage.until("booked")["node"]
-    speed, take_office = stage.world.timeline.speed, Leader.take_office
+    stage, take_office = led(tmp_path), Leader.take_office
 
     async def slowly(leader: Leader) -> None:
-        await sleep(leader._host, 3 * site.TAKE_OFFICE_WALL_S * speed)
+        await sleep(leader._host, needs_wall_s * WALL_S)
         await take_office(leader)
 
     monkeypatch.setattr(Leader, "take_office", slowly)
-    stage.strike("reboot", first, for_s=30_000)
-    stage.run(60 * speed)
-    elections = len(stage.all("elected"))
-    stage.run(30 * speed)
-    assert len(stage.all("elected")) == elections
-    assert stage.ask(stage.leader(), "submit", "b", chain("b")).code == 201
+    stage.strike("reboot", stage.leader(), for_s=30_000)
+    next_winner(stage)
+    term = stage.world.cluster.get(LEADER).revision
+    stage.run((needs_wall_s + 1) * WALL_S)
+    assert admits(stage)
+    stage.run(90 * WALL_S)
+    assert stage.world.cluster.get(LEADER).revision == stage.all("elected")[-1]["term"] == term
+
+
+@pytest.mark.parametrize(
+    ("mishap", "within_wall_s"), [("reboot", 1.5), ("pause", 1.5), ("isolate", 1.5), ("no records", 3.5)]
+)
+def test_a_winner_that_cannot_go_on_is_replaced_as_promptly_as_a_leader(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mishap: str, within_wall_s: float
+) -> None:
+    stage, take_office = led(tmp_path), Leader.take_office
+    cluster, answers = stage.world.cluster, stage.world.cluster.answers
+
+    async def after_many_reads(leader: Leader) -> None:
+        for _ in range(240):
+            await leader._host.records.get(LEADER)
+            await sleep(leader._host, WALL_S / 4)
+        await take_office(leader)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Leader, "take_office", after_many_reads)
+        stage.strike("reboot", stage.leader(), for_s=9000)
+        winner = next_winner(stage)
+        stage.run(WALL_S / 4)
+    if mishap == "isolate":
+        stage.isolate(winner, for_s=3000)
+    elif mishap == "no records":  # It is still heard, as when its porter is frozen.
+        end_s = stage.now_s + 3000
+        monkeypatch.setattr(cluster, "answers", lambda s: (s != winner or stage.now_s > end_s) and answers(s))
+    else:
+        stage.strike(mishap, winner, for_s=3000)
+    stage.run(within_wall_s * WALL_S)
+    successor = stage.leader()
+    assert successor != winner
+    assert admits(stage)
+    stage.run(90 * WALL_S)
+    assert stage.leader() == successor
+    assert [site for site in stage.world.fleet.sites if stage.world.machines[site].core.leads] == [successor]
+
+
+def test_a_site_that_can_win_but_never_read_the_jobs_lets_another_lead(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, scan, stuck = led(tmp_path), SiteRecords.scan, []
+
+    def scan_unless_stuck(records: SiteRecords, prefix: str, after: str, limit: int) -> Future[list[Entry]]:
+        machine = records._machine
+        if prefix == LIVE and not stuck:
+            stuck.append(machine.name)
+        if prefix != LIVE or machine.name not in stuck:
+            return scan(records, prefix, after, limit)
+        page: Future[list[Entry]] = Future()
+        machine.at(machine.now() + WALL_S, lambda: page.fail(Unavailable("too slow")))
+        return page
+
+    monkeypatch.setattr(SiteRecords, "scan", scan_unless_stuck)
+    stage.strike("reboot", stage.leader(), for_s=30_000)
+    stage.run(5 * WALL_S)
+    assert stuck and stage.leader() not in stuck
+    assert admits(stage)
+
+
+@pytest.mark.parametrize("per_read", [3, 4], ids=["last page full", "last page short"])
+def test_a_new_leader_admits_before_it_has_sent_all_orders_again_and_forgets_no_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, per_read: int
+) -> None:
+    monkeypatch.setattr(leading, "LIVE_PER_READ", per_read)
+    monkeypatch.setattr(leading, "CASES_PER_BREATH", 4)
+    monkeypatch.setattr(leading, "breathe", lambda host: sleep(host, 10 * WALL_S))
+    stage = Stage(tmp_path, *(chain(f"j{i}", not_before_s=3000) for i in range(7)), gap_s=30)
+    stage.strike("reboot", stage.until("booked", job="j5")["node"], for_s=900)
+    leader = stage.until("elected")["node"]
+    assert stage.keeps_every_promise().figures["delivered"] == 7
+    booked = [event["job"] for event in stage.all("booked", node=leader, revision=1)]
+    assert booked == ["j0", "j1", "j2", "j3", "j6", "j4", "j5"]

@@ -1,4 +1,18 @@
-"""A control site: a station that also answers clients, and leads when no other site does."""
+"""A control site: a station that also answers clients, and leads when no other site does.
+
+A compare-and-swap on the records decides who leads. The timing only makes clashes rare:
+
+- A site *claims* its term in every heartbeat, from winning it, through taking office, until it resigns.
+- Rivals wait for as long as they hear the claim. So a winner has all the time that it needs, and one that falls
+  silent is replaced just as a leader is.
+- A claim cannot outlast its use. A winner waits only for the records and a leader keeps checking them, and either
+  resigns at the first call that fails.
+- A winner that could not take office stands aside, or it would win again before its rivals had stopped waiting.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from overfly.ground.control.leader import Leader
 from overfly.ground.control.office import Office
@@ -33,8 +47,15 @@ from overfly.model.job import Answer
 from overfly.model.ports import SiteHost, sleep
 from overfly.orbits.contacts import ContactPlan
 
-TAKE_OFFICE_WALL_S, LONGEST_TAKE_OFFICE_WALL_S = 2.0, 32.0
-"""Taking office is slower the more jobs are live. So when terms follow fast, each winner gets twice as long."""
+FIRST_CLAIM_WALL_S = 2.0
+"""For a term that is in the records and has not been heard of: the line from its winner may have to be made again."""
+STAND_ASIDE_WALL_S = FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S
+
+
+class _Claim(NamedTuple):
+    term: int
+    at_s: float
+    good_for_wall_s: float
 
 
 class SiteCore(StationCore):
@@ -50,9 +71,10 @@ class SiteCore(StationCore):
         self.stocktaking = Stocktaking(host, fleet, self.roll, self.vault, self.archive, self._report)
         self._contacts = contacts
         self._leader: Leader | None = None
-        self._rival = (0, 0.0)
-        """The latest term seen in the records, and when it was first seen."""
-        self._take_office_wall_s = TAKE_OFFICE_WALL_S
+        self._taking_office = 0
+        """In which term, if it is."""
+        self._claims: dict[str, _Claim] = {}
+        """The latest of each site."""
 
     @property
     def leader(self) -> Leader | None:
@@ -78,6 +100,8 @@ class SiteCore(StationCore):
 
     def heed(self, note: Note) -> None:
         super().heed(note)
+        if isinstance(note, Heartbeat) and note.claim:
+            self._claims[note.station] = _Claim(note.claim, self.host.now(), SILENT_WALL_S)
         if isinstance(note, Admit) and self.calls.is_repeat(note.asker, note.ticket):
             return
         if isinstance(note, Lend):
@@ -90,10 +114,11 @@ class SiteCore(StationCore):
             self.tell(note.asker, Reply(note.ticket, UNSURE))
 
     def heartbeat(self) -> Heartbeat:
+        beat = super().heartbeat()
         if self.leader is None:
-            return super().heartbeat()
+            return replace(beat, claim=self._taking_office)
         office = self.leader.office
-        return Heartbeat(self.host.name, self.boot_s, self.linked_s, office.pen.term, office.health.down)
+        return replace(beat, term=office.pen.term, down=office.health.down, claim=office.pen.term)
 
     def _report(self, finding: Finding) -> None:
         self.host.log("failure", kind=finding.kind, about=finding.about, jobs=finding.jobs)
@@ -107,7 +132,7 @@ class SiteCore(StationCore):
         self.tell(hold.asker, Reply(hold.ticket, Answer(200)))
 
     async def _stand(self) -> None:
-        """Lead, or watch the leader. A compare-and-swap decides who does; the timing only makes clashes rare."""
+        """Lead, or watch whoever does."""
         while True:
             try:
                 if self.leader is not None:
@@ -129,28 +154,31 @@ class SiteCore(StationCore):
         entry = await self.host.records.get(LEADER)
         # The first term is the first site's to take, so that operators know where to look.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self.fleet.sites[0], 0)
-        if holder != self.host.name and not self._has_lapsed(seen):
+        if holder != self.host.name and not self._has_lapsed(holder, seen):
             return
         term = await self.host.records.commit({LEADER: seen}, {LEADER: self.host.name.encode()})
         if term is not None:
             if entry is not None:  # It may never have been silent, if only its porter was stuck.
                 self.roll.first_tries.trouble(holder)
-            leader = Leader(
-                Office(self.host, self.fleet, self.roll, self._contacts, self.router, self.tell, term),
-                self.registry,
-            )
-            await leader.take_office()
-            self._leader = leader
-            self.host.log("elected", term=term, jobs=len(leader.cases))
-            self._beat()
+            await self._take_office(term)
 
-    def _has_lapsed(self, term: int) -> bool:
-        """A leader that has been heard in this term is given up at once; one that is still taking office, later."""
-        if self.roll.lead is not None and self.roll.lead.term == term:
-            return self.roll.leader is None
-        if self._rival[0] != term:
-            is_in_a_row = self.host.now() - self._rival[1] < LONGEST_TAKE_OFFICE_WALL_S * self.host.speed
-            longer_wall_s = min(2 * self._take_office_wall_s, LONGEST_TAKE_OFFICE_WALL_S)
-            self._take_office_wall_s = longer_wall_s if self._rival[0] and is_in_a_row else TAKE_OFFICE_WALL_S
-            self._rival = term, self.host.now()
-        return self.host.now() - self._rival[1] > self._take_office_wall_s * self.host.speed
+    async def _take_office(self, term: int) -> None:
+        office = Office(self.host, self.fleet, self.roll, self._contacts, self.router, self.tell, term)
+        leader = Leader(office, self.registry)
+        self._taking_office = term
+        self._beat()
+        try:
+            await leader.take_office()
+        except Unavailable:
+            self._taking_office = 0
+            await sleep(self.host, STAND_ASIDE_WALL_S * self.host.speed)
+            raise
+        self._leader, self._taking_office = leader, 0
+        self.host.log("elected", term=term, jobs=len(leader.cases))
+        self._beat()
+
+    def _has_lapsed(self, holder: str, term: int) -> bool:
+        if holder not in self._claims or self._claims[holder].term != term:
+            self._claims[holder] = _Claim(term, self.host.now(), FIRST_CLAIM_WALL_S)
+        claim = self._claims[holder]
+        return self.host.now() - claim.at_s >= claim.good_for_wall_s * self.host.speed

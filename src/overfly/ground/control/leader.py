@@ -35,11 +35,14 @@ from overfly.model.job import Answer, Job, JobRecord
 from overfly.model.job_format import fingerprint
 from overfly.model.messages import Bulletin, Dispatch, Silence
 from overfly.model.plan import PlanRequest, Refusal
-from overfly.model.ports import sleep
+from overfly.model.ports import breathe, sleep
 from overfly.model.principal import Principal
 from overfly.model.story import Chapter
 
 LEAST_PROBE_GAP_S = 300
+LIVE_PER_READ = 250
+"""Each read is two round trips between sites. These are about 2 MB, which must come within the records' time limit."""
+CASES_PER_BREATH = 4
 
 
 def answer_repeat(record: JobRecord, job: Job, who: Principal) -> Answer:
@@ -74,19 +77,31 @@ class Leader:
         self._secretary = Secretary(office, self._outage_planned)
 
     async def take_office(self) -> None:
-        """Rebuild every booking before planning anything, so nothing can be booked twice."""
-        lives = [decode_live(entry.value) async for entry in read_all(self._host.records, LIVE)]
+        """Rebuild every booking before planning anything, so nothing can be booked twice.
+
+        It waits for nothing but the records, so it either gets on or raises `Unavailable`. Rivals count on that.
+        """
+        lives = []
+        async for entry in read_all(self._host.records, LIVE, LIVE_PER_READ):
+            lives.append(decode_live(entry.value))
+            self.office.booker.book(lives[-1].plan)
         records = await self._registry.records([live.job.key for live in lives])
         for outage in await read_outages(self._host.records):
             self.office.outages.add(outage)
         self.office.since_s = self._host.now()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
-            self.office.booker.book(live.plan)
             self.cases[record.key] = Case(self.office, record, live)
-        for case in list(self.cases.values()):
-            self._follow(case, inherited=True)
+        self._start(self._inherit)
         self._start(self._watch)
+
+    async def _inherit(self) -> None:
+        """Sending every order again takes long, and neither heartbeats nor new jobs should wait for it."""
+        for number, case in enumerate(list(self.cases.values()), 1):
+            if self.office.in_term:
+                self._follow(case, inherited=True)
+            if number % CASES_PER_BREATH == 0:
+                await breathe(self._host)
 
     def resign(self) -> None:
         self.office.in_term = False

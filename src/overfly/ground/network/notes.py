@@ -25,6 +25,8 @@ class Heartbeat(_Note, frozen=True):
     """Not 0 if the sender leads."""
     down: dict[str, float] = {}
     """The nodes that the leader holds to be down, and since when, so that its successor need not start blind."""
+    claim: int = 0
+    """The term that the sender has won and not given up. Until `term` says the same, it is taking office."""
 
 
 class Uplink(_Note, frozen=True):

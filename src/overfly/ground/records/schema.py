@@ -82,11 +82,14 @@ def unpack(story: bytes) -> Story:
     return msgpack.decode(zlib.decompress(story), type=Story)
 
 
-async def read_all(records: Records, prefix: str) -> AsyncIterator[Entry]:
+async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:
     after = ""
-    while page := await records.scan(prefix, after, 100):
+    while True:
+        page = await records.scan(prefix, after, per_page)
         for entry in page:
             yield entry
+        if len(page) < per_page:
+            return
         after = page[-1].key
 
 

@@ -8,7 +8,7 @@ from overfly.dtn.store import cut
 from overfly.ground.network.notes import Forward
 from overfly.model.plan import Output
 from overfly.satellite.core import SatelliteCore
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import STEP_S, Stage, chain
 
 STALL_S = 300
 
@@ -25,6 +25,20 @@ def test_a_capture_is_dated_by_the_reading_that_found_it_within_its_look(
     monkeypatch.setattr(SatelliteCore, "made", made_after_a_stall)
     captured = stage.until("captured")
     assert captured["t"] <= stage.plan("a").tasks[0].target.until_s
+
+
+def test_a_capture_that_a_slow_host_spoils_is_an_overrun_and_costs_only_time(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
+    stage.until("booked")
+    capture = stage.plan("a").tasks[0]
+    stage.run(capture.end_s - stage.now_s - STEP_S)
+    stage.world.timeline.now_s = capture.target.until_s + 1  # The timer for its end fires only now.
+    failure = stage.until("failure", node=capture.node, step="cap")
+    assert (failure["kind"], failure["about"], failure["jobs"]) == ("overrun", [capture.node], ["a"])
+    outcome = stage.judge()
+    assert [problem for problem in outcome.problems if not problem.startswith("calm:")] == []
+    assert stage.record("a").delivery.attempts["cap"] > 1
+    assert outcome.figures["late_through_overrun"] == 1
 
 
 def test_a_depot_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path) -> None:

@@ -1,5 +1,7 @@
 """When the ground takes a satellite to be down, by example."""
 
+import pytest
+
 from overfly.ground.control.health import LONE_WITNESS_SILENCES, NOTICE_S, Health
 from overfly.model.messages import Silence
 
@@ -17,6 +19,17 @@ def test_one_witness_accuses_and_two_agree_that_it_is_down() -> None:
     assert "x" in health.accused and not health.down
     assert health.accuse("second", Silence("x", at_s=160))
     assert health.down == {"x": 100 - NOTICE_S}
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["in-order", "overtaken"])
+@pytest.mark.parametrize(("later_s", "is_down"), [(5, True), (60, False)])
+def test_two_cut_windows_agree_only_if_they_were_cut_at_once(order: int, later_s: int, is_down: bool) -> None:
+    health = Health({})
+    cuts = [("first", Silence("x", 100, cut_until_s=500)), ("second", Silence("x", 100 + later_s, 500))]
+    assert [health.accuse(*cut) for cut in cuts[::order]] == [False, is_down]
+    assert "x" in health.accused
+    health.accuse("third", Silence("x", at_s=200))  # Its window never opened.
+    assert "x" in health.down
 
 
 def test_a_lone_witness_is_believed_in_the_end() -> None:

@@ -2,8 +2,11 @@
 
 Nothing in orbit sends heartbeats. A node is *accused* when a contact with it carries nothing, but that may be the
 witness's own fault, or just a missed window. It is *down* once two witnesses agree. Any later word from the node
-itself clears it. But a window that was cut stays dead, and planners know nodes and not windows: so a satellite at
-one end of it is kept out of new plans until it would have closed.
+itself clears it.
+
+An outage cuts all of a node's windows at once. So one that is cut well after a silence shows that the node outlived
+that silence, and the two do not add up. A window that was cut stays dead, and planners know nodes and not windows: so
+a satellite at one end of it is kept out of new plans until it would have closed.
 """
 
 import copy
@@ -15,6 +18,7 @@ from overfly.model.messages import Silence
 
 NOTICE_S = 20
 """A witness needs up to this long to notice silence."""
+AT_ONCE_S = 2 * NOTICE_S
 LONE_WITNESS_SILENCES = 3
 """In a sparse fleet there may be only one witness."""
 OUTAGES_KEPT = 8
@@ -29,6 +33,8 @@ class Outage(NamedTuple):
 class _Node:
     boot_s: float = 0.0
     heard_s: float = -math.inf
+    linked_s: float = -math.inf
+    """It had a window up then, which has been cut since."""
     troubled_s: float = -math.inf
     accusations: list[tuple[str, float]] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
@@ -55,7 +61,9 @@ class Health:
             or self.was_out(witness, silence.at_s, silence.at_s)
         ):
             return False
-        node.accusations.append((witness, silence.at_s))
+        if silence.cut_until_s:
+            node.linked_s = max(node.linked_s, min(silence.at_s, silence.cut_until_s) - AT_ONCE_S)
+        node.accusations = [a for a in (*node.accusations, (witness, silence.at_s)) if a[1] > node.linked_s]
         self.accused[silence.peer] = None
         if len({name for name, _ in node.accusations}) < 2 and len(node.accusations) < LONE_WITNESS_SILENCES:
             return False

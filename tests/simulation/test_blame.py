@@ -51,15 +51,20 @@ def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
 
 
-def test_a_missed_look_does_not_name_the_way_of_a_later_order(tmp_path: Path) -> None:
+def test_a_missed_look_names_the_way_of_its_own_order_and_not_of_a_later_one(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
-    case = leader_of(stage).cases["a"]
-    capture = case.live.plan.tasks[0]
-    case.live = replace(case.live, plan=replace(case.live.plan, revision=2))
+    case, plan = leader_of(stage).cases["a"], stage.plan("a")
+    capture = plan.tasks[0]
+    way = plan.orders[capture.node]
+    router = stage.world.machines[way.station].core.router
+    later = router.to_satellite(capture.node, stage.now_s, avoid={way.station})
+    case.live = replace(case.live, plan=replace(plan, revision=2, orders={capture.node: later}))
+    case._issue()
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
     leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
-    assert stage.until("replanned")["about"] == [capture.node]
+    assert later.station != way.station
+    assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
 
 
 def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: Path) -> None:

@@ -123,7 +123,7 @@ class Belief:
             restarted = self._health.boot_s(node) > task.issued_s
             if output in self._news.dropped or restarted or self._health.down.get(node, math.inf) < end_s:
                 self.blamed.add(node)
-                way = self._plan.orders.get(node) if output.attempt == self._plan.revision else None
+                way = self._news.ways.get(output.attempt, {}).get(node)
                 if way and output in self._news.dropped and not restarted:
                     # The order may have come late.
                     self.blamed.update((way.station, *(hop.to for hop in way.route)))

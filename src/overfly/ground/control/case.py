@@ -168,6 +168,7 @@ class Case:
             expected_s=plan.delivery_s,
         )
         self._office.booker.issued(plan)
+        self.news.ways[plan.revision] = plan.orders
         expires_s = self.record.due_s + EXPIRY_S
         blamed = {node: chapter.at_s for chapter in self.live.chapters for node in chapter.about}
         nothing = Order(job.key, plan.revision, (), (), {}, job.product, expires_s, blamed)

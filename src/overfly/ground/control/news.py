@@ -7,7 +7,7 @@ from typing import NamedTuple
 from overfly.ground.network.notes import Landed
 from overfly.model.job import Delivery
 from overfly.model.messages import Bulletin, Detour, DetourKey, Report, Run
-from overfly.model.plan import Output
+from overfly.model.plan import OrderRoute, Output
 
 
 class Heard(NamedTuple):
@@ -31,6 +31,8 @@ class News:
     """The ends of every contact that a piece has missed. One miss leads to others, and it is the first that tells."""
     errors: dict[Output, str] = field(default_factory=dict)
     landed: dict[str, Landed] = field(default_factory=dict)
+    ways: dict[int, dict[str, OrderRoute]] = field(default_factory=dict)
+    """How the orders of each revision went. Word of a missed look can come after the next revision."""
 
     def take(self, bulletin: Bulletin, report: Report) -> bool:
         """False if a later report has overtaken this one."""

@@ -34,6 +34,7 @@ FOUND = {
     "a repair waited hours for a detour that was lost": 23948,
     "a product was accepted on the word of a depot that was known to be down": 26034,
     "the nemesis erased a second of three sites before the first had caught up": 6510,
+    "a letter went back and forth between two dead windows, and its repeats multiplied": 504875,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""
 

@@ -1,6 +1,7 @@
 """Forwards letters along their routes, and finds new routes for those that miss a contact.
 
-There is no custody here: a relay that dies loses its letters, and the ends ask again.
+There is no custody here: a relay that dies loses its letters, and the ends ask again. A letter carries each
+peer that it has missed, or two relays would go on sending it towards each other's dead windows.
 """
 
 from collections.abc import Callable, Iterable
@@ -16,7 +17,8 @@ PATIENCE_S = 1200
 """A letter is dropped once it is this much later than its first route would have brought it."""
 
 MOST_WAITING = 2000
-MOST_AVOIDED = 6
+MOST_REROUTES = 30
+"""With no way round what it has missed, a letter can still go in a circle."""
 
 
 def address(source: str, destination: str, body: bytes, route: Route) -> Letter:
@@ -62,11 +64,9 @@ class Post:
 
     def _reroute(self, letter: Letter) -> None:
         now_s = self._host.now()
-        if now_s > letter.expires_s:
+        if now_s > letter.expires_s or len(letter.avoid) >= MOST_REROUTES:
             return
-        avoid = letter.avoid
-        if letter.route and letter.route[0].to in self._links.silent_s:
-            avoid = (*avoid, letter.route[0].to)[-MOST_AVOIDED:]
+        avoid = (*letter.avoid, *(hop.to for hop in letter.route[:1]))
         route = self._links.find(letter.destination, now_s, 0.0, avoid)
         if route is not None:
             self.forward(replace(letter, route=route, avoid=avoid))

@@ -164,7 +164,7 @@ def _memory(machine: Machine) -> dict[str, object]:
     memory["mentions"] = core._mentioned_s
     if isinstance(core, SiteCore) and core.leader:
         books = core.leader.office.booker._ledger.books
-        memory["admissions"] = core.leader._admitting
+        memory["admissions"] = core.leader._submissions._latest
         memory["bookings"] = ["in the ledger"] * bool(books.busy.any() or books.level.any())
     return memory
 

@@ -23,9 +23,6 @@ GUARDED_SPEED = 120
 REPEAT_S = 600
 """A node names the same job in an overrun at most this often."""
 
-BACKLOG_S = 120
-"""A shorter wait follows the loss of any busy node, and matters little beside a job's hour."""
-
 ROUND_WALL_S = 0.5
 ROUNDS = 10
 MANY_SHARE = 0.1

@@ -1,6 +1,7 @@
-"""Planner workers that take a fixed time, so that one seed gives one result on any computer."""
+"""Planner workers that take a modelled time, so that one seed gives one result on any computer."""
 
-from overfly.ground.control.booking import workers_wanted
+from overfly.ground.control.booking import BACKLOG_S, workers_wanted
+from overfly.ground.site import SiteCore
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.plan import Plan, PlanRequest, Refusal
@@ -37,5 +38,12 @@ class TimedPlanners:
                 self._plan_ms.append(result.cpu_ms)
             future.resolve(result.answer)
 
-        self._machine.at(self._machine.now() + PLANNING_S, answer)
+        self._machine.at(self._machine.now() + PLANNING_S * self._pace(), answer)
         return future
+
+    def _pace(self) -> float:
+        """A real run slows its clock while the planners are behind, so that a plan takes less mission time."""
+        site = self._machine.core
+        leader = site.leader if isinstance(site, SiteCore) else None
+        backlog_s = leader.office.booker.backlog_s if leader else 0
+        return (BACKLOG_S / max(BACKLOG_S, backlog_s)) ** 2

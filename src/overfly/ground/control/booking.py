@@ -22,8 +22,12 @@ from overfly.planning.ledger import Ledger
 from overfly.planning.load import load_of
 
 REPAIR, URGENT, ROUTINE, QUOTE = range(4)
-_HANDICAP_WALL_S = (0.0, 0.25, 1.0, 3.0)
+_HANDICAP_WALL_S = (0.0, 5.0, 5.75, 8.0)
 """By rank. Repairs and urgent jobs pass others in the queue, but only so far, so that none can starve."""
+BACKLOG_S = 120
+"""A shorter wait for a planner follows the loss of any busy node. A longer one slows the clock, where that can be done."""
+SWAMPED_S, SWAMPED_WALL_S = 900, 10
+"""With a wait longer than both, new jobs are refused at once, and urgent ones at twice that. Bursts are over sooner."""
 LEAST_AT_ONCE = 4
 """With fewer workers than this, a request waits at them for less than it takes to go stale."""
 SATELLITES_PER_WORKER = 150
@@ -91,6 +95,8 @@ class Booker:
         self, rank: int, request: Callable[[float], PlanRequest], by_s: float = math.inf
     ) -> Plan | Refusal:
         """A plan that is now booked, in place of the one it repairs. `request` is given the time to plan from."""
+        if rank in (URGENT, ROUTINE) and self._is_swamped(rank):
+            return Refusal("ground control has more jobs than it can plan; submit it again in a few minutes")
         await self._take_turn(rank)
         try:
             shunned: set[str] = set()
@@ -165,6 +171,10 @@ class Booker:
     def _took(self, seconds: float) -> None:
         if seconds > self._lead_s():
             self._slowest = seconds, self._host.now()
+
+    def _is_swamped(self, rank: int) -> bool:
+        limit_s = max(SWAMPED_S, SWAMPED_WALL_S * self._host.speed)
+        return self.backlog_s > (2 * limit_s if rank == URGENT else limit_s)
 
     def _take_turn(self, rank: int) -> Future[None]:
         turn: Future[None] = Future()

@@ -8,6 +8,7 @@ from overfly.ground.control.case import Case
 from overfly.ground.control.office import Office
 from overfly.ground.control.outages import read_outages
 from overfly.ground.control.secretary import Secretary
+from overfly.ground.control.submissions import Submissions
 from overfly.ground.network.notes import (
     Admit,
     Announce,
@@ -30,7 +31,7 @@ from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LIVE, Deposed, Live, decode_live, encode, read_all
 from overfly.model.errors import Unavailable
-from overfly.model.future import Future, spawn
+from overfly.model.future import spawn
 from overfly.model.job import Answer, Job, JobRecord
 from overfly.model.job_format import fingerprint
 from overfly.model.messages import Bulletin, Dispatch, Silence
@@ -71,7 +72,7 @@ class Leader:
         self.office = office
         self._host = office.host
         self.cases: dict[str, Case] = {}
-        self._admitting: dict[str, Future[None]] = {}
+        self._submissions = Submissions(office.host, office.pen, self._admit)
         self._probe_due_s: dict[str, float] = {}
         self._cut_off: set[str] = set()
         self._secretary = Secretary(office, self._outage_planned)
@@ -123,7 +124,7 @@ class Leader:
             case Landed():
                 self._landed(note)
             case Admit():
-                self._reply(note, lambda: self._admit(note.job, note.received_s, note.who))
+                self._reply(note, lambda: self._submissions.answer(note.job, note.received_s, note.who))
             case DryRun():
                 self._reply(note, lambda: self._quote(note.job, note.received_s))
             case Cancel():
@@ -163,15 +164,8 @@ class Leader:
     # Clients
 
     async def _admit(self, job: Job, received_s: float, who: Principal) -> Answer:
-        while job.key in self._admitting:
-            await self._admitting[job.key]
-        done = self._admitting[job.key] = Future()
-        try:
-            record = await self._registry.record(job.key)
-            return answer_repeat(record, job, who) if record else await self._admit_new(job, received_s, who)
-        finally:
-            del self._admitting[job.key]
-            self._host.at(self._host.now(), lambda: done.resolve(None))
+        record = await self._registry.record(job.key)
+        return answer_repeat(record, job, who) if record else await self._admit_new(job, received_s, who)
 
     async def _admit_new(self, job: Job, received_s: float, who: Principal) -> Answer:
         office = self.office

@@ -12,7 +12,7 @@ from typing import Any
 
 import uvloop
 
-from overfly.ground.control.booking import workers_wanted
+from overfly.ground.control.booking import BACKLOG_S, workers_wanted
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
@@ -30,7 +30,7 @@ from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost, crash_on_loop_errors
-from overfly.runtime.overrun import BACKLOG_S, ROUND_WALL_S, OverrunWatch
+from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
 from overfly.runtime.security.tokens import Tokens
 from overfly.runtime.vitals import Vital, Vitals
 from overfly.satellite.core import SatelliteCore

@@ -1,0 +1,63 @@
+"""The planners cannot keep up, so that a site stops waiting for the leader and its client must ask again."""
+
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.control.booking import BACKLOG_S, SWAMPED_WALL_S
+from overfly.ground.desk import LEADER_WALL_S
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.simulation import planners
+from overfly.simulation.planners import TimedPlanners
+from tests.simulation.stage import SUBMITTED_S, Stage, chain
+
+Patch = pytest.MonkeyPatch
+
+
+def flood(folder: Path, patch: Patch) -> Stage:
+    """Jobs come six times as fast as they can be planned. Every tenth is urgent."""
+    patch.setattr(planners, "PLANNING_S", 240)
+    priorities = ("routine" if i % 10 else "urgent" for i in range(300))
+    jobs = (chain(f"j{i}", deadline_s=9000, priority=priority) for i, priority in enumerate(priorities))
+    return Stage(folder, *jobs, gap_s=10)
+
+
+def test_each_job_of_a_flood_is_answered_and_none_is_late(tmp_path: Path, monkeypatch: Patch) -> None:
+    monkeypatch.setattr(TimedPlanners, "_pace", lambda _: 1)
+    stage = flood(tmp_path, monkeypatch)
+    figures = stage.keeps_every_promise().figures
+    assert figures["admitted"] + figures["refused"] == 300
+    assert figures["delivered"] == figures["admitted"] > 10
+    assert figures["late"] == 0
+    turned_away = Counter(e["priority"] for e in stage.all("refused") if "more jobs than" in e["reason"])
+    assert turned_away["routine"] > 100
+    assert turned_away["urgent"] < turned_away["routine"] / 20
+
+
+def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, monkeypatch: Patch) -> None:
+    stage = flood(tmp_path, monkeypatch)
+    stage.run(SUBMITTED_S + 3000)
+    backlog_s = stage.world.machines[stage.leader()].core.leader.office.booker.backlog_s
+    assert BACKLOG_S < backlog_s < SWAMPED_WALL_S * stage.world.timeline.speed
+    assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
+
+
+def test_a_client_that_asks_again_hears_the_refusal_of_its_first_try(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=1))
+    monkeypatch.setattr(planners, "PLANNING_S", 2.5 * LEADER_WALL_S * stage.world.timeline.speed)
+    assert stage.keeps_every_promise().figures["refused"] == 1
+    assert len(stage.all("refused")) == 1
+
+
+def test_a_job_starts_at_its_first_try_though_that_got_no_answer(tmp_path: Path, monkeypatch: Patch) -> None:
+    stage, lost = Stage(tmp_path, chain()), Future[None]()
+    with monkeypatch.context() as patch:
+        patch.setattr(TimedPlanners, "plan", lambda *_: lost)
+        stage.run(SUBMITTED_S + 1000)
+    lost.fail(Unavailable("the planner worker died"))
+    stage.until("booked")
+    assert stage.record("a").start_s == pytest.approx(SUBMITTED_S, abs=5)

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.plan import Plan, PlanRequest, Refusal, Task
+from overfly.planning.timeline import BIN_S
 from tests.fleets import small
 from tests.planning.desk import HOUR_S, Desk, small_with, tiled
 
@@ -35,6 +36,25 @@ def test_what_a_repair_keeps_is_still_closed_to_other_jobs() -> None:
     for i in range(8):
         desk.submit(tiled(f"j{i}", 8), 600)
     desk.validator.check_shares()
+
+
+def test_repairs_book_room_for_each_copy_once() -> None:
+    desk = Desk()
+    plan = desk.admit(JOB)
+    stores = desk.ledger.books.level[: len(small().satellites)]
+    first = int(stores.sum())
+    for now_s in range(1, 5):
+        plan = desk.mend(JOB, plan, set(), now_s)
+    assert stores.sum() == pytest.approx(first, rel=0.15)
+
+
+def test_a_repair_keeps_the_room_that_its_relays_need() -> None:
+    desk = Desk()
+    plan = desk.mend(JOB, desk.admit(JOB), set(), 1)
+    relayed = [hop for shipment in plan.shipments for hop in shipment.route[:-1]]
+    assert relayed
+    for hop in relayed:
+        assert desk.ledger.books.level[small().index[hop.to], int(hop.end_s) // BIN_S] > 0
 
 
 def test_a_lost_shipment_is_sent_again_and_no_step_runs_twice() -> None:

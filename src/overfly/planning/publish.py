@@ -44,7 +44,7 @@ def publish(draft: Draft, delivery_s: int, protected: set[str], remains: Remains
         orders=orders,
         protected=tuple(task.output for step, task in tasks.items() if step in protected),
         delivery_s=float(delivery_s),
-        bookings=encode(_bookings(draft)),
+        bookings=encode(_bookings(draft, shipments, remains)),
         copies=tuple(remains.copies()) if remains else (),
     )
 
@@ -144,9 +144,12 @@ def _book_order(draft: Draft, order: OrderRoute, size_bytes: int) -> bool:
     return True
 
 
-def _bookings(draft: Draft) -> Rows:
+def _bookings(draft: Draft, shipments: list[Shipment], remains: Remains | None) -> Rows:
     """The journal, with each store held no longer than is now known to be needed."""
     rows = draft.books.journal[: draft.books.length[0]].copy()
+    if remains:
+        taken_over = remains.bookings(draft.hold_until_s, shipments)
+        rows[: len(taken_over)] = taken_over
     rows[np.flatnonzero(rows[:, FLAGS] & TO_THE_END), END] = draft.hold_until_s
     shape = draft.shape
     for run in draft.runs:

@@ -8,16 +8,21 @@
 """
 
 import math
+from collections import Counter
+from collections.abc import Iterable
+from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from overfly.model.fleet import GROUND
 from overfly.model.job import CAPTURE
-from overfly.model.plan import Copy, Progress, Shipment
+from overfly.model.plan import Copy, Output, Progress, Shipment
 from overfly.planning.ledger import decode
 from overfly.planning.search import RELEASE_S
 from overfly.planning.situation import Situation
-from overfly.planning.timeline import END, FLAGS, PARTS, START, SUNK, TO_THE_END, WHERE, Rows
+from overfly.planning.timeline import END, FLAGS, NEVER, PARTS, START, SUNK, TO_THE_END, WHERE, Rows
 from overfly.planning.work import Holders, Shape, Work
 
 
@@ -61,19 +66,13 @@ class Remains:
             old_nodes={step: index[self.tasks[step].node] for step in self.resumable},
         )
 
-    def bookings(self, hold_until_s: int) -> Rows:
-        """All that the new plan takes over. It fits wherever the old plan did."""
-        situation = self._situation
-        old = decode(self.plan.bookings)
-        old = old[(old[:, END] > situation.now_s) & (old[:, FLAGS] & TO_THE_END == 0)]
-        lanes, pools = old[old[:, PARTS] == 0], old[old[:, PARTS] > 0]
-        pools[:, FLAGS] = SUNK
-        satellites = lanes[:, WHERE] // situation.ledger.lanes_each
-        slots = self._standing_slots()
-        standing = [slot in slots for slot in zip(satellites.tolist(), lanes[:, START].tolist(), strict=True)]
-        kept = np.array(standing, np.bool_) | (lanes[:, START] < situation.ordered_s[satellites])
-        stores = np.array(self._stores(hold_until_s), np.int32).reshape(-1, 5)
-        return np.concatenate((lanes[kept], pools, stores))
+    def bookings(self, hold_until_s: int, shipments: Iterable[Shipment] = ()) -> Rows:
+        """All that the new plan takes over. It fits wherever the old plan did.
+
+        The new plan's `shipments` change only when some of these rows end.
+        """
+        stores = self._stores(hold_until_s, [*self.shipments, *shipments])
+        return np.concatenate((self._kept, np.array(stores, np.int32).reshape(-1, 5)))
 
     def copies(self) -> list[Copy]:
         """Those that stand, and that no task or shipment of the new plan accounts for."""
@@ -139,41 +138,73 @@ class Remains:
                     unsettled.add(step.id)
         return needed
 
-    def _standing_slots(self) -> set[tuple[int, int]]:
-        """The satellite and start of every task and hop that may still take place as it was booked."""
-        index = self._situation.fleet.index
+    @cached_property
+    def _kept(self) -> Rows:
+        """The old rows that are still needed. Room for copies at rest is not among them: `_stores` books it anew."""
+        situation = self._situation
+        old = decode(self.plan.bookings)
+        old = old[(old[:, END] > situation.now_s) & (old[:, FLAGS] & TO_THE_END == 0)]
+        lanes, pools = old[old[:, PARTS] == 0], old[old[:, PARTS] > 0]
+        pools[:, FLAGS] = SUNK
+        index, satellites = situation.fleet.index, lanes[:, WHERE] // situation.ledger.lanes_each
         standing = (task for step, task in self.tasks.items() if step in self._progress.sound - self.again)
         slots = {(index[task.node], int(task.start_s)) for task in standing}
+        relayed = set()
         for shipment in (*self.shipments, *filter(self._departs, self.plan.shipments)):
             senders = (shipment.source, *(hop.to for hop in shipment.route[:-1]))
             slots.update((index[s], int(hop.start_s)) for s, hop in zip(senders, shipment.route, strict=True))
-        return slots
-
-    def _stores(self, hold_until_s: int) -> list[tuple[int, int, int, int, int]]:
-        """A booking for each copy: to the job's end, or until its maker may free it."""
-        situation, shape = self._situation, self._shape
-        sizes_mb: dict[tuple[int, int], float] = {}
-        for step, pieces in self._held.items():
-            until_s = self._freed_s(step) or hold_until_s
-            for node in (node for holders in pieces for node in holders if node != situation.ground):
-                sizes_mb[node, until_s] = sizes_mb.get((node, until_s), 0) + shape.size_mb[step] / len(pieces)
-        return [
+            relayed.update((index[a.to], int(b.end_s) + RELEASE_S) for a, b in pairwise(shipment.route))
+        given_up = (self.tasks[step] for step in self.again if self.tasks[step].op == CAPTURE)
+        shots = {(index[task.node], int(task.start_s)) for task in given_up}
+        taken_anyway = {(node, start_s) for node, start_s in shots if start_s < situation.ordered_s[node]}
+        is_too_soon = lanes[:, START] < situation.ordered_s[satellites]
+        is_for_orders = pools[:, WHERE] >= situation.ledger.outbox(0)
+        holds_data = _among(relayed, pools[:, WHERE], pools[:, END]) | _among(
+            taken_anyway, pools[:, WHERE], pools[:, START]
+        )
+        return np.concatenate(
             (
-                node,
-                situation.now_s,
-                until_s,
-                situation.parts(mb),
-                SUNK | TO_THE_END * (until_s == hold_until_s),
+                lanes[_among(slots, satellites, lanes[:, START]) | is_too_soon],
+                pools[is_for_orders | holds_data],
             )
-            for (node, until_s), mb in sizes_mb.items()
-        ]
+        )
 
-    def _freed_s(self, step: str) -> int | None:
-        """When a strand's working output goes, if its exports are sure to be saved."""
+    def _stores(self, hold_until_s: int, shipments: list[Shipment]) -> list[tuple[int, int, int, int, int]]:
+        """A booking for each copy, from when it or its strand is begun: to the job's end, or until it may be freed."""
+        situation, shape = self._situation, self._shape
+        left_s: dict[tuple[Output, int], int] = {}
+        for shipment in sorted(shipments, key=lambda shipment: -shipment.route[0].end_s):
+            left_s.update(
+                ((shipment.output, piece), int(shipment.route[0].end_s)) for piece in shipment.pieces
+            )
+        rows = []
+        for step, pieces in self._held.items():
+            first = self.tasks[shape.strand_of.get(step) or step]
+            ready_s = min((time_s for holders in pieces for time_s in holders.values()), default=0)
+            from_s = max(situation.now_s, min(int(first.start_s), ready_s))
+            freed_s = self._freed_s(step, left_s)
+            until_s, flags = (
+                (max(freed_s, from_s + 1), SUNK) if freed_s else (hold_until_s, SUNK | TO_THE_END)
+            )
+            counts = Counter(node for holders in pieces for node in holders if node != situation.ground)
+            for node, count in counts.items():
+                parts = situation.parts(count * shape.size_mb[step] / len(pieces))
+                rows.append((node, min(from_s, until_s - 1), until_s, parts, flags))
+        return rows
+
+    def _freed_s(self, step: str, left_s: dict[tuple[Output, int], int]) -> int | None:
+        """When a strand's working output goes, if its exports are sure to be saved. `left_s` has their first hops."""
         strand = self._shape.strands.get(self._shape.strand_of.get(step, ""))
         if strand is None or step in strand.exports or self.again.intersection(strand.exports):
             return None
-        pieces = [sorted(holders.values()) for export in strand.exports for holders in self._held[export]]
-        if len(set().union(*self._held[step])) > 1 or any(len(times_s) < 2 for times_s in pieces):
-            return None
-        return max(self._situation.now_s, *(times_s[1] for times_s in pieces)) + RELEASE_S
+        saved_s = self._situation.now_s
+        for export in strand.exports:
+            for piece, holders in enumerate(self._held[export]):
+                second_s = sorted([*holders.values(), NEVER, NEVER])[1]
+                saved_s = max(saved_s, min(second_s, left_s.get((self.tasks[export].output, piece), NEVER)))
+        is_at_its_maker_only = len(set().union(*self._held[step])) <= 1
+        return saved_s + RELEASE_S if saved_s < NEVER and is_at_its_maker_only else None
+
+
+def _among(pairs: set[tuple[int, int]], nodes: Rows, times_s: Rows) -> NDArray[np.bool_]:
+    return np.array([pair in pairs for pair in zip(nodes.tolist(), times_s.tolist(), strict=True)], np.bool_)

@@ -25,9 +25,9 @@ REPAIR, URGENT, ROUTINE, QUOTE = range(4)
 _HANDICAP_WALL_S = (0.0, 5.0, 5.75, 8.0)
 """By rank. Repairs and urgent jobs pass others in the queue, but only so far, so that none can starve."""
 BACKLOG_S = 120
-"""A shorter wait for a planner follows the loss of any busy node. A longer one slows the clock, where that can be done."""
+"""A shorter wait for a planner follows the loss of any busy node. A longer one slows a clock that can be slowed."""
 SWAMPED_S, SWAMPED_WALL_S = 900, 10
-"""With a wait longer than both, new jobs are refused at once, and urgent ones at twice that. Bursts are over sooner."""
+"""Once the wait is longer than both, new jobs are refused at once; urgent ones at twice that. A burst ends sooner."""
 LEAST_AT_ONCE = 4
 """With fewer workers than this, a request waits at them for less than it takes to go stale."""
 SATELLITES_PER_WORKER = 150

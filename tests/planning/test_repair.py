@@ -45,7 +45,7 @@ def test_repairs_book_room_for_each_copy_once() -> None:
     first = int(stores.sum())
     for now_s in range(1, 5):
         plan = desk.mend(JOB, plan, set(), now_s)
-    assert stores.sum() == pytest.approx(first, rel=0.15)
+    assert first / 2 < stores.sum() <= first
 
 
 def test_a_repair_keeps_the_room_that_its_relays_need() -> None:

@@ -7,8 +7,12 @@ from msgspec.structs import replace
 
 from overfly.ground.control import booking, repair
 from overfly.ground.control.leader import Leader
+from overfly.ground.network.notes import Admit
+from overfly.model.job_format import parse_job
 from overfly.model.messages import Bulletin, Detour, Report, Silence
 from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.principal import FOUNDER
+from overfly.planning.planner import Planner
 from overfly.simulation.planners import TimedPlanners
 from tests.simulation.stage import Stage, chain, slow_join
 
@@ -188,33 +192,57 @@ def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_lat
     assert case._repairer.troubled(case.record, case.live) == {stuck}
 
 
+def refuse_once(stage: Stage, monkeypatch: pytest.MonkeyPatch, planning_s: float) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr("overfly.simulation.planners.PLANNING_S", planning_s)
+        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        stage.ask(stage.leader(), "submit", "b", chain("b"))
+        stage.run(600)
+    assert stage.all("refused", job="b")
+
+
 @pytest.mark.parametrize("planning_s", [4, 300])
 def test_a_refusal_that_came_too_late_to_be_heard_counts_towards_the_next_try(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, planning_s: float
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     leader = stage.until("booked")["node"]
-    with monkeypatch.context() as patch:
-        patch.setattr("overfly.simulation.planners.PLANNING_S", planning_s)
-        stage.ask(leader, "submit", "b", chain("b", deadline_s=1))
-        stage.run(600)
-    assert stage.all("refused", job="b")
+    first_try_s = stage.now_s
+    refuse_once(stage, monkeypatch, planning_s)
+    start_s = first_try_s if planning_s == 300 else stage.now_s
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    assert (leader_of(stage).cases["b"].live.unseen_s > 900) == (planning_s == 300)
+    assert stage.record("b").start_s == pytest.approx(start_s, abs=1)
+    assert leader_of(stage).cases["b"].live.unseen_s == 0
 
 
+def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    first_try_s = stage.now_s
+    stage.run(900)
+    hopeless = parse_job(chain("b", deadline_s=1), stage.world.fleet)
+    leader_of(stage).heed(Admit(leader, "long given up", hopeless, first_try_s, FOUNDER))
+    stage.until("refused")
+    assert stage.ask(leader, "submit", "b", chain("b")).code == 201
+    assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s
+
+
+@pytest.mark.parametrize("is_seen", [True, False])
 def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_seen: bool
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     leader = stage.until("booked")["node"]
     first_try_s = stage.now_s
-    with monkeypatch.context() as patch:
-        patch.setattr("overfly.simulation.planners.PLANNING_S", 300)
-        stage.ask(leader, "submit", "b", chain("b", deadline_s=1))
-        stage.run(600)
+    if not is_seen:
+        leader_of(stage).office.roll.first_tries.trouble(leader)
+        stage.run(900)
     for machine in stage.world.machines.values():
         machine.speed /= 10
     stage.run(30)
+    if is_seen:
+        first_try_s = stage.now_s
+        refuse_once(stage, monkeypatch, 300)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s
+    case = leader_of(stage).cases["b"]
+    assert case.record.start_s - case.live.unseen_s <= first_try_s + 1

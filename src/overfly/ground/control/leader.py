@@ -72,7 +72,7 @@ class Leader:
         self.office = office
         self._host = office.host
         self.cases: dict[str, Case] = {}
-        self._submissions = Submissions(office.host, office.pen, self._admit)
+        self._submissions = Submissions(office, self._admit)
         self._probe_due_s: dict[str, float] = {}
         self._cut_off: set[str] = set()
         self._secretary = Secretary(office, self._outage_planned)
@@ -178,7 +178,6 @@ class Leader:
         if isinstance(plan, Refusal):
             # A deposed leader's ledger is out of date, and the key may be in use by now.
             await office.pen.check()
-            office.roll.first_tries.refused(received_s)
             self._host.log("refused", job=job.key, priority=job.priority, reason=plan.reason)
             return _refused(plan)
         record = JobRecord(

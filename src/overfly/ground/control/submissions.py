@@ -3,16 +3,16 @@
 - One submission of a key is decided at a time.
 - A try that comes meanwhile shares its refusal. Planned anew, it would only lengthen the queue that made it ask again.
 - An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
+- A try that was held up on its way shows trouble on the ground, and is left to `network/first_try.py`.
 """
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
-from overfly.ground.network.roll import CLIENT_RETRY_WALL_S, SILENT_WALL_S
-from overfly.ground.records.schema import Pen
+from overfly.ground.control.office import Office
+from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
-from overfly.model.ports import Clock
 from overfly.model.principal import Principal
 
 
@@ -26,34 +26,44 @@ class _Submission:
 
 
 class Submissions:
-    def __init__(
-        self, clock: Clock, pen: Pen, decide: Callable[[Job, float, Principal], Awaitable[Answer]]
-    ) -> None:
-        self._clock = clock
-        self._pen = pen
+    def __init__(self, office: Office, decide: Callable[[Job, float, Principal], Awaitable[Answer]]) -> None:
+        self._office = office
+        self._host = office.host
         self._decide = decide
         self._latest: dict[str, _Submission] = {}
 
     async def answer(self, job: Job, received_s: float, who: Principal) -> Answer:
-        while (earlier := self._latest.get(job.key)) and not earlier.decided.done:
+        was_held_up = not self._is_listening(received_s)
+        first_s = received_s
+        while earlier := self._latest.get(job.key):
+            is_again = (earlier.job, earlier.who) == (job, who)
+            first_s = min(first_s, earlier.first_s) if is_again else first_s
+            if earlier.decided.done:
+                break
             await earlier.decided
-            if earlier.refusal and (earlier.job, earlier.who) == (job, who):
-                await self._pen.check()  # This try may have come after another leader admitted the job.
+            if is_again and earlier.refusal:
+                await (
+                    self._office.pen.check()
+                )  # This try may have come after another leader admitted the job.
                 return earlier.refusal
-        is_again = earlier is not None and (earlier.job, earlier.who) == (job, who)
-        first_s = min(earlier.first_s, received_s) if earlier and is_again else received_s
         submission = self._latest[job.key] = _Submission(job, who, first_s)
-        linger_wall_s = CLIENT_RETRY_WALL_S
+        may_come_again = True
         try:
             answer = await self._decide(job, first_s, who)
             submission.refusal = answer if answer.code == 409 else None
-            if self._clock.now() - received_s < SILENT_WALL_S * self._clock.speed:
-                linger_wall_s = 0
+            may_come_again = submission.refusal is not None and not self._is_listening(received_s)
             return answer
         finally:
-            now_s = self._clock.now()
-            self._clock.at(now_s, lambda: submission.decided.resolve(None))
-            self._clock.at(now_s + linger_wall_s * self._clock.speed, lambda: self._forget(submission))
+            first_tries, now_s = self._office.roll.first_tries, self._host.now()
+            if may_come_again and was_held_up:
+                first_tries.trouble(self._host.name)
+            forget_s = now_s + first_tries.retry_s if may_come_again and not was_held_up else now_s
+            self._host.at(now_s, lambda: submission.decided.resolve(None))
+            self._host.at(forget_s, lambda: self._forget(submission))
+
+    def _is_listening(self, received_s: float) -> bool:
+        """Whether the client of a try is sure to be."""
+        return self._host.now() - received_s <= self._office.wall(CLIENT_LISTENS_WALL_S)
 
     def _forget(self, submission: _Submission) -> None:
         if self._latest.get(submission.job.key) is submission:

@@ -1,6 +1,6 @@
 """How long a client may have been trying before any site saw its job.
 
-Promise 5 counts a job from its client's first try. While all is well on the ground, that is the try that is admitted.
+Promise 5 counts a job from its client's first try. While all is well on the ground, the leader sees that try.
 After trouble it may have been lost, or answered 503, and the leader cannot know. So it assumes the earliest:
 
 - A client that got no answer has asked again, at a site that works, within `CLIENT_RETRY_WALL_S`.
@@ -54,10 +54,9 @@ class FirstTries:
         """A leader is heard again."""
         self._unled_s = self._earliest_s(since_s), self._host.now()
 
-    def refused(self, received_s: float) -> None:
-        """A refusal leaves no record, and a client that does not hear it still counts from this try."""
-        if self._host.now() - received_s > CLIENT_LISTENS_WALL_S * self._host.speed:
-            self.trouble(self._host.name)
+    @property
+    def retry_s(self) -> float:
+        return CLIENT_RETRY_WALL_S * self._top_speed
 
     def unseen_s(self) -> float:
         """For a job that is admitted now."""
@@ -75,5 +74,5 @@ class FirstTries:
     def _earliest_s(self, time_s: float) -> float:
         """How far back the first try may lie of a client that is still trying at this time."""
         from_s, until_s = self._unled_s
-        earliest_s = time_s - CLIENT_RETRY_WALL_S * self._top_speed
+        earliest_s = time_s - self.retry_s
         return min(from_s, earliest_s) if until_s >= earliest_s else earliest_s

@@ -149,7 +149,7 @@ class Remains:
         index, satellites = situation.fleet.index, lanes[:, WHERE] // situation.ledger.lanes_each
         standing = (task for step, task in self.tasks.items() if step in self._progress.sound - self.again)
         slots = {(index[task.node], int(task.start_s)) for task in standing}
-        relayed = set()
+        relayed: set[tuple[int, int]] = set()
         for shipment in (*self.shipments, *filter(self._departs, self.plan.shipments)):
             senders = (shipment.source, *(hop.to for hop in shipment.route[:-1]))
             slots.update((index[s], int(hop.start_s)) for s, hop in zip(senders, shipment.route, strict=True))

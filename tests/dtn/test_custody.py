@@ -32,6 +32,7 @@ class Node:
     def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
         self.disk, self.now_s = disk or MemoryDisk(), boot_s
         self.other_way: Route | None = None
+        self.detours: list[Detour] = []
         self._transcript: list[str] = []
         self._sent: dict[str, Parcel] = {}
         self.links, self.store = Links(self, self), Store(self, on_corrupt=lambda _: None)
@@ -105,6 +106,7 @@ class Node:
         pass
 
     def detoured(self, detour: Detour) -> None:
+        self.detours.append(detour)
         self._transcript.append("reported a detour" if detour.arrival_s else "reported no way on")
 
 
@@ -186,6 +188,16 @@ def test_a_piece_that_misses_its_contact_takes_a_detour() -> None:
     assert b.gets() == TAKEN_AND_PASSED_ON
     assert b.loses(C) == ["reported a detour", f"sent to {STATION}"]
     assert b.is_confirmed_by(STATION) == ["released"]
+
+
+def test_word_of_a_second_detour_also_names_the_peer_that_was_missed_first() -> None:
+    b = Node()
+    b.other_way = (DOWN,)
+    b.gets()
+    b.loses(C)
+    b.other_way = None
+    b.loses(STATION)
+    assert [detour.about for detour in b.detours] == [(C, B), (C, STATION, B)]
 
 
 def test_a_piece_that_is_refused_and_has_no_other_way_stays() -> None:

@@ -302,8 +302,7 @@ class Custody:
         rerouted = []
         for transit in sorted(transits, key=lambda t: t.waybill.needed_s):
             held, old = transit.held, transit.waybill
-            missed = old.route[0].to
-            avoid = (*old.avoid, missed)
+            avoid = (*old.avoid, old.route[0].to)
             route = None
             if old.detours < MOST_DETOURS:
                 route = self._links.find(old.destination, leave_s, held.piece.size_mb, (*avoid, old.anchor))
@@ -318,7 +317,7 @@ class Custody:
             elif not held.resting:
                 self._rest(held)
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
-            piece, about = held.piece, (missed, self._host.name)
+            piece, about = held.piece, (*avoid, self._host.name)
             self._consignee.detoured(
                 Detour(
                     piece.output,

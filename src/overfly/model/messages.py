@@ -58,7 +58,7 @@ class Detour(Struct, frozen=True, array_like=True):
     arrival_s: float | None
     """None if the holder has found no way, and keeps it."""
     about: tuple[str, ...]
-    """The ends of the contact that it missed. The holder is the last."""
+    """Each peer that it has missed, since word of an earlier detour may be overtaken. The holder is the last."""
     leaves_s: float = 0.0
     """When the holder will have passed it on."""
 

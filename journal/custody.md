@@ -48,3 +48,22 @@ at all, which we found by reading.
 
 Spares themselves stay. A plan holds one attempt of each step, so the planner cannot guard a replaced one, nor anything
 while it finds no plan. Superseding an attempt sooner is not allowed: its successor must be saved first.
+
+### The two of the last runs
+
+The main job on real processes then lost 2 or 3 a day. Those records were not kept either. The same day, simulated at `69b3f31`,
+lost 2. They are two tiles of one job, made on one satellite, and three satellites were erased within five minutes.
+
+| mission time, s | |
+|---|---|
+| 13,752 | Their destination is erased, with four pieces of one tile. A neighbour notices at once. |
+| 13,769 | A relay is erased, with three pieces of the other. |
+| 14,016 | Their maker, which had kept every piece, is erased. |
+| 14,041 and 14,061 | The ground has two witnesses for each of the first two, and starts its repairs. |
+
+**No promise was broken, and no step of ours was slow.** Each piece had two holders until a disk was erased, and no release left
+it with fewer. The maker had no contact with either lost holder, and was gone before the ground knew. Both tiles were captured
+again, and the job was on time.
+
+The maker did meet a witness of the relay's loss, with three minutes to spare. Satellites that told each other of silences might
+so have saved one of the two. That is a new kind of message on every contact for one tile a day, and was not built.

@@ -74,10 +74,20 @@ did depend on one, but the ground had named an innocent node, which some other m
 | Of a route that had not delivered, it named only nodes already known to have had trouble. Word of the real cause is often still on its way. | It names the route. |
 | A look missed for a late order named only its satellite. | It names the order's way too. |
 
-Three later days counted 2 of 212, 1 of 193 and 1 of 226. The last is a job whose order went into a cut window. It missed two
-looks 9 s apart, and was re-planned for each. The first repair names the window, and the second only the satellite. The
-check puts that one down to a miss at a neighbour of that satellite, two and a half hours before the job was submitted. A
-record has no better link from a plan to a fault than names and times, and the check is unchanged.
+Three later days counted 2 of 212, 1 of 193 and 1 of 226, and we put that down to the check, which can link a plan to a fault
+only by names and times. That was wrong. At `69b3f31` it counted 3 of 240, and all three were ours.
+
+| jobs | what was wrong | now |
+|---|---|---|
+| 2 | Two windows of one satellite were missed, 67 s apart. That made two witnesses, so a sound satellite was taken for down, and jobs that had used neither window were re-planned. | An outage cuts all windows at once. A cut 40 s or more after a silence cancels that silence. |
+| 1 | One late order cost looks on two satellites. Word from the second came after the repair for the first, when the ground no longer knew which way that order had gone. | It keeps the ways of every revision. |
+
+The same day then counted 0 of 224, took no satellite for down, and had a p95 of 61.9 min against 62.3. The check is unchanged.
+Three of its 346 new plans still named only the sound end of the dead window. In the one that we traced, word of a piece's second
+detour had overtaken word of its first. A detour now names every peer that its piece has missed.
+
+Two misses at one satellite within 40 s still look like an outage. And on real processes a frozen satellite's windows are cut
+only as each is next used, so it may now take one more silence to be down.
 
 ## Late orders
 

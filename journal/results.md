@@ -17,7 +17,7 @@ The reference day with its churn, on real processes, at `7ea2d40`. The 32 cores 
 | moved | 120 TB, 1.29 times the simulated day without faults |
 | exposure p95 | 34.0 min; all stores empty at the end |
 | second copies made again | 332, in 9.1 min at p50, 22.5 at p95 and 45.4 at most |
-| saved outputs that lost every copy | 2, not traced. The one that was, in a simulation, had both holders erased |
+| saved outputs that lost every copy | 2. So in a simulation, where both holders were erased within five minutes (`custody.md`) |
 | planning p50 / p99 | 12.9 / 136 ms |
 | speed, start-up, memory | 120.0, 26 s, 8.1 GB |
 
@@ -53,8 +53,8 @@ of demand, from `overfly generate`, and were not used in tuning.
 | seed 1303, no faults | 37.3 / 90.6 / inf | 60.2, 69.5, 90.5, 151.1 | 78.8, 92.2 | 113, 0 | 33.7 | 92 |
 | seed 1303, 5% churn | 40.6 / 112.8 / inf | 71.4, 82.2, 109.9, 167.4 | 97.9, 114.7 | 142, 21 | 33.3 | 119 |
 
-A missed window re-planned 0.88 jobs. The check counts one job as not depending on a miss. When we traced such a job, it had:
-its second repair named only its own satellite, which the check put down to a neighbour's earlier miss.
+A missed window re-planned 0.88 jobs, and the check counted one as not depending on a miss. Since the two fixes in `repair.md`,
+"Who is to blame", it is 0.85 and none.
 
 ## Two days that collapsed
 

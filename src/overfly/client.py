@@ -47,6 +47,22 @@ class Files(NamedTuple):
     stac: Path
 
 
+def files_for(key: str, to: Path) -> Files:
+    """Where `Client.download` would put a job's files. It makes their folder, and checks that they can go there."""
+    product = to if to.suffix in (".tif", ".tiff") else to / product_file(key)
+    files = Files(product, product.with_suffix(".png"), product.with_suffix(".json"))
+    try:
+        product.parent.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(
+            f"{product.parent}: cannot be made a folder ({error.strerror}); name another"
+        ) from None
+    # An area or a job file is often named after the key, as the STAC item is.
+    if files.stac.exists() and b'"stac_version"' not in files.stac.read_bytes():
+        raise InputError(f"{files.stac}: the STAC item would overwrite it; download to another folder")
+    return files
+
+
 class Client:
     def __init__(
         self,
@@ -189,8 +205,8 @@ class Client:
 
     def download(self, key: str, to: Path) -> Files:
         """Into a folder, or to a .tif file with the other two beside it. One that was cut short is resumed."""
-        product = self._fetch(key, to if to.suffix in (".tif", ".tiff") else to / product_file(key))
-        files = Files(product, product.with_suffix(".png"), product.with_suffix(".json"))
+        files = files_for(key, to)
+        self._fetch(key, files.product)
         files.quicklook.write_bytes(self._call("GET", f"{_path(key)}/quicklook").content)
         item = self._call("GET", f"{_path(key)}/stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
@@ -226,7 +242,6 @@ class Client:
         if job.delivery is None:
             raise NotFound(f"job {key!r} has no product: it is {job.status}")
         sha256 = job.delivery.sha256
-        path.parent.mkdir(parents=True, exist_ok=True)
         part = path.with_name(f".{sha256[:16]}.part")
         tries, most_bytes = 0, 0
         while _sha256(path) != sha256:

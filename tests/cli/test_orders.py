@@ -160,3 +160,25 @@ def test_a_product_that_never_matches_its_checksum_is_not_kept(site, tmp_path):
 def test_the_client_gives_up_when_no_site_answers(dead_url):
     with Client([dead_url], "secret", patience_s=0.1) as client, pytest.raises(NoAnswer, match=dead_url):
         client.status("k")
+
+
+def test_an_order_is_downloaded_to_the_file_that_it_names(site, tmp_path):
+    site.script += [(201, record("accepted")), DELIVERED, DELIVERED, (200, b"pixels"), *EXTRAS]
+    assert overfly(*ORDER, "--download", tmp_path / "new/port.tif").exit_code == 0
+    assert (tmp_path / "new/port.tif").read_bytes() == b"pixels"
+
+
+def test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_name(site, tmp_path):
+    area = tmp_path / "k.json"
+    area.write_text('{"type": "Point", "coordinates": [4, 52]}')
+    for arguments in (
+        ("order", "mosaic", "--aoi", area, "--key", "k", "--download"),
+        ("download", "k", "--out"),
+    ):
+        result = overfly(*arguments, tmp_path)
+        assert result.exit_code == 2 and "would overwrite" in result.stderr
+    assert site.seen == [] and "Point" in area.read_text()
+
+    area.write_text('{"stac_version": "1.1.0"}')
+    site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
+    assert overfly("download", "k", "--out", tmp_path).exit_code == 0

@@ -15,6 +15,7 @@ import typer
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson
 from overfly.model.errors import InputError
+from overfly.model.fields import is_name
 from overfly.model.job import JobRecord, Status
 from overfly.model.listing import MOST_PER_PAGE, Query
 
@@ -173,12 +174,13 @@ def place(
 ) -> None:
     """Submit a job, or only ask about it, and see it through as far as the options say."""
     from overfly.cli.display import print_json, quote_line
+    from overfly.client import files_for
 
     if dry_run:
         quote = client.quote(job)
         return print_json(msgspec.to_builtins(quote)) if as_json else print(quote_line(quote))
-    if folder is not None:
-        folder.mkdir(parents=True, exist_ok=True)  # to fail before anything is booked
+    if folder is not None and isinstance(job, dict) and is_name(job.get("key")):
+        files_for(job["key"], folder)  # to fail before anything is booked
     record = client.submit(job)
     if then_wait or folder is not None:
         _follow(client, record.key, folder, timeout_s, as_json)

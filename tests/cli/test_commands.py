@@ -5,6 +5,7 @@ import sys
 from importlib.metadata import version
 
 import pytest
+import typer
 from rich.console import Console
 from typer.testing import CliRunner
 
@@ -100,3 +101,22 @@ def test_progress_in_a_log_is_a_few_plain_lines(monkeypatch):
         "T+00:00  0/9 sent  (starting)",
         "T+01:02  4/9 sent, 3 under way, 1 refused",
     ]
+
+
+def commands(group, *words):
+    for name, command in group.commands.items():
+        yield from commands(command, *words, name) if hasattr(command, "commands") else [(*words, name)]
+
+
+@pytest.mark.parametrize("words", list(commands(typer.main.get_command(app))), ids=" ".join)
+def test_every_command_takes_json_and_gives_a_wrong_option_back_in_it(words):
+    result = overfly(*words, "--json", "--frobnicate")
+    error = json.loads(result.stdout)
+    assert (result.exit_code, error["error"]) == (2, "bad_input")
+    assert "--frobnicate" in error["reason"]
+
+
+def test_a_new_cluster_is_told_in_json(tmp_path):
+    hosts = [f"--host=127.0.0.{number}" for number in range(2, 7)]
+    result = overfly("cluster", "init", tmp_path / "kits", "--fleet", SMALL, *hosts, "--json")
+    assert sum(len(host["nodes"]) for host in json.loads(result.stdout)["hosts"]) == 46

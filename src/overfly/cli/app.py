@@ -6,13 +6,13 @@ from typing import Annotated
 import typer
 
 from overfly.cli import cluster, contacts, demo, fleet, generate, insight, jobs, order, outages, tokens
-from overfly.cli.exits import EXIT_CODES_HELP, plainly
+from overfly.cli.exits import EXIT_CODES_HELP, Command, plainly
 
 
 def _add(group: typer.Typer, *commands: Callable[..., None], panel: str | None = None) -> None:
     for command in commands:
         name = "list" if command.__name__.startswith("list_") else None  # `list` is Python's
-        group.command(name, rich_help_panel=panel)(plainly(command))
+        group.command(name, cls=Command, rich_help_panel=panel)(plainly(command))
 
 
 def _add_group(name: str, about: str, *commands: Callable[..., None], panel: str) -> None:

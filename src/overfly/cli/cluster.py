@@ -33,6 +33,7 @@ def init(
         float | None,
         typer.Option(min=0, help="Wall seconds until mission time 0. Without it, 0 is the fleet's epoch."),
     ] = None,
+    as_json: AsJson = False,
 ) -> None:
     """Place a fleet's nodes on hosts, and write each host's kit: the cluster file, keys and certificates."""
     from overfly.model.errors import InputError
@@ -46,17 +47,18 @@ def init(
     loaded = load_fleet(fleet)
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
-    _announce(kits.create(folder, fleet, Cluster(speed, starts, hosts)))
+    _announce(kits.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)
 
 
 def update(
     folder: OperatorsKit,
     fleet: Annotated[Path | None, typer.Option(help="A fleet file with nodes added or retired.")] = None,
+    as_json: AsJson = False,
 ) -> None:
     """Issue every kit again, with new keys, after a change to the fleet or the cluster file."""
     from overfly.runtime.cluster import kits
 
-    _announce(kits.update(folder, fleet))
+    _announce(kits.update(folder, fleet), as_json)
 
 
 def host(
@@ -68,12 +70,16 @@ def host(
     sync_events: Annotated[
         bool, typer.Option("--sync-events", help="Sync each event, so that the record outlasts a power cut.")
     ] = False,
+    as_json: AsJson = False,
 ) -> None:
     """Start and supervise one host's nodes, until Ctrl-C."""
+    from overfly.cli.display import print_json
     from overfly.runtime.cluster.host import HostOptions, Status
     from overfly.runtime.cluster.host import host as drive
 
     def announce(status: Status) -> None:
+        if as_json:
+            return print_json(status)
         print(f"{status.nodes} nodes are started, at mission time {status.mission_s:.0f} s.", flush=True)
 
     drive(kit, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
@@ -84,6 +90,7 @@ def play(
     workload: Workload,
     out: Out,
     linger: Annotated[float, typer.Option(min=0, help="Mission seconds for the stores to empty in.")] = 3600,
+    as_json: AsJson = False,
 ) -> None:
     """Play a workload against a running cluster."""
     from overfly.cli import display
@@ -91,6 +98,8 @@ def play(
 
     with display.progress() as on_pulse:
         tally = drive(folder, workload, out, linger, on_pulse)
+    if as_json:
+        return display.print_json(tally)
     print(f"Of {tally.lines:,} lines, {tally.admitted:,} were admitted and {tally.delivered:,} delivered.")
 
 
@@ -122,7 +131,11 @@ def _hosts(given: list[str], first_port: int) -> list["Host"]:
     return [Host(name or address, address, first_port) for name, _, address in pairs]
 
 
-def _announce(kit: "Kit") -> None:
+def _announce(kit: "Kit", as_json: bool) -> None:
+    from overfly.cli.display import print_json
+
+    if as_json:
+        return print_json(kit.cluster)
     for each in kit.cluster.hosts:
         sites = [node for node in each.nodes if node in kit.fleet.sites]
         print(f"{each.name}: {len(each.nodes)} nodes" + "".join(f", control site {site}" for site in sites))

@@ -1,13 +1,15 @@
 """A first run: a few mission hours on real processes, with churn, a check and products to look at."""
 
 import os
+import sys
+from contextlib import redirect_stdout
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
 import typer
 
 from overfly.cli.fleet import check, play
-from overfly.cli.options import Seed
+from overfly.cli.options import AsJson, Seed
 from overfly.model.errors import InputError
 
 EXAMPLES = Path(__file__).parents[3] / "examples"
@@ -39,8 +41,15 @@ def demo(
         typer.Option("--small/--kestrel", help="Which fleet. By default, what this machine can run."),
     ] = None,
     seed: Seed = 1,
+    as_json: AsJson = False,
 ) -> None:
     """Fly a few mission hours on real processes, check the promises and leave products to look at."""
+    with redirect_stdout(sys.stderr if as_json else sys.stdout):
+        record = _fly(out, small, seed)
+    check(record, as_json)
+
+
+def _fly(out: Path, small: bool | None, seed: int) -> Path:
     from overfly.model.fleet_file import load_fleet
     from overfly.runtime.launch.run import run
     from overfly.traffic.faults import write_faults
@@ -80,7 +89,7 @@ def demo(
     pictures = _draw_quicklooks(products)
     print(f"{'Products':<10}{products}: GeoTIFFs, and {pictures} quick-look PNGs to open")
     print(f"{'Record':<10}{scenario.out}\n", flush=True)
-    check(scenario.out)
+    return scenario.out
 
 
 def _machine_is_small() -> bool:

@@ -5,9 +5,10 @@ import json
 import sys
 from collections.abc import Callable
 from enum import IntEnum
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import typer
+from typer.core import TyperCommand
 
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 
@@ -28,12 +29,29 @@ EXIT_CODES_HELP = (
 _CODES = {InputError: Exit.BAD_INPUT, NotFound: Exit.NOT_FOUND, NoAnswer: Exit.NO_ANSWER}
 
 
+class Command(TyperCommand):
+    """With --json, a mistake in the options is JSON on stdout like any other error."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        as_json = "--json" in args
+        try:
+            return super().parse_args(ctx, args)
+        except typer.TyperException as error:
+            if as_json:
+                _print_error(Exit.BAD_INPUT, error.format_message())
+            raise
+
+
+def _print_error(code: Exit, reason: str, **more: object) -> None:
+    print(json.dumps({"error": code.name.lower(), "reason": reason, **more}))
+
+
 def plainly(command: Callable[..., None]) -> Callable[..., None]:
     @functools.wraps(command)
     def guarded(**options: object) -> None:
         def leave(code: Exit, reason: str, **more: object) -> NoReturn:
             if options.get("as_json"):
-                print(json.dumps({"error": code.name.lower(), "reason": reason, **more}))
+                _print_error(code, reason, **more)
             print(f"overfly: {reason}", file=sys.stderr)
             raise typer.Exit(code)
 

@@ -24,8 +24,6 @@ def explain(
     as_json: AsJson = False,
 ) -> None:
     """Tell a job's story: where it ran, where the time went, and why it was refused, late or failed."""
-    import msgspec
-
     from overfly.cli.display import print_json
     from overfly.insight.planned import account_of_plan
     from overfly.insight.recorded import account_of_record
@@ -45,7 +43,7 @@ def explain(
     else:
         raise InputError("say where to look: --record DIR for a run, or --data DIR as given to `overfly up`")
     if as_json:
-        print_json(msgspec.to_builtins(account))
+        print_json(account)
     else:
         print(tell(account, in_full=full))
 
@@ -56,8 +54,6 @@ def report(
     as_json: AsJson = False,
 ) -> None:
     """Turn runs into one HTML page of plots: waits, where the time went, use of the fleet, faults."""
-    import msgspec
-
     from overfly.cli.display import print_json
     from overfly.insight.report import measure_all, page
 
@@ -65,6 +61,6 @@ def report(
     out.parent.mkdir(parents=True, exist_ok=True)
     out.write_text(page(runs), encoding="utf-8")
     if as_json:
-        print_json({"path": str(out), "runs": {run.name: msgspec.to_builtins(run.summary) for run in runs}})
+        print_json({"path": str(out), "runs": {run.name: run.summary for run in runs}})
     else:
         print(out)

@@ -91,7 +91,7 @@ def list_jobs(
     with connect(data, urls, token) as client:
         jobs = list(islice(client.jobs(Query(statuses, owner=owner, limit=min(limit, MOST_PER_PAGE))), limit))
     if as_json:
-        print_json(msgspec.to_builtins(jobs))
+        print_json(jobs)
     elif jobs:
         print("\n".join(map(job_line, jobs)))
     else:
@@ -178,7 +178,7 @@ def place(
 
     if dry_run:
         quote = client.quote(job)
-        return print_json(msgspec.to_builtins(quote)) if as_json else print(quote_line(quote))
+        return print_json(quote) if as_json else print(quote_line(quote))
     if folder is not None and isinstance(job, dict) and is_name(job.get("key")):
         files_for(job["key"], folder)  # to fail before anything is booked
     record = client.submit(job)
@@ -221,6 +221,6 @@ def _show(job: JobRecord, as_json: bool) -> None:
     from overfly.cli.display import job_line, print_json
 
     if as_json:
-        print_json(msgspec.to_builtins(job))
+        print_json(job)
     else:
         print(job_line(job))

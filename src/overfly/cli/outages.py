@@ -26,8 +26,6 @@ def add(
     as_json: AsJson = False,
 ) -> None:
     """Announce an outage. New plans avoid it, and jobs that it would set back are planned again now."""
-    import msgspec
-
     from overfly.cli.display import print_json
     from overfly.model.outage import PlannedOutage
 
@@ -45,21 +43,19 @@ def add(
         outage = PlannedOutage(node, from_s, for_s)
         client.add_outage(outage)
     if as_json:
-        print_json(msgspec.to_builtins(outage))
+        print_json(outage)
     else:
         print(f"{node} is out from {from_s:.15g} s for {for_s:g} s.")
 
 
 def list_outages(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
     """List the outages that are not yet over."""
-    import msgspec
-
     from overfly.cli.display import print_json
 
     with connect(data, urls, token) as client:
         known = client.outages()
     if as_json:
-        print_json(msgspec.to_builtins(known))
+        print_json(known)
         return
     print(f"Mission time is {known.now_s:.0f} s." + ("" if known.outages else " No outage is planned."))
     for outage in known.outages:

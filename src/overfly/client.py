@@ -313,6 +313,8 @@ class Client:
 
 
 def _path(key: str) -> str:
+    if not key:
+        raise InputError("the key is empty; `overfly list` shows the jobs and their keys")
     return f"/v1/jobs/{_segment(key)}"
 
 

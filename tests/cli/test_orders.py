@@ -93,6 +93,7 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         ((*ORDER, "--dry-run"), (409, {"reason": "refused: no look"}), 3, "no look"),
         (("order", "mosaic", "--aoi", JOB), None, 2, "job.json: area: is not a GeoJSON"),
         (("list",), (200, {"jobs": [record("capturing")], "next": None, "cursor": 1}), 0, "capturing"),
+        (("status", ""), None, 2, "key is empty"),
         (("status", "k"), (401, b""), 2, "token"),
         (("status", "k"), (404, {"reason": "never admitted"}), 4, "never admitted"),
         (("status", "k"), (200, b"<html>"), 1, "check the URL"),
@@ -182,3 +183,27 @@ def test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_n
     area.write_text('{"stac_version": "1.1.0"}')
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
     assert overfly("download", "k", "--out", tmp_path).exit_code == 0
+
+
+def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
+    jobs = [
+        record("capturing", key="port-17", priority="urgent"),
+        record("delivered", ended_s=12000, setback="a-007 is down"),
+        record("failed", ended_s=60, reason="no look left", setback="a-007 is down"),
+        record("accepted"),
+    ]
+    site.script += [(200, {"jobs": jobs, "next": None, "cursor": 1})] * 2
+    result = overfly("list", "--limit", 3)
+    assert result.stdout.splitlines() == [
+        "KEY      STATUS             WAIT",
+        "port-17  capturing      30.0 min  expected, urgent",
+        "k        delivered     200.0 min  set back, late",
+        "k        failed                -  no look left",
+    ]
+    assert "--limit" in result.stderr
+    assert overfly("list", "--limit", 4).stderr == ""
+
+
+def test_a_wait_that_times_out_says_how_to_go_on(site):
+    site.script.append((200, record("capturing")))
+    assert "goes on: overfly wait 'my port'" in overfly("wait", "my port", "--timeout", 0).stderr

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
 import msgspec
@@ -81,8 +81,26 @@ def job_line(job: JobRecord) -> str:
         detail = f": {job.reason}" if job.reason else ""
     else:
         detail = f", expected {_minutes(job.expected_s - job.start_s)} after its start"
-    setback = " (set back: `overfly explain` says why)" if job.setback else ""
+    setback = " (set back: `overfly explain` says why)" if job.setback and not job.reason else ""
     return f"{job.key}: {job.status}{detail}{setback}"
+
+
+def job_table(jobs: Sequence[JobRecord]) -> str:
+    width = max(3, *(len(job.key) for job in jobs))
+    lines = [f"{'KEY':<{width}}  {'STATUS':<11}  {'WAIT':>10}"]
+    for job in jobs:
+        wait_s = (job.expected_s if job.ended_s is None else job.ended_s) - job.start_s
+        arrives = job.status == "delivered" or not job.ended
+        marks = {
+            "expected": not job.ended,
+            "urgent": job.priority == "urgent",
+            "set back": job.setback,
+            "late": arrives and job.start_s + wait_s > job.due_s,
+        }
+        note = job.reason or ", ".join(mark for mark, holds in marks.items() if holds)
+        wait = _minutes(wait_s) if arrives else "-"
+        lines.append(f"{job.key:<{width}}  {job.status:<11}  {wait:>10}  {note}".rstrip())
+    return "\n".join(lines)
 
 
 def quote_line(quote: Quote) -> str:

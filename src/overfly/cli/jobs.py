@@ -2,6 +2,7 @@
 
 import json
 import math
+import shlex
 import sys
 from contextlib import nullcontext
 from enum import StrEnum
@@ -85,17 +86,20 @@ def list_jobs(
     as_json: AsJson = False,
 ) -> None:
     """List jobs, newest first. An analyst sees only their own."""
-    from overfly.cli.display import job_line, print_json
+    from overfly.cli.display import job_table, print_json
 
     statuses = msgspec.convert([name.value for name in status or ()], frozenset[Status])
     with connect(data, urls, token) as client:
-        jobs = list(islice(client.jobs(Query(statuses, owner=owner, limit=min(limit, MOST_PER_PAGE))), limit))
+        listed = client.jobs(Query(statuses, owner=owner, limit=min(limit + 1, MOST_PER_PAGE)))
+        jobs, older = list(islice(listed, min(limit, sys.maxsize))), next(listed, None)
     if as_json:
         print_json(jobs)
     elif jobs:
-        print("\n".join(map(job_line, jobs)))
+        print(job_table(jobs), flush=True)
     else:
         print("No jobs.", file=sys.stderr)
+    if older:
+        print("There are older ones: raise --limit.", file=sys.stderr)
 
 
 def status(
@@ -205,6 +209,11 @@ def _follow(client: "Client", key: str, folder: Path | None, timeout_s: float | 
         job = client.wait(key, timeout_s=math.inf if timeout_s is None else timeout_s, on_status=on_status)
     if job.status != "delivered":
         _show(job, as_json)
+        if not job.ended:
+            print(
+                f"overfly: --timeout is over, but the job goes on: overfly wait {shlex.quote(key)}",
+                file=sys.stderr,
+            )
         raise typer.Exit(Exit.FAILED if job.ended else Exit.NO_ANSWER)
     files = {} if folder is None else _download(client, key, folder)
     if as_json:

@@ -14,6 +14,7 @@ from overfly.cli.app import app
 from overfly.client import Client
 from overfly.model.errors import NoAnswer
 from overfly.model.job import Quote
+from overfly.runtime.node.notable import NOTABLE, NotableLog
 from tests.fleets import EXAMPLES
 
 JOB = str(EXAMPLES / "job.json")
@@ -207,3 +208,14 @@ def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
 def test_a_wait_that_times_out_says_how_to_go_on(site):
     site.script.append((200, record("capturing")))
     assert "goes on: overfly wait 'my port'" in overfly("wait", "my port", "--timeout", 0).stderr
+
+
+def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_path):
+    log = NotableLog(tmp_path / NOTABLE, "svalbard", lambda: 60)
+    for key, reason in (("k", "no look"), ("k", "no processor"), ("other", "no store")):
+        log.note("refused", {"job": key, "priority": "routine", "reason": reason})
+    with (tmp_path / NOTABLE).open("a") as torn:
+        torn.write('{"event":"refused","job":"k","rea')
+    site.script += [(404, {"reason": "never admitted"})] * 2
+    assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was booked")
+    assert overfly("explain", "unheard of").exit_code == 4

@@ -25,6 +25,7 @@ def explain(
 ) -> None:
     """Tell a job's story: where it ran, where the time went, and why it was refused, late or failed."""
     from overfly.cli.display import print_json
+    from overfly.insight.logged import account_of_refusal
     from overfly.insight.planned import account_of_plan
     from overfly.insight.recorded import account_of_record
     from overfly.insight.telling import tell
@@ -36,10 +37,13 @@ def explain(
             try:
                 account = account_of_plan(client.story(key))
             except NotFound:
-                raise NotFound(
-                    f"this token knows no admitted job {key!r}. If it was refused, the reason was in the answer "
-                    "and is not kept: submit it again, to hear what runs out now and what deadline would fit"
-                ) from None
+                refusal = account_of_refusal(data, key) if data and not urls else None
+                if refusal is None:
+                    raise NotFound(
+                        f"no job {key!r} was ever admitted. If it was refused, the reason is only in overfly.log "
+                        "in the fleet's --data folder; or order it again with --dry-run, to hear what runs out now"
+                    ) from None
+                account = refusal
     else:
         raise InputError("say where to look: --record DIR for a run, or --data DIR as given to `overfly up`")
     if as_json:

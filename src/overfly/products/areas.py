@@ -18,6 +18,7 @@ from shapely.geometry.base import BaseGeometry
 from overfly.imaging.camera import tile_bounds
 from overfly.imaging.grid import lon_stretch, wrap_lon
 from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
 
 PITCH_DEG = 0.18
 """From one tile's centre to the next, in degrees of latitude: 20 km, a little less than a tile's side."""
@@ -28,6 +29,14 @@ MOST_ACROSS_KM = 400
 _KM_PER_DEG = 111.2
 _MOST_NESTING = 8
 _SPLIT = "split it into several orders"
+_FORMS = {
+    "Point": "a position",
+    "MultiPoint": "a list of positions",
+    "LineString": "a list of two or more positions",
+    "MultiLineString": "a list of lists of two or more positions",
+    "Polygon": "a list of rings, each a list of positions that ends where it starts",
+    "MultiPolygon": "a list of lists of rings, each a list of positions that ends where it starts",
+}
 
 
 class Tile(NamedTuple):
@@ -44,6 +53,11 @@ def tiles_of(geojson: object) -> list[Tile]:
     west, south, east, north = area.bounds
     nearest_equator = min(max(south, 0), north)
     across_km = _KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
+    if across_km > MOST_ACROSS_KM and lon_stretch(nearest_equator) == lon_stretch(90):
+        raise InputError(
+            f"area: spans {east - west:.0f} degrees of longitude, and this near a pole an order may span "
+            f"{MOST_ACROSS_KM / _KM_PER_DEG * lon_stretch(90) // 1:.0f}; {_SPLIT}"
+        )
     if across_km > MOST_ACROSS_KM:
         raise InputError(
             f"area: is too large, at {across_km:,.0f} km across when the most is {MOST_ACROSS_KM}; {_SPLIT}"
@@ -80,13 +94,15 @@ def _parts(geojson: object, depth: int = 0) -> Iterator[BaseGeometry]:
             if geometry is not None:
                 yield from _parts(geometry, depth + 1)
         case {"type": str(kind), "coordinates": list() | tuple() as coordinates}:
+            if kind not in _FORMS:
+                raise InputError(f"area: its `type` cannot be {kind[:30]!r}; {suggestion(kind, _FORMS)}")
             try:
                 text = msgspec.json.encode({"type": kind, "coordinates": coordinates})
                 yield from shapely.get_parts(shapely.force_2d(shapely.from_geojson(text)))
-            except (shapely.errors.GEOSException, ValueError, RecursionError) as error:
+            except (shapely.errors.GEOSException, ValueError, RecursionError):
                 raise InputError(
-                    f"area: its {kind[:30]} cannot be read ({str(error).strip()[:200]}); give positions "
-                    "as [longitude, latitude], and end each ring where it starts"
+                    f"area: its {kind} cannot be read; `coordinates` must be {_FORMS[kind]}, "
+                    "and a position is two numbers: [longitude, latitude]"
                 ) from None
         case _:
             raise InputError(

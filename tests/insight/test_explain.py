@@ -44,6 +44,17 @@ def test_a_late_job_is_put_down_to_its_own_fault_and_no_other(tmp_path):
     assert "reboot" not in told
 
 
+def test_a_late_job_is_not_put_down_to_a_fault_from_before_its_start_alone(tmp_path):
+    draft = Draft(tmp_path)
+    draft.postpone(300, 12000)
+    draft.fault(0, "dropout", SPARE, for_s=6000)
+    draft.fault(250, "blackout", WORKER, for_s=600)
+    draft.log(400, "alpha", "failure", kind="plan_broken", about=[SPARE, WORKER], jobs=["j"])
+    assert (
+        f"set back: fault: blackout of {WORKER} for 10 min. That was one of 3" in explain(draft, "j").stdout
+    )
+
+
 def test_a_long_list_of_setbacks_is_cut_unless_all_are_asked_for(tmp_path):
     draft = Draft(tmp_path)
     for time_s in range(20, 320, 15):

@@ -1,6 +1,8 @@
 import re
 
+import numpy as np
 import pytest
+from matplotlib.figure import Figure
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
@@ -30,6 +32,13 @@ def test_an_erased_disk_holds_nothing(tmp_path):
     run = measure(draft.write(), "ring")
     assert run.use.fullest_store[1:] * STORE_MB * STEP_S == pytest.approx([1000 * 150, 0])
     assert list(run.nodes_down) == [0, 0.5, 1]
+
+
+def test_a_refused_job_is_not_plotted_as_one_that_kept_its_first_plan(tmp_path):
+    run, axes = measure(Draft(tmp_path).write(), "ring"), Figure().subplots()
+    jobs = run.jobs._replace(wait_s=np.array([600, np.inf]), replanned=np.array([False, False]))
+    next(plot for plot in PLOTS if "repair" in plot.title).draw(axes, [run._replace(jobs=jobs)])
+    assert axes.lines[-1].get_xydata().tolist() == [[10, 1]]
 
 
 def test_a_page_compares_runs_escapes_their_words_and_loads_nothing(tmp_path):

@@ -69,8 +69,12 @@ def _waits(axes: Axes, runs: Runs) -> None:
 
 
 def _repaired(axes: Axes, runs: Runs) -> None:
-    _distribution(axes, runs, lambda run: run.jobs.wait_s[run.jobs.replanned])
-    _distribution(axes, runs, lambda run: run.jobs.wait_s[~run.jobs.replanned], linestyle="--")
+    def delivered_s(run: Measures, replanned: bool) -> Floats:
+        waits_s: Floats = run.jobs.wait_s[np.isfinite(run.jobs.wait_s) & (run.jobs.replanned == replanned)]
+        return waits_s
+
+    _distribution(axes, runs, lambda run: delivered_s(run, True))
+    _distribution(axes, runs, lambda run: delivered_s(run, False), linestyle="--")
     axes.set(xlabel=_WAIT, ylabel="jobs delivered by then", xlim=(0, None), ylim=(0, 1.02))
     axes.yaxis.set_major_formatter(PercentFormatter(1))
     _key(axes, "planned again", "kept its first plan")
@@ -143,7 +147,7 @@ def _stores(axes: Axes, runs: Runs) -> None:
 
 _WAITS, _TIME, _USE, _FAULTS = "Waits", "Where the time went", "Use of the fleet", "Faults and repairs"
 PLOTS = (
-    Plot(_WAITS, "All jobs", "A job that was not delivered never counts. The dotted line is 95%.", _waits),
+    Plot(_WAITS, "All jobs", "Refused and failed ones wait for ever. The dotted line is 95%.", _waits),
     Plot(_WAITS, "Load", "By the hour in which each job started.", _arrivals),
     Plot(_WAITS, "By size", "Delivered jobs only.", _waits_by("captures in the job", lambda r: r.jobs.captures)),
     Plot(_WAITS, "By hour", "Delivered jobs only.", _waits_by("hour of start", lambda r: r.jobs.start_s // 3600)),
@@ -160,5 +164,5 @@ PLOTS = (
          _over_time("nodes", lambda run: run.nodes_down)),
     Plot(_FAULTS, "New plans", "Ground control changed an admitted job's plan.",
          _over_time("plans an hour", lambda run: run.new_plans_per_hour)),
-    Plot(_FAULTS, "Waits after a repair", "Long jobs meet more faults, so the gap is not all cost.", _repaired),
+    Plot(_FAULTS, "Waits after a repair", "Delivered jobs only. Long jobs meet more faults.", _repaired),
 )  # fmt: skip

@@ -58,11 +58,22 @@ def _opening(account: Account) -> Iterator[str]:
         case status:
             yield f"{key} is under way ({status}). It should take {took}, and arrive {margin}."
     if account.late:
-        cause = account.reason or next((setback.what for setback in account.setbacks), None)
-        yield f"It was set back: {cause}." if cause else "No failure names it, which breaks a promise."
+        yield _why_late(account)
     if account.spent_s:
         part = max(account.spent_s, key=account.spent_s.__getitem__)
         yield f"The largest part of the wait: {PART_WORDS[part]}."
+
+
+def _why_late(account: Account) -> str:
+    if account.reason:
+        return f"It was set back: {account.reason}."
+    if not account.setbacks:
+        return "No failure names it, which breaks a promise."
+    # The first plan already went round most faults that were there before the job.
+    since = (setback for setback in account.setbacks if setback.at_s >= account.start_s)
+    first = next(since, account.setbacks[0])
+    more = f" That was one of {len(account.setbacks)} things, listed below." if account.setbacks[1:] else ""
+    return f"It was set back: {first.what}.{more}"
 
 
 def _time(account: Account) -> list[tuple[str, ...]]:

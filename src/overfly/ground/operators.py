@@ -19,6 +19,9 @@ from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.ports import SiteHost
 
+_DECADE_S = 3653 * 86_400
+"""A later start is likely a Unix time, and a much later one is no date that the console can show."""
+
 
 class OperatorsDesk:
     def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls) -> None:
@@ -62,9 +65,13 @@ class OperatorsDesk:
         if outage.node not in self._fleet.index:
             like = f"{self._fleet.names[0]!r} or {self._fleet.names[-1]!r}"
             return Answer(422, reason=f"node: the fleet has no {outage.node!r}; give a name such as {like}")
-        if not 0 < outage.for_s < math.inf:
-            return Answer(422, reason="for_s: must be a positive number of seconds")
-        if not now_s < outage.until_s < math.inf:
+        if not 0 < outage.for_s <= _DECADE_S:
+            return Answer(422, reason=f"for_s: must be a number of seconds above 0 and at most {_DECADE_S:,}")
+        if outage.from_s > now_s + _DECADE_S:
+            return Answer(
+                422, reason=f"from_s: is over ten years away; give mission time, which is now {now_s:.0f} s"
+            )
+        if not now_s < outage.until_s:
             return Answer(
                 422, reason=f"from_s: the outage would be over, since mission time is {now_s:.0f} s"
             )

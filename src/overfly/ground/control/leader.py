@@ -58,7 +58,7 @@ def answer_cancel(record: JobRecord) -> Answer:
     return (
         Answer(200, record)
         if record.status == "cancelled"
-        else Answer(409, record, f"it is already {record.status}")
+        else Answer(409, record, f"job {record.key!r} cannot be cancelled: it has ended as {record.status}")
     )
 
 

@@ -42,6 +42,7 @@ def ask(site: httpx.Client, method: str, url: str, body: object = None, **more: 
 
 def test_a_stapi_client_searches_orders_and_follows_its_order(site: httpx.Client, tmp_path: Path) -> None:
     assert ask(site, "GET", "/v1/stapi/products", headers={"Authorization": ""}).status_code == 401
+    assert ask(site, "GET", "/v1/stapi", follow_redirects=True).json()["conformsTo"]
     assert [p["id"] for p in ask(site, "GET", "/v1/stapi/products").json()["products"]] == [
         "mosaic",
         "change",
@@ -93,7 +94,7 @@ def test_the_pages_need_nothing_from_outside_and_schemathesis_finds_no_error(
     (tmp_path / "schemathesis.toml").write_text(
         '[checks.not_a_server_error]\nexpected-statuses = ["2xx", "3xx", "4xx", "503"]\n'
     )
-    checks = "not_a_server_error,response_schema_conformance"
+    checks = "not_a_server_error,status_code_conformance,response_schema_conformance"
     for page, description in (
         ("/docs", "/openapi.json"),
         ("/docs/stapi", "/docs/stapi/openapi.json"),

@@ -97,6 +97,8 @@ def test_a_bad_request_is_explained_and_never_reaches_the_desk() -> None:
             (404, "GET", "/v1/jobs/", None, None),
             (422, "GET", "/v1/jobs?status=done", None, None),
             (422, "GET", "/v1/jobs?limit=0", None, None),
+            (422, "GET", "/v1/jobs?staus=failed", None, None),
+            (422, "GET", "/v1/jobs?after=port-17", None, None),
             (422, "GET", "/v1/jobs?since_s=nan", None, None),
             (422, "GET", "/v1/changes?after=-1", None, None),
             (405, "PUT", "/v1/jobs/k", b"{}", None),

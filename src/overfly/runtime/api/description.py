@@ -53,10 +53,11 @@ _CALLS = {
     "get /v1/fleet/overview": _Call(Overview, (200, 403)),
     "get /v1/fleet/sky/{number}": _Call("application/json", (200, 403, 404, 422)),
 }
-_MEANINGS = {
+MEANINGS = {
     200: "Done.",
     201: "Made, and durable.",
     206: "The range that was asked for.",
+    400: "The request is garbled.",
     401: "The token is missing or not valid.",
     403: "This token may not do that.",
     404: "There is no such thing.",
@@ -133,7 +134,7 @@ def _typed(description: Schema) -> Schema:
             if call := _CALLS.get(f"{method} {path}"):
                 operation["responses"] = {
                     str(code): {
-                        "description": _MEANINGS[code],
+                        "description": MEANINGS[code],
                         "content": content(call.answer if code < 300 else Complaint),
                     }
                     for code in sorted({*call.codes, 401, 503})

@@ -5,8 +5,10 @@ from typing import Annotated, Literal
 
 from fastapi import APIRouter, Request, Response
 from fastapi import Query as Parameter
+from starlette.exceptions import HTTPException
 
 from overfly.ground.desk import Desk
+from overfly.model.fields import suggestion
 from overfly.model.job import Status
 from overfly.model.listing import MOST_PER_PAGE, Query
 from overfly.runtime.api.access import holder_of
@@ -16,6 +18,8 @@ from overfly.runtime.bridge import awaited
 _Time = Annotated[
     float | None, Parameter(allow_inf_nan=False, description="Of submission, in mission seconds.")
 ]
+_NEXT = "^([0-9]{16}|$)"
+_PARAMETERS = ("status", "priority", "owner", "since_s", "until_s", "after", "limit")
 
 
 def list_routes(desk: Desk) -> APIRouter:
@@ -29,10 +33,13 @@ def list_routes(desk: Desk) -> APIRouter:
         owner: str | None = None,
         since_s: _Time = None,
         until_s: _Time = None,
-        after: Annotated[str, Parameter(description="The `next` of the page before.")] = "",
+        after: Annotated[str, Parameter(pattern=_NEXT, description="The `next` of the page before.")] = "",
         limit: Annotated[int, Parameter(ge=1, le=MOST_PER_PAGE)] = 100,
     ) -> Response:
         """Jobs, newest first; for an analyst, only their own. Go on until `next` is null."""
+        # Ignored, a misspelt filter would pass every job.
+        if name := next((name for name in request.query_params if name not in _PARAMETERS), None):
+            raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, _PARAMETERS)}")
         since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s
         query = Query(frozenset(status), priority, owner, since_s, until_s, after, limit)
         return respond(await awaited(desk.list_jobs(query, holder_of(request))))

@@ -11,11 +11,12 @@ from stapi_fastapi.conformance import PRODUCT
 from stapi_fastapi.models.product import Product
 from stapi_fastapi.routers.root_router import RootRouter
 from starlette.exceptions import HTTPException
+from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.ground.desk import Desk
 from overfly.products.recipes import RECIPES
-from overfly.runtime.api.description import offline_app, with_token
+from overfly.runtime.api.description import MEANINGS, offline_app, with_token
 from overfly.runtime.api.replies import as_json, json_body
 from overfly.runtime.api.stapi.opportunities import Opportunities, Outlook
 from overfly.runtime.api.stapi.orders import Orders
@@ -26,6 +27,8 @@ clock. Its geometry, in answers, is that of the tiles that cover what was asked 
 
 Orders are also jobs in the [native API](/docs)."""
 _GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]
+_ERRORS = (400, 401, 404, 409, 413, 503)
+"""Those that the library's description leaves out."""
 
 
 def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
@@ -52,7 +55,11 @@ def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
             root.add_product(product)
     app = offline_app("Overfly: Sensor Tasking API", _INTRODUCTION, docs_url, f"{docs_url}/openapi.json")
     app.include_router(root, prefix=prefix)
-    with_token(app.openapi())
+    app.add_route(prefix, lambda _: RedirectResponse(f"{prefix}/"), include_in_schema=False)
+    for path, operations in with_token(app.openapi())["paths"].items():
+        for operation in operations.values() if path.startswith(prefix) else ():
+            for code in _ERRORS:
+                operation["responses"].setdefault(str(code), {"description": MEANINGS[code]})
 
     @app.exception_handler(RequestValidationError)
     async def explain_invalid(_: Request, error: RequestValidationError) -> Response:

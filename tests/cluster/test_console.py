@@ -80,6 +80,7 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
             page.locator("li.failure", has_text="Node down").filter(has_text="b-007").first
         ).to_be_attached()
         expect(page.locator("[data-figure='Believed down'] b")).not_to_have_text("0")
+        expect(page.locator("[data-figure='Believed down'] small")).to_contain_text("b-007")
     finally:
         satellite.resume()
 
@@ -95,10 +96,19 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
     assert download.value.path().read_bytes() == fleet.product(quote(KEY, safe=""))
 
 
+def test_a_small_screen_has_room_for_jobs_and_another_day_has_its_date(fleet: Up, page: Page) -> None:
+    fleet.ask("POST", "", JOB | {"key": "next week", "not_before_s": 7 * 86_400})
+    page.set_viewport_size({"width": 1280, "height": 680})
+    sign_in(page, fleet.token)
+    expect(page.locator("a.job", has_text="next week")).to_contain_text("Jan 1")
+    expect(page.locator("[data-figure='Believed down']")).to_be_visible()
+    assert page.locator("#list").evaluate("list => list.clientHeight") >= 5 * 28
+
+
 def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: Path, page: Page) -> None:
     token = command(data, "token", "add", "ann").stdout.strip()
     sign_in(page, token)
-    expect(page.locator("#list")).to_contain_text("No such job")
+    expect(page.locator("#list")).to_contain_text("No jobs yet")
     expect(page.locator("#globe")).to_be_hidden()
     for path in ("/v1/fleet/overview", "/v1/fleet/sky/0", "/v1/outages", "/metrics"):
         assert (
@@ -141,6 +151,8 @@ def test_outages_are_added_listed_and_removed(fleet: Up, data: Path) -> None:
     assert listed() == [json.loads(added.stdout)]
     assert "the fleet has no 'nobody'" in command(data, "outage", "add", "nobody", "--for", "600").stderr
     assert "would be over" in command(data, "outage", "add", "a-003", "--from", "0", "--for", "1").stderr
+    assert "ten years" in command(data, "outage", "add", "a-003", "--from", "1.8e9", "--for", "1").stderr
+    assert "at most" in command(data, "outage", "add", "a-003", "--for", "1e18").stderr
     assert command(data, "outage", "remove", "a-003").returncode == 0
     assert listed() == []
 

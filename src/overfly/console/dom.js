@@ -32,7 +32,7 @@ export const bar = (share, tone) =>
 
 export const figure = (name, value, note, tone = "") =>
   html("div", { class: "card figure", "data-figure": name },
-    html("h3", {}, name), html("b", { class: tone }, value), html("small", {}, note));
+    html("h3", {}, name), html("b", { class: tone }, value), html("small", { title: note }, note));
 
 export const jobHref = (key) => `#job=${encodeURIComponent(key)}`;
 

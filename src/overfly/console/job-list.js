@@ -2,7 +2,7 @@
 
 import { $, bar, html, jobHref, show } from "./dom.js";
 import { STATUS_TONE, hasEnded, isLate, waitOf } from "./jobs.js";
-import { clock, count, span, timeOfDay } from "./time.js";
+import { clock, count, moment, span, timeOfDay } from "./time.js";
 
 const ROW_PX = 28;
 const BAR_TARGETS = 1.5;
@@ -51,7 +51,7 @@ export class JobList {
     const inView = this.#shown.slice(first, first + Math.ceil(clientHeight / ROW_PX) + 1);
     sheet.style.height = `${this.#shown.length * ROW_PX}px`;
     const rows = inView.map((job, i) => this.#row(job, first + i));
-    show(sheet, rows.length ? rows : [html("div", { class: "empty" }, "No such job.")]);
+    show(sheet, rows.length ? rows : [html("div", { class: "empty" }, this.#jobs.length ? "No such job." : "No jobs yet: place one with overfly order.")]);
   }
 
   #row(job, place) {
@@ -62,7 +62,7 @@ export class JobList {
         job.priority === "urgent" && html("em", { class: "busy" }, "urgent"),
         job.setback && html("em", { class: "warn", title: job.setback }, "set back")),
       html("span", { class: STATUS_TONE[job.status] ?? "busy" }, job.status, isLate(job) && " late"),
-      html("span", { class: "dim" }, timeOfDay(job.start_s)),
+      html("span", { class: "dim" }, moment(job.start_s, timeOfDay)),
       waitS === Infinity
         ? html("span", { class: "dim" }, job.reason)
         : html("span", { class: "wait" },

@@ -1,9 +1,11 @@
 // What is drawn from the leader's overview: the fullest resources, planned outages and the failure log.
 
 import { $, bar, html, jobHref, show } from "./dom.js";
-import { minuteOfDay, span, timeOfDay } from "./time.js";
+import { minuteOfDay, moment, span, timeOfDay } from "./time.js";
 
 const OUTAGES_SHOWN = 5;
+/** One node that is down causes dozens of these, which would bury the line that names it. */
+const ECHOES = ["missed_contact", "detour"];
 const KINDS = {
   missed_contact: ["Missed contact", "dim"],
   detour: ["Data detoured", "warn"],
@@ -45,18 +47,18 @@ export function drawLoad({ load, at_s }) {
 
 export function drawOutages({ outages }) {
   const soonest = outages.toSorted((a, b) => a.from_s - b.from_s).slice(0, OUTAGES_SHOWN);
-  const lines = soonest.map((o) => html("li", {}, `${o.node} out ${minuteOfDay(o.from_s)}–${minuteOfDay(o.from_s + o.for_s)}`));
+  const lines = soonest.map((o) => html("li", {}, `${o.node} out ${moment(o.from_s)} to ${moment(o.from_s + o.for_s)}`));
   if (outages.length > lines.length) lines.push(html("li", {}, `and ${outages.length - lines.length} more`));
   show($("#planned"), lines);
 }
 
 export function drawFailures({ failures, since_s }) {
-  $("#log-span").textContent = `the latest that this leader has heard, since ${minuteOfDay(since_s)}`;
-  const wanted = failures.filter(({ kind }) => kind !== "missed_contact" || $("#all-contacts").checked);
+  $("#log-span").textContent = `the latest of this leader's term, since ${moment(since_s)}`;
+  const wanted = failures.filter(({ kind }) => !ECHOES.includes(kind) || $("#all-contacts").checked);
   const rows = wanted.reverse().sort((a, b) => b.noticed_s - a.noticed_s).map(({ kind, about, jobs, witness, noticed_s, heard_s }) => {
     const [words, tone] = KINDS[kind] ?? [kind, "warn"];
     return html("li", { class: "failure" },
-      html("span", { class: "dim" }, timeOfDay(noticed_s)),
+      html("span", { class: "dim" }, moment(noticed_s, timeOfDay)),
       html("span", { class: tone }, words),
       html("span", { title: about.join(", ") }, about.join(", ")),
       html("span", { class: "dim" }, witness, heard_s - noticed_s >= 1 && `, heard ${span(heard_s - noticed_s)} later`),

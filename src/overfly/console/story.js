@@ -4,7 +4,7 @@ import { call, get, jobPath } from "./api.js";
 import { drawDag } from "./dag.js";
 import { $, figure, html, show } from "./dom.js";
 import { STATUS_TONE, hasEnded, isLate, waitOf } from "./jobs.js";
-import { clock, count, span, timeOfDay } from "./time.js";
+import { clock, count, moment, span, timeOfDay } from "./time.js";
 import { drawTimeline } from "./timeline.js";
 
 const CAUSES = {
@@ -15,9 +15,12 @@ const CAUSES = {
   outage: "Moved before a planned outage",
 };
 const BESIDE_PX = 412;
+/** A larger graph would push the timeline off the screen, so it goes below. */
+const MOST_STEPS_ON_TOP = 24;
 
 const card = (title, note, ...content) =>
   html("section", { class: "card" }, html("h2", {}, title, html("small", {}, note)), ...content);
+const back = () => html("a", { href: "#" }, "← All jobs");
 const key = (look, words) => html("li", {}, html("i", { class: look }), words);
 
 export class StoryPage {
@@ -45,7 +48,7 @@ export class StoryPage {
         this.#story = story;
       }
     } catch (error) {
-      if (key === this.#key && !this.#story) show($("#story"), [card(key, "", html("p", { class: "bad" }, error.message))]);
+      if (key === this.#key && !this.#story) show($("#story"), [card(key, "", html("p", { class: "bad" }, error.message), back())]);
       throw error;
     }
     this.#draw(targetS);
@@ -66,28 +69,28 @@ export class StoryPage {
     const slipS = (record.ended_s ?? record.expected_s) - revisions[0].expected_s;
     const relays = new Set(shipments.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)));
     const movedMb = shipments.reduce((sum, shipment) => sum + shipment.size_mb, 0);
+    const steps = card("Steps", "green once it is known to have ended",
+      html("div", { class: "scroll" }, drawDag(job.steps, width, (step) => this.#describe(step, nowS))));
+    const timeline = card("Timeline", "the latest plan, against what has been reported",
+      html("div", { class: "scroll" }, drawTimeline(story, this.stations, nowS, width)),
+      html("ul", { class: "legend" },
+        key("box compute", "planned"), key("box full compute", "processed"), key("box full capture", "captured"),
+        key("line link", "planned way to a satellite"), key("line pass", "planned way down")));
     show($("#story"), [
       html("div", { class: "title" },
-        html("a", { href: "#" }, "← All jobs"),
+        back(),
         html("h1", {}, record.key),
         html("span", { class: `pill ${STATUS_TONE[record.status] ?? "busy"}` }, record.status, isLate(record) && " late"),
         html("span", { class: "dim" }, record.priority, record.owner && ` · ${record.owner}`),
         html("span", { class: "bad" }, record.reason)),
       html("div", { class: "facts" },
         figure(hasEnded(record) ? "Wait" : "Expected wait", span(waitS), `target ${span(targetS)}`, waitS > targetS ? "warn" : "good"),
-        figure("Start", timeOfDay(record.start_s), `deadline ${span(record.due_s - record.start_s)} later`),
-        figure("First expected", timeOfDay(revisions[0].expected_s),
+        figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
+        figure("First expected", moment(revisions[0].expected_s, timeOfDay),
           waitS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
         figure("Satellites at work", new Set(tasks.map((task) => task.node)).size, `and ${relays.size} relaying`),
         figure("Data shipped", `${count(Math.round(movedMb))} MB`, `in ${shipments.length} shipments`)),
-      html("div", { class: "stack" },
-        card("Steps", "green once it is known to have ended",
-          html("div", { class: "scroll" }, drawDag(job.steps, width, (step) => this.#describe(step, nowS)))),
-        card("Timeline", "the latest plan, against what has been reported",
-          html("div", { class: "scroll" }, drawTimeline(story, this.stations, nowS, width)),
-          html("ul", { class: "legend" },
-            key("box compute", "planned"), key("box full compute", "processed"), key("box full capture", "captured"),
-            key("line link", "planned way to a satellite"), key("line pass", "planned way down")))),
+      html("div", { class: "stack" }, job.steps.length > MOST_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
       html("div", { class: "stack" },
         card("Product", "", ...this.#product(record)),
         card("Plans", "", html("ol", { class: "revisions" }, revisions.map(({ revision, at_s, expected_s, cause, about }) =>
@@ -111,7 +114,7 @@ export class StoryPage {
     if (!delivery) {
       return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${timeOfDay(record.expected_s)}.`)];
     }
-    const facts = { "Delivered": timeOfDay(record.ended_s), "Size": `${count(Math.round(delivery.size_mb))} MB`, "SHA-256": delivery.sha256 };
+    const facts = { "Delivered": timeOfDay(record.ended_s), "Modelled size": `${count(Math.round(delivery.size_mb))} MB`, "SHA-256": delivery.sha256 };
     return [
       this.#picture && html("img", { src: this.#picture, alt: "A quick look at the product" }),
       html("dl", {}, Object.entries(facts).flatMap(([name, value]) => [html("dt", {}, name), html("dd", { title: value }, value)])),

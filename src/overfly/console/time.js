@@ -23,6 +23,11 @@ export const clock = {
 export const dateOf = (timeS) => new Date(clock.epochMs + 1000 * timeS);
 export const timeOfDay = (timeS) => dateOf(timeS).toISOString().slice(11, 19);
 export const minuteOfDay = (timeS) => timeOfDay(timeS).slice(0, 5);
+const dayOf = (timeS) => Math.floor(dateOf(timeS) / 86400000);
+const DAY = new Intl.DateTimeFormat("en", { month: "short", day: "numeric", timeZone: "UTC" });
+/** With its date unless that is today's: at speed 120 a day lasts twelve minutes. */
+export const moment = (timeS, today = minuteOfDay) =>
+  dayOf(timeS) === dayOf(clock.now()) ? today(timeS) : `${DAY.format(dateOf(timeS))} ${minuteOfDay(timeS)}`;
 export const count = (number) => number.toLocaleString("en");
 
 export function span(seconds) {

@@ -10,12 +10,13 @@ const LABEL_PX = 13;
 export function drawWaits(canvas, jobs, targetS) {
   const { pen, width, height } = blank(canvas);
   const nowS = clock.now();
-  const shown = jobs.all.filter((job) => job.status === "delivered" || !hasEnded(job));
+  // One job for next week would squeeze all others into a corner.
+  const shown = jobs.all.filter((job) => job.status === "delivered" || (!hasEnded(job) && job.start_s <= nowS));
   pen.textBaseline = "middle";
   pen.fillStyle = colour("dim");
   if (!shown.length) {
     pen.textAlign = "center";
-    return pen.fillText("No job has been ordered yet.", width / 2, height / 2);
+    return pen.fillText("No job has started yet.", width / 2, height / 2);
   }
   const fromS = shown.reduce((least, job) => Math.min(least, job.start_s), Infinity);
   const toS = shown.reduce((most, job) => Math.max(most, job.start_s), fromS + 600);

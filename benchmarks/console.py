@@ -1,7 +1,7 @@
 """How responsive the console is with a day's jobs: `python -m benchmarks.console DATA`, beside `overfly up`.
 
-The fleet, its overview and the page are real. A day takes too long to wait for, so the list of jobs and the
-stream of changes are stood in for, from a seed.
+The fleet, its overview and the page are real. The list of jobs and the stream of changes are stood in for, from a
+seed, unless `--order` first fills a new fleet with one-tile jobs, which takes some minutes.
 """
 
 import argparse
@@ -9,14 +9,20 @@ import json
 import shutil
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 from urllib.parse import parse_qs, urlsplit
 
 from playwright.sync_api import Page, Route, sync_playwright
 
+from overfly.client import Client
+from overfly.model.errors import Refused
+from overfly.products.recipes import Terms
+
 CHANGES_A_SECOND = 60
 """Five changes for each of 9,000 jobs in a day, at speed 120."""
+ORDERS_AT_ONCE = 6
 
 _PROBE = """async (wallMs) => {
   const frame = () => new Promise(requestAnimationFrame);
@@ -66,22 +72,43 @@ def stand_in(page: Page, count: int) -> None:
     page.route("**/v1/changes?*", changes)
 
 
+def order(data: Path, count: int) -> int:
+    """How many of them were admitted."""
+
+    def admitted(number: int) -> bool:
+        chance = Random(number)
+        point = {"type": "Point", "coordinates": [chance.uniform(-180, 180), chance.uniform(-60, 70)]}
+        try:
+            client.order("mosaic", point, Terms(key=f"job-{number:05}", tile_mb=600))
+        except Refused:
+            return False
+        return True
+
+    with Client.from_folder(data) as client, ThreadPoolExecutor(ORDERS_AT_ONCE) as analysts:
+        return sum(analysts.map(admitted, range(count)))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data", type=Path, help="the --data folder of a fleet that is up")
     parser.add_argument("--jobs", type=int, default=9000)
+    parser.add_argument("--order", action="store_true", help="order the jobs for real")
     arguments = parser.parse_args()
+    count = order(arguments.data, arguments.jobs) if arguments.order else arguments.jobs
     endpoints = json.loads((arguments.data / "endpoints.json").read_text())
     with sync_playwright() as driver:
         browser = driver.chromium.launch(executable_path=shutil.which("chromium"))
         page = browser.new_page(viewport={"width": 1600, "height": 1000})
-        stand_in(page, arguments.jobs)
+        if not arguments.order:
+            stand_in(page, count)
         page.goto(endpoints["urls"][-1])
         page.get_by_label("Token").fill(endpoints["token"])
         began_s = time.monotonic()
         page.get_by_role("button").click()
-        page.get_by_role("button", name=f"All {arguments.jobs:,}").wait_for()
-        print(f"{page.locator('#fleet').inner_text()}: all jobs listed in {time.monotonic() - began_s:.1f} s")
+        page.get_by_role("button", name=f"All {count:,}").wait_for()
+        print(
+            f"{page.locator('#fleet').inner_text()}: {count:,} jobs listed in {time.monotonic() - began_s:.1f} s"
+        )
         for name, times_ms in page.evaluate(_PROBE, 10_000).items():
             median, p95 = statistics.median(times_ms), statistics.quantiles(times_ms, n=20)[-1]
             print(f"{name}: median {median:.0f} ms, p95 {p95:.0f} ms, worst {max(times_ms):.0f} ms")

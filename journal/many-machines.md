@@ -116,10 +116,7 @@ three elections, and a pause of 48 s. The likely cause is from reading the code:
 before its first heartbeat as leader, and the others give it 2 s (`TAKE_OFFICE_WALL_S`). With 80 ms between sites, 342 jobs
 fitted in that, and 377 did not. Nothing was lost, but with more live jobs it might not settle. It was not mended at that commit.
 
-Since then `tests/simulation/test_elections.py` has reproduced it: a leader that needs 6 s was deposed for ever. Now each
-winner in a quick row of terms gets twice as long. Simulated leaders that need 6, 12 or 20 s then settle, but **one that needs
-28 s does not**, most likely because the wait falls back to 2 s once terms are 32 s apart. It still takes a few elections, and
-has not been on real machines again.
+It has been since: see `elections.md`.
 
 ## 4,800 satellites
 

@@ -14,7 +14,7 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.principal import FOUNDER
 from overfly.planning.planner import Planner
 from overfly.simulation.planners import TimedPlanners
-from tests.simulation.stage import Stage, chain, slow_join
+from tests.simulation.stage import STEP_S, Stage, chain, slow_join
 
 
 def leader_of(stage: Stage) -> Leader:
@@ -246,3 +246,13 @@ def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     case = leader_of(stage).cases["b"]
     assert case.record.start_s - case.live.unseen_s <= first_try_s + 1
+
+
+def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
+    stage.until("saved")
+    while not stage.record("a").ended:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+    stage.strike("pause", *stage.world.fleet.sites, for_s=900)
+    assert stage.keeps_every_promise().figures["late"] == 1
+    assert stage.record("a").ended_s < stage.record("a").due_s

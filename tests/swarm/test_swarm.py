@@ -35,6 +35,7 @@ FOUND = {
     "a product was accepted on the word of a depot that was known to be down": 26034,
     "the nemesis erased a second of three sites before the first had caught up": 6510,
     "a letter went back and forth between two dead windows, and its repeats multiplied": 504875,
+    "a leader was paused between accepting a product and saying so, and no failure named the late job": 508824,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""
 

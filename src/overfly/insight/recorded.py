@@ -28,7 +28,7 @@ _FAILURES = {
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "product_lost": "{node} found that no site has a copy of the product any more",
     "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} silent)",
-    "maybe_late": "{node} could not rule out that it was late, from a first try that no site saw ({about})",
+    "maybe_late": "{node} could not rule out that it was late for its client, after trouble on the ground ({about})",
     "corrupt": "{node} found a piece corrupt",
 }
 

@@ -240,10 +240,19 @@ class Case:
         )
         self.record = record
 
+    def _own_up_to_delay(self) -> None:
+        """A leader can be stopped between accepting a product and saying so, and no client may have seen it since."""
+        record, unseen_s = self.record, self.live.unseen_s
+        accepted = lateness(record.ended_s or 0, record.due_s, unseen_s)
+        if lateness(self._host.now(), record.due_s, unseen_s) != accepted:
+            about = self._repairer.troubled(record, self.live) | {self._host.name}
+            self._repairer.log_failure("maybe_late", sorted(about), record.key)
+
     async def _wind_up(self) -> None:
         """The live record goes last, so a leader that dies here leaves its successor to do this again."""
         office, record, plan = self._office, self.record, self.live.plan
         if record.delivery is not None:
+            self._own_up_to_delay()
             self._host.log(
                 "delivered",
                 job=record.key,

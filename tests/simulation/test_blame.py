@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from overfly.ground.control import booking, repair
 from overfly.ground.control.leader import Leader
-from overfly.ground.network.notes import Admit
+from overfly.ground.network.notes import Admit, Arrival, Landed
+from overfly.model.job import Delivery
 from overfly.model.job_format import parse_job
 from overfly.model.messages import Bulletin, Detour, Report, Silence
 from overfly.model.plan import Plan, PlanRequest, Refusal
@@ -256,3 +257,23 @@ def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_p
     stage.strike("pause", *stage.world.fleet.sites, for_s=900)
     assert stage.keeps_every_promise().figures["late"] == 1
     assert stage.record("a").ended_s < stage.record("a").due_s
+
+
+@pytest.mark.parametrize("may_be_late", [False, True])
+def test_depots_that_may_be_blamed_for_a_delivery_are_asked_once_more(
+    tmp_path: Path, may_be_late: bool
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stage.until("booked")
+    case = leader_of(stage).cases["a"]
+    case.live = replace(case.live, unseen_s=may_be_late * 1e6)
+    whole = Arrival(case.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
+
+    def depots_say_so(at_s: float) -> bool:
+        for depot in stage.world.fleet.depots[:2]:
+            case.landed(Landed(depot, "a", at_s, (whole,)))
+        stage.run(5)
+        return stage.record("a").ended
+
+    assert depots_say_so(stage.now_s - 5) != may_be_late
+    assert depots_say_so(stage.now_s)

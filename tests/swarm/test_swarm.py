@@ -36,6 +36,7 @@ FOUND = {
     "the nemesis erased a second of three sites before the first had caught up": 6510,
     "a letter went back and forth between two dead windows, and its repeats multiplied": 504875,
     "a leader was paused between accepting a product and saying so, and no failure named the late job": 508824,
+    "a product was accepted on the old word of a depot that was blamed in the same moment": 510473,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""
 

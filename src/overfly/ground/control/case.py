@@ -16,7 +16,7 @@ from overfly.ground.network.first_try import lateness
 from overfly.ground.network.notes import Ended, Landed, Resend
 from overfly.ground.records.schema import Live
 from overfly.model.future import Future
-from overfly.model.job import UNDER_WAY, JobRecord, Status
+from overfly.model.job import UNDER_WAY, Delivery, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Bulletin, Dispatch, Order, Report
 from overfly.model.plan import Task
 from overfly.model.ports import sleep
@@ -38,6 +38,7 @@ class Case:
         self._repairer = Repairer(office, self.news, live.plan)
         self._cancelling = False
         self._resend_s = math.inf
+        self._asked_again_s = -math.inf
         self._wakeup: Future[None] = Future()
         office.reliance.add(record.key, live.relied_on)
 
@@ -96,10 +97,7 @@ class Case:
 
     async def _tend(self) -> None:
         now_s = self._host.now()
-        sites = min(2, len(self._office.fleet.depots))
-        fresh_s = now_s - self._office.wall(WHOLE_FRESH_WALL_S)
-        delivery = self.news.whole_at(sites, fresh_s, self._office.health.troubled_s)
-        if delivery is not None:
+        if (delivery := self._acceptable()) is not None:
             await self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._cancelling:
             await self._end(replace(self.record, status="cancelled"))
@@ -119,6 +117,16 @@ class Case:
                 self._chase_orders()
                 self._repairer.log_superseded(self.live.plan)
                 await self._advance_status()
+
+    def _acceptable(self) -> Delivery | None:
+        """A late delivery may be blamed on the very depots whose word it rests on, so they must say it once more."""
+        office, now_s = self._office, self._host.now()
+        fresh_s = max(now_s - office.wall(WHOLE_FRESH_WALL_S), self._asked_again_s)
+        delivery = self.news.whole_at(min(2, len(office.fleet.depots)), fresh_s, office.health.troubled_s)
+        if delivery and self._asked_again_s < 0 and lateness(now_s, self.record.due_s, self.live.unseen_s):
+            self._asked_again_s = self._resend_s = now_s
+            return None
+        return delivery
 
     def _next_look_s(self) -> float:
         now_s = self._host.now()

@@ -90,6 +90,20 @@ def test_ctrl_c_is_no_traceback(tmp_path, monkeypatch):
     assert (result.exit_code, result.stderr) == (130, "overfly: interrupted\n")
 
 
+def test_nor_is_ctrl_c_while_the_commands_load():
+    script = """
+import sys
+from overfly.cli import main
+class Interrupter:
+    def find_spec(self, *_):
+        raise KeyboardInterrupt
+sys.meta_path.insert(0, Interrupter())
+main()
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (130, "")
+
+
 def test_progress_in_a_log_is_a_few_plain_lines(monkeypatch):
     monkeypatch.setattr("overfly.cli.display.LOG_LINE_WALL_S", float("inf"))
     log = io.StringIO()

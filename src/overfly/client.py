@@ -307,7 +307,9 @@ class Client:
                     trouble = f"{self._urls[0]}: {_complaint(response).reason}"
                 self._move_on()
             if time.monotonic() + pause_s > give_up_s:
-                raise NoAnswer(f"no control site could answer ({trouble}); is `overfly up` running?")
+                untrusted = "CERTIFICATE_VERIFY_FAILED" in trouble
+                fix = "name the fleet's ca.pem in SSL_CERT_FILE" if untrusted else "is `overfly up` running?"
+                raise NoAnswer(f"no control site could answer ({trouble}); {fix}")
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, 1)
 

@@ -58,7 +58,7 @@ def test_nothing_is_open(tmp_path: Path) -> None:
 
         endpoints = json.loads((data / "endpoints.json").read_text())
         trusts_others = Client(endpoints["urls"], endpoints["token"], patience_s=0)
-        with trusts_others, pytest.raises(NoAnswer, match="CERTIFICATE_VERIFY_FAILED"):
+        with trusts_others, pytest.raises(NoAnswer, match=r"CERTIFICATE_VERIFY_FAILED.*SSL_CERT_FILE"):
             trusts_others.status(key)
 
         ports = json.loads((data / "state.json").read_text())["layout"]["ports"]["oregon"]

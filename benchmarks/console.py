@@ -1,7 +1,7 @@
 """How responsive the console is with a day's jobs: `python -m benchmarks.console DATA`, beside `overfly up`.
 
 The fleet, its overview and the page are real. The list of jobs and the stream of changes are stood in for, from a
-seed, unless `--order` first fills a new fleet with one-tile jobs, which takes some minutes.
+seed, unless `--order` first fills a new fleet with one-tile jobs, which takes Kestrel a minute.
 """
 
 import argparse

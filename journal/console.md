@@ -22,3 +22,12 @@ software, on 32 cores that were busy with other work. Times are median / p95 / w
 |---|---|---|---|
 | 26 | 1.6 s | 17 / 17 / 50 ms | 17 / 22 / 26 ms |
 | 82 | 2.7 s | 33 / 67 / 133 ms | 22 / 50 / 59 ms |
+
+With `--order`, nothing is stood in for: a Kestrel at speed 120 admitted 9,000 one-tile jobs in about a minute, and the
+page then listed them from the records. The machine's load was 39. All were listed in 2.4 s, a frame took
+17 / 33 / 67 ms, and a search 15 / 32 / 44 ms.
+
+Looking at it under faults and on small screens found what the tests had not. At 1280 by 680 the list had room for one
+job. Six frozen satellites filled the failure log with detours, so that no line in view named a node that was down. One
+job for the next day squeezed all other waits into a corner. Scrolling a large job's graph within its card hid the steps
+that join the tiles, so such a graph goes below the timeline instead.

@@ -41,3 +41,17 @@ since it is made from an overview.
 **Fuzzing.** schemathesis found no server error in 2,105 cases on the native API, nor in 10,428 on STAPI. It did
 find that STAPI's 422 had a string where its description promised a list. It seldom gets past STAPI's `datetime`, so
 4,500 more requests had good dates, with areas at the poles and the antimeridian, and odd keys: 307 were admitted.
+
+## Tried as a new user
+
+From a fresh clone and the README alone, on a quiet machine, `make setup` took 106 s, `up` 10 s and the first order 9 s.
+etcd and a package cache were already there.
+
+- A mosaic of 16 tiles cut from a Landsat GeoTIFF in UTM matched that file, warped by GDAL, best at a shift of no pixels,
+  with a correlation of 0.997 in the green band.
+- `rio cogeo validate --strict` took products of a multipolygon, a ring, a line, the antimeridian and the pole.
+- schemathesis, with 200 examples for each call and all its phases, found no server error and no undescribed answer in
+  4,284 cases on the native API and 11,908 on STAPI. That leaves out the stream, which never ends.
+- The worst defect: `--aoi port.json --key port --download .` replaced the area with the STAC item.
+- A refusal is not in the records, so `explain` reads it from `overfly.log`. Keeping refusals in etcd would add writes just
+  when the fleet is overloaded. The price is that it works only where that log can be read.

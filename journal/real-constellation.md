@@ -31,6 +31,10 @@ The real run had half an hour of jobs of up to 6 tiles (seed 2). Its 221 nodes k
 2.5 GB, with six overruns that made no job late. Its slowest job took 147 minutes. It shows that the fleet runs; it is
 too small to compare with the other rows.
 
+The two rows of 600 jobs with 12 hours were run again at commit 69b3f31, and passed the check. Without faults, 2 were
+refused, and the waits were 128, 393 and 498 minutes. With churn (seed 1), 4 were refused and 1 was late, and they were
+185, 503 and 636.
+
 Kestrel, on real processes with 9,000 jobs and no faults, had a p50 of 38 minutes and a p95 of 63 at that time.
 
 ## Why

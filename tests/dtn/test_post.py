@@ -1,4 +1,4 @@
-"""Two relays, each with a window to the ground that the contact plan shows and that is dead."""
+"""Letters that miss a window, on a contact plan that the test makes up."""
 
 from collections import deque
 from collections.abc import Collection
@@ -22,7 +22,10 @@ def hop(to: str, opens_s: float = 0) -> Hop:
 
 
 def play(later: Route | None) -> tuple[int, list[Letter]]:
-    """Gives how often the letter crossed, and what then waits. `later` is a way that does not use those windows."""
+    """Two relays, each with a window to the ground that is dead. `later` is a way that uses neither.
+
+    Gives how often the letter crossed between them, and what then waits.
+    """
 
     def route(source: str, _: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
         station = f"below-{OTHER[source]}"
@@ -52,3 +55,18 @@ def test_a_letter_tries_each_dead_window_once_and_then_waits_for_another() -> No
 
 def test_a_letter_with_no_other_way_is_dropped_in_the_end() -> None:
     assert play(None) == (MOST_REROUTES + 1, [])
+
+
+@pytest.mark.parametrize(("booked_s", "waits_for_s"), [(900, 900), (0, 610)], ids=["early", "late"])
+def test_a_letter_left_over_from_a_sound_window_stays_with_that_peer(
+    booked_s: float, waits_for_s: float
+) -> None:
+    def route(source: str, _: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route:
+        return (hop("elsewhere", 5000),) if "b" in avoid else (hop("b", 610),)
+
+    host = SimpleNamespace(name="a", now=lambda: 600)
+    links = Links(host, SimpleNamespace(route=route))
+    post = Post(host, links, "a", pytest.fail)
+    links.closed(Contact("b", 0, 600, 100), broken=False)
+    post.review([Letter("a", "b", 9000, b"", (hop("b", booked_s),))])
+    assert [(letter.route, letter.avoid) for letter in post.waiting] == [((hop("b", waits_for_s),), ())]

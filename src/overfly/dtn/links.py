@@ -55,6 +55,12 @@ class Links:
             return True
         return self._host.now() > hop.opens_s + NEVER_OPENED_S
 
+    def has_run_out(self, hop: Hop) -> bool:
+        """Whether the hop is gone only because its window is over, with nothing to say against the peer."""
+        last = self._last.get(hop.to)
+        is_over = last is not None and last.start_s >= hop.opens_s and last.end_s <= self._host.now()
+        return is_over and hop.to not in self.silent_s
+
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
         """The earliest way there: round doubtful nodes if possible, and through them if not."""
         now_s = self._host.now()

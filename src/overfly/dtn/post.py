@@ -1,7 +1,7 @@
 """Forwards letters along their routes, and finds new routes for those that miss a contact.
 
 There is no custody here: a relay that dies loses its letters, and the ends ask again. A letter carries each
-peer that it has missed, or two relays would go on sending it towards each other's dead windows.
+peer whose window was dead, or two relays would go on sending it towards each other's dead windows.
 """
 
 from collections.abc import Callable, Iterable
@@ -57,16 +57,16 @@ class Post:
     def review(self, returned: Iterable[Letter] = ()) -> None:
         """A contact has begun or ended: look again at all that waits."""
         waiting, self.waiting = self.waiting, []
-        for letter in waiting:
+        for letter in (*waiting, *returned):
             self.forward(letter)
-        for letter in returned:
-            self._reroute(letter)
 
     def _reroute(self, letter: Letter) -> None:
         now_s = self._host.now()
         if now_s > letter.expires_s or len(letter.avoid) >= MOST_REROUTES:
             return
-        avoid = (*letter.avoid, *(hop.to for hop in letter.route[:1]))
+        avoid = letter.avoid
+        if letter.route and not self._links.has_run_out(letter.route[0]):
+            avoid = (*avoid, letter.route[0].to)
         route = self._links.find(letter.destination, now_s, 0.0, avoid)
         if route is not None:
             self.forward(replace(letter, route=route, avoid=avoid))

@@ -1,8 +1,9 @@
 """The second and third rings of repair, for one job: a new plan for what is left of it.
 
-A repair never waits for a lost node. But most come back within minutes, with what they held, and by then the
-repair may have cost half an hour. So good news is a reason to plan again too, and that plan is taken only if it
-is clearly sooner. Most such tries gain nothing, so they are put off while the planners are behind.
+A job never waits for a lost node. But most come back within minutes, with what they held, and by then the
+repair may have cost half an hour. So a costly repair is put off while the job has no need of that node yet. And
+good news is a reason to plan again too; that plan is taken only if it is clearly sooner. Most such tries gain
+nothing, so they are put off while the planners are behind.
 
 A planned outage is met the same way, but ahead of time: the job is repaired as if the node were sure to go down.
 """
@@ -41,12 +42,11 @@ TOO_LATE_TO_IMPROVE_S = 480
 MOVE_MARGIN_S = 300
 FAR_OFF_S = 5400
 """A repair that takes this long may rest on a copy that is gone, and nothing would show it until then."""
-HOPE_S = 0
-LEAD_S = 240
-GAP_S = 480
-CHEAP_S = 120
-BY_SOURCE = 0
-RELAYS_ONLY = 0
+REBOOT_S = 1260
+"""A node that has been down for longer is not expected back soon."""
+ORDER_LEAD_S = 150
+FREE_S = 30
+"""A repair that costs no more than this is made even if the node may be back in time."""
 SETTLE_WALL_S = 1.0
 """A new leader listens for this long before it repairs anything."""
 
@@ -81,7 +81,7 @@ class Repairer:
         """Since when no search for a repair has found one."""
         self._hopeful = False
         self._in_doubt = False
-        self._hoping_s = math.inf
+        self._mend_by_s = math.inf
         self.look_ahead(first)
 
     def inherited(self) -> None:
@@ -114,11 +114,12 @@ class Repairer:
     def due_s(self, plan: Plan) -> float:
         """When the job should next be reviewed."""
         return max(
-            self._rest_until_s, 0 if self._in_doubt else min(self._hoping_s, self._look_ahead_s, plan.delivery_s + OVERDUE_S)
+            self._rest_until_s,
+            0 if self._in_doubt else min(self._mend_by_s, self._look_ahead_s, plan.delivery_s + OVERDUE_S),
         )
 
     async def review(self, record: JobRecord, live: Live) -> Revision | GivenUp | None:
-        self._in_doubt, self._hoping_s = False, math.inf
+        self._in_doubt, self._mend_by_s = False, math.inf
         belief = self._believe(live, live.plan)
         try:
             if belief.is_delayed or belief.lacks_second_copy:
@@ -168,12 +169,12 @@ class Repairer:
         if delayed and live.reruns >= MOST_RERUNS + sum(t.target is not None for t in live.plan.tasks) - 1:
             return GivenUp(f"given up after {live.reruns} repairs that ran a step again")
         request = partial(self._request, record, live, live.plan, afresh=False)
-        hope_s = self._hope_until_s(live.plan, belief)
-        may_wait = hope_s > self._host.now() + BETWEEN_REPAIRS_S
-        by_s = live.plan.delivery_s + CHEAP_S if may_wait else math.inf
+        mend_by_s = min((self._missed_from_s(node, live.plan) for node in belief.blamed), default=0)
+        is_put_off = mend_by_s > self._host.now() + BETWEEN_REPAIRS_S
+        by_s = live.plan.delivery_s + FREE_S if is_put_off else math.inf
         plan = await self._office.booker.obtain(REPAIR, request, by_s)
-        if isinstance(plan, Refusal) and may_wait:
-            self._hoping_s = hope_s
+        if isinstance(plan, Refusal) and is_put_off:
+            self._mend_by_s = mend_by_s
             self._rest(BETWEEN_REPAIRS_S)
             return None
         if not isinstance(plan, Refusal):
@@ -186,25 +187,17 @@ class Repairer:
         self._rest(RETRY_S, then_review=True)
         return None
 
-    def _hope_until_s(self, plan: Plan, belief: Belief) -> float:
-        down, now_s = self._office.health.down, self._host.now()
-        until_s = math.inf if belief.blamed else 0
-        for node in belief.blamed:
-            if node not in down or any(c.node == node for c in plan.copies):
-                return 0
-            needs = [(t.start_s, t.start_s) for t in plan.tasks if t.node == node]
-            if needs and RELAYS_ONLY:
-                return 0
-            for s in plan.shipments:
-                if s.source == node:
-                    needs.append((s.route[0].start_s,) * 2)
-                for i, hop in enumerate(s.route):
-                    if hop.to == node and (i + 1 == len(s.route) or s.route[i + 1].end_s > down[node]):
-                        needs.append((hop.start_s, s.route[0].start_s if BY_SOURCE else hop.start_s))
-            if not needs or min(needs)[0] < down[node] + GAP_S:
-                return 0
-            until_s = min(until_s, down[node] + HOPE_S, min(b for _, b in needs) - LEAD_S)
-        return until_s
+    def _missed_from_s(self, node: str, plan: Plan) -> float:
+        """When a repair must be made if this node is not back: in time to stop anything from setting out for it."""
+        down_s = self._office.health.down.get(node)
+        if down_s is None or any(copy.node == node for copy in plan.copies):
+            return 0
+        needs_s = [task.start_s for task in plan.tasks if task.node == node]
+        for shipment in plan.shipments:
+            is_to_relay = shipment.arrival_s > down_s and any(hop.to == node for hop in shipment.route)
+            if is_to_relay or node in (shipment.source, shipment.destination):
+                needs_s.append(shipment.route[0].start_s)
+        return min(down_s + REBOOT_S, min(needs_s, default=0) - ORDER_LEAD_S)
 
     async def _move(self, record: JobRecord, live: Live) -> Revision | None:
         """Off the nodes that will be out. Nothing has failed yet, so the job may not be made late for it."""

@@ -28,21 +28,6 @@ def test_a_lost_capture_is_taken_again(tmp_path: Path) -> None:
     assert stage.record("a").delivery.attempts["cap"] > 1
 
 
-@pytest.mark.parametrize("is_back_in_time", [True, False])
-def test_a_costly_repair_is_put_off_while_the_lost_node_is_not_needed(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_back_in_time: bool
-) -> None:
-    monkeypatch.setattr("overfly.ground.control.repair.REBOOT_S", 6000)  # News is slow in a small fleet.
-    stage = Stage(tmp_path, chain(not_before_s=9000))
-    maker = stage.until("ordered")["node"]
-    look_s = stage.plan("a").tasks[0].start_s
-    stage.strike("blackout", maker, for_s=4000 if is_back_in_time else 20_000)
-    stage.until("failure", kind="plan_broken")
-    stage.keeps_every_promise()
-    assert all(e["t"] < look_s for e in stage.all("replanned"))
-    assert stage.record("a").delivery.attempts["cap"] == (1 if is_back_in_time else 2)
-
-
 def test_a_saved_output_survives_its_maker(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.strike("dropout", stage.until("saved", step="ortho")["node"])

@@ -1,9 +1,8 @@
 """The second and third rings of repair, for one job: a new plan for what is left of it.
 
-A job never waits for a lost node. But most come back within minutes, with what they held, and by then the
-repair may have cost half an hour. So a costly repair is put off while the job has no need of that node yet. And
-good news is a reason to plan again too; that plan is taken only if it is clearly sooner. Most such tries gain
-nothing, so they are put off while the planners are behind.
+A repair never waits for a lost node. But most come back within minutes, with what they held, and by then the
+repair may have cost half an hour. So good news is a reason to plan again too, and that plan is taken only if it
+is clearly sooner. Most such tries gain nothing, so they are put off while the planners are behind.
 
 A planned outage is met the same way, but ahead of time: the job is repaired as if the node were sure to go down.
 """
@@ -42,11 +41,6 @@ TOO_LATE_TO_IMPROVE_S = 480
 MOVE_MARGIN_S = 300
 FAR_OFF_S = 5400
 """A repair that takes this long may rest on a copy that is gone, and nothing would show it until then."""
-REBOOT_S = 1260
-"""A node that has been down for longer is not expected back soon."""
-ORDER_LEAD_S = 150
-FREE_S = 30
-"""A repair that costs no more than this is made even if the node may be back in time."""
 SETTLE_WALL_S = 1.0
 """A new leader listens for this long before it repairs anything."""
 
@@ -81,7 +75,6 @@ class Repairer:
         """Since when no search for a repair has found one."""
         self._hopeful = False
         self._in_doubt = False
-        self._mend_by_s = math.inf
         self.look_ahead(first)
 
     def inherited(self) -> None:
@@ -114,12 +107,11 @@ class Repairer:
     def due_s(self, plan: Plan) -> float:
         """When the job should next be reviewed."""
         return max(
-            self._rest_until_s,
-            0 if self._in_doubt else min(self._mend_by_s, self._look_ahead_s, plan.delivery_s + OVERDUE_S),
+            self._rest_until_s, 0 if self._in_doubt else min(self._look_ahead_s, plan.delivery_s + OVERDUE_S)
         )
 
     async def review(self, record: JobRecord, live: Live) -> Revision | GivenUp | None:
-        self._in_doubt, self._mend_by_s = False, math.inf
+        self._in_doubt = False
         belief = self._believe(live, live.plan)
         try:
             if belief.is_delayed or belief.lacks_second_copy:
@@ -169,14 +161,7 @@ class Repairer:
         if delayed and live.reruns >= MOST_RERUNS + sum(t.target is not None for t in live.plan.tasks) - 1:
             return GivenUp(f"given up after {live.reruns} repairs that ran a step again")
         request = partial(self._request, record, live, live.plan, afresh=False)
-        mend_by_s = min((self._missed_from_s(node, live.plan) for node in belief.blamed), default=0)
-        is_put_off = mend_by_s > self._host.now() + BETWEEN_REPAIRS_S
-        by_s = live.plan.delivery_s + FREE_S if is_put_off else math.inf
-        plan = await self._office.booker.obtain(REPAIR, request, by_s)
-        if isinstance(plan, Refusal) and is_put_off:
-            self._mend_by_s = mend_by_s
-            self._rest(BETWEEN_REPAIRS_S)
-            return None
+        plan = await self._office.booker.obtain(REPAIR, request)
         if not isinstance(plan, Refusal):
             self._stuck_s = math.inf
             self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
@@ -186,18 +171,6 @@ class Repairer:
             return GivenUp(f"no new plan could be found ({plan.reason})")
         self._rest(RETRY_S, then_review=True)
         return None
-
-    def _missed_from_s(self, node: str, plan: Plan) -> float:
-        """When a repair must be made if this node is not back: in time to stop anything from setting out for it."""
-        down_s = self._office.health.down.get(node)
-        if down_s is None or any(copy.node == node for copy in plan.copies):
-            return 0
-        needs_s = [task.start_s for task in plan.tasks if task.node == node]
-        for shipment in plan.shipments:
-            is_to_relay = shipment.arrival_s > down_s and any(hop.to == node for hop in shipment.route)
-            if is_to_relay or node in (shipment.source, shipment.destination):
-                needs_s.append(shipment.route[0].start_s)
-        return min(down_s + REBOOT_S, min(needs_s, default=0) - ORDER_LEAD_S)
 
     async def _move(self, record: JobRecord, live: Live) -> Revision | None:
         """Off the nodes that will be out. Nothing has failed yet, so the job may not be made late for it."""

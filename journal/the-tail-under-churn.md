@@ -57,6 +57,20 @@ They are in `4ffe908` and `8fc1064`, behind switches, and were removed in `0f03c
 | crosslinks placed to leave fewer idle slivers | -0.4, -0.1 | the contact plan takes much longer to make |
 | crosslinks in fixed slots of 130 s, matched slot by slot | -0.7 to -1.5*, in four variants | 46% more contacts; see below |
 
+## Lost: putting off a repair
+
+Three faults in four are reboots, so a relay that is down now is often back before its hop. A repair that would delay the job
+was put off until just before anything was to set out for that node, and for 21 min at most. It is in `7044d6d`, and was
+removed in `d53e4eb`.
+
+| | tail without | with | repairs a job |
+|---|---|---|---|
+| 4 slices, put off until the hop itself | 72.0 | 72.9 | 0.44, 0.40 |
+| 16 slices, the best of four variants | 74.8 | 74.2 | 0.49, 0.43 |
+| that variant, simplified, on 20 slices with fresh churn | 78.2 | 78.4 | 0.49, 0.44 |
+
+The gain did not survive fresh data. Most likely, planning again on good news already wins back what can be.
+
 ## Wrong guesses
 
 - *A job is fragile because its pieces scatter.* A job of nine tiles or more used 16 relays, and a toll halves that. But

@@ -1,0 +1,56 @@
+# Overload
+
+**The problem.** Two simulated days collapsed, and were stopped unfinished.
+
+| day | reached | delivered | refused | failed | never answered |
+|---|---|---|---|---|---|
+| 24,000 jobs, 5% churn | 20:08 | 13,021 | 2,350 | 70 | 3,695 |
+| reference, 20% churn | 17:58 | 3,460 | 5 | 603 | 1,243 |
+
+Once plans queued for longer than a site waits for the leader, every client got 503 and asked again. Each try was planned
+anew, up to 16 times, so the queue never drained and no refusal was heard.
+
+## The wrong guess
+
+We took that for the cause. But with planners eight times as fast there was no queue at all, and repairs still began to be
+refused for want of storage. The ledger had the median store 88% full and a tenth of them over 171%. Stores were really
+about a quarter full.
+
+A repair took over every row of storage that had an end, as bytes that could not be helped. Then it booked each copy that it
+believed in as well. So a raw tile was booked once more with each repair, and from now even if it was yet to be taken. If its
+result had lost a holder, it was booked to the job's end, though the repair was about to save that result. Stores that looked
+full closed routes and joiners, jobs took longer, and so met more faults and had more repairs.
+
+Now a repair keeps only the rows of relays whose shipments stand, and of captures that it cannot call off. It books each copy
+once, from when it is begun, and frees a strand's working outputs when its own shipments will have saved the result.
+
+Hours 9 on of the reference day at 20% churn, at 13:00. One simulation each.
+
+| | live jobs | stores booked, p50 / p90 | repairs refused in the last half hour | longest wait for an answer | 503s |
+|---|---|---|---|---|---|
+| before | 853 | 93% / 138% | 355 | 2,530 s | 345 |
+| after, with the changes below | 651 | 33% / 66% | 0 | 207 s | 0 |
+
+Played to the end, five hours of arrivals had 5 jobs of 2,420 refused and none failed. With 24,000 jobs a day and 5% churn, it
+was 1,034 of 6,423, and none failed. At 5% churn and the reference load, one slice showed no change in the wait.
+
+## The queue
+
+It is mended too, since a slow host can still have one.
+
+- **A try that comes while another is queued shares its answer** (`ground/control/submissions.py`).
+- **A job starts at the first try that the leader saw**, if the answer to that was slow or unsure. Before, a slow refusal was
+  counted as trouble at the leader, so a run without faults could log jobs as late that were not.
+- **Repairs pass new jobs by 5 s of wall time**, not 1. The jobs that they serve have been promised.
+- **New jobs are refused at once** while anything has waited for 15 min, and for 10 s of wall time; urgent ones at twice that.
+
+| option | why not |
+|---|---|
+| refuse whatever is not planned before the site stops waiting | a burst that the fleet could take would be refused for a slow host, and that may cost only time |
+| answer 503 when swamped | the client keeps asking, and its deadline runs from the first try |
+| keep each refusal and repeat it | it goes stale, and the client of a slow try is listening five sixths of the time anyway |
+
+These three were reasoned, not measured.
+
+The simulator was also harsher than a real run, which slows its clock while plans queue. Its planners took a fixed 4.2 s each, so
+four of them could never make more than 3,430 plans an hour. They now get faster, in mission time, once the backlog passes the same limit.

@@ -86,6 +86,12 @@ On paper, with the other guards as they are now, a step guard of 0, 0.5 and 1 s 
 a band of 63.2, 63.8 and 64.8. Half a second doubles the delay that a host may have, for about half a minute. At speed 300
 it becomes 2 s. The runs at 120 further up were made before there was one.
 
+**One guard for every step of a row** was tried: half a second, and not twice that from the fifth step on. Four chains of 38
+steps ran on `examples/tutorial.toml` at speed 120, on a busy host, one run each. With steps of 30 s, rounding gives a whole second
+either way, and no plan broke. With steps of 30.5 s it gives nothing: each step began 0.2 to 0.4 s later than the last, and there were
+3 re-plans against none, though no job was late. A second for every step would cost the main job a minute, as above. So the doubling
+stays. It is now of `step_guard_s` itself, where it was `hop_guard_s`, so a slow disk has one setting to raise.
+
 ## Tried and left
 
 - **Dating a capture back** to the end of the last, by up to 1.5 s. It did best: 0.2 / 0.9 / 2.4 on the busy host. But

@@ -51,7 +51,7 @@ later than the last. Past 10 s the ground called the plan broken. Four chains of
 
 The imaging had been taken for the whole cause, but the disk is the larger part. With ten times the bytes, ending
 late fell from 1.12 s to 0.10 s, while writing took 1.8 s. That is more than the guard, so such a fleet should raise
-`hop_guard_s`. The reference day has no row of five steps, and its plans are the same.
+the guard, which is now `step_guard_s`. The reference day has no row of five steps, and its plans are the same.
 
 **Limits.** The synthetic Earth does not follow real coasts, its features narrow toward the poles, and its finest
 hills are 300 m across however many pixels there are. Rectification undoes the view's skew, but there is no relief.

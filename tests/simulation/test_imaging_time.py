@@ -35,7 +35,7 @@ def test_a_long_chain_is_booked_with_time_to_write_each_output(tmp_path: Path) -
     stage = Stage(tmp_path, job("a", ("s0", "capture"), *steps))
     stage.until("booked")
     gaps_s = [after.start_s - task.end_s for task, after in pairwise(stage.plan("a").tasks[1:])]
-    settings = stage.world.fleet.settings
-    assert all(settings.step_guard_s <= gap_s < settings.step_guard_s + 1 for gap_s in gaps_s[:4])
-    assert all(settings.hop_guard_s <= gap_s < settings.hop_guard_s + 1 for gap_s in gaps_s[4:])
+    guard_s = stage.world.fleet.settings.step_guard_s
+    assert all(guard_s <= gap_s < guard_s + 1 for gap_s in gaps_s[:4])
+    assert all(2 * guard_s <= gap_s < 2 * guard_s + 1 for gap_s in gaps_s[4:])
     stage.keeps_every_promise()

@@ -14,9 +14,9 @@ from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.model.plan import piece_count
 
-UNGUARDED_STEPS = 4
-"""A step's output is written to disk after its time is up, so each step of a row starts a little later than booked.
-A few such delays do no harm. Each further step of a strand or trunk is booked with a guard behind it."""
+SHORT_ROW = 4
+"""A step's output is written to disk after its time is up, and a step guard may not cover that. Along a strand or
+trunk the shortfalls add up, so from this many steps on the guard is doubled."""
 
 
 class Strand(NamedTuple):
@@ -48,11 +48,11 @@ class Shape:
                 members.setdefault(root, []).append(step)
         self.strands = {root: self._strand(steps) for root, steps in members.items()}
         self.trunk = tuple(step for step in self.steps if step.id not in self.strand_of)
-        guards_s = {step.id: 0 if step.op == CAPTURE else fleet.settings.step_guard_s for step in self.steps}
+        self.slot_s = {capture: max(1, math.ceil(self.duration_s[capture])) for capture in self.strands}
         for row in (self.trunk, *(strand.steps for strand in self.strands.values())):
-            for step in row[UNGUARDED_STEPS:]:
-                guards_s[step.id] = max(guards_s[step.id], fleet.settings.hop_guard_s)
-        self.slot_s = {step: max(1, math.ceil(s + guards_s[step])) for step, s in self.duration_s.items()}
+            for i, step in enumerate(row):
+                guard_s = fleet.settings.step_guard_s * (1 if i < SHORT_ROW else 2)
+                self.slot_s[step.id] = max(1, math.ceil(self.duration_s[step.id] + guard_s))
 
     def total_mb(self, steps: Collection[Step]) -> float:
         return sum(self.size_mb[step.id] for step in steps)

@@ -61,3 +61,14 @@ def test_the_tallies_follow_cameras_and_processors_alone() -> None:
     assert ledger.processor_s[:4, 2].tolist() == [4, 64, 64, 8] and ledger.processor_s.sum() == 140
     ledger.unbook(booked)
     assert not ledger.camera_s.any() and not ledger.processor_s.any()
+
+
+def test_camera_time_is_told_apart_by_the_size_of_the_plan_that_has_it() -> None:
+    ledger = Ledger(small())
+    large = rows(*((ledger.camera(1), start_s, start_s + 15, 0, 0) for start_s in (0, 15, 30)))
+    ledger.book(large)
+    ledger.book(rows((ledger.camera(1), 100, 115, 0, 0), (ledger.processor(1), 115, 200, 0, 0)))
+    looks = np.array([1]), np.array([0]), np.array([120])
+    assert [ledger.cameras_booked_s(*looks, n) for n in (1, 3, 4)] == [(60, 0), (60, 15), (60, 60)]
+    ledger.unbook(large)
+    assert ledger.cameras_booked_s(*looks, 2) == (15, 15)

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.job import CAPTURE, Job
-from overfly.model.plan import Plan
+from overfly.model.plan import Plan, Refusal
 from overfly.orbits.sky import Sky
 from overfly.planning import express, situation
 from overfly.planning.prices import Market, cost_s
@@ -20,11 +20,11 @@ LAT, LON = 20.0, 12.0
 NOW_S = 1800
 
 
-def crowded(jobs: int) -> Desk:
-    """Large jobs have been coming for one place."""
+def crowded(jobs: int, tiles: int = 12) -> Desk:
+    """Jobs have been coming for one place."""
     desk = Desk(kestrel(), kestrel_contacts())
     for i in range(jobs):
-        desk.admit(tiled(f"large{i}", 12, lat=LAT, lon=LON, hours=6), i * NOW_S / jobs)
+        desk.admit(tiled(f"job{i}", tiles, lat=LAT, lon=LON, hours=6), i * NOW_S / jobs)
     return desk
 
 
@@ -79,6 +79,15 @@ def test_small_and_urgent_jobs_pass_a_queue_of_large_ones() -> None:
     queue_s = last_look_s(desk, large)
     assert last_look_s(desk, tiled("small", 3, lat=LAT, lon=LON)) < 0.7 * queue_s
     assert last_look_s(desk, replace(large, priority="urgent")) < 0.7 * queue_s
+
+
+def test_a_large_job_yields_to_a_crowd_of_small_ones_until_its_deadline_is_longer() -> None:
+    large = tiled("large", 12, lat=LAT, lon=LON)
+    assert isinstance(crowded(12).submit(large, NOW_S), Plan)
+    desk = crowded(48, tiles=3)
+    refusal = desk.submit(large, NOW_S)
+    assert isinstance(refusal, Refusal) and "cameras" in refusal.reason and refusal.earliest_deadline_s
+    desk.admit(replace(large, deadline_s=refusal.earliest_deadline_s), NOW_S)
 
 
 def test_a_quiet_place_has_no_express_lane(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,30 +1,32 @@
-"""The express lane: where cameras have a long queue, some overflights are kept for urgent and small jobs.
+"""The express lane: where cameras are crowded, a job leaves some overflights to urgent and smaller ones.
 
-One large job takes the looks of several small ones, so a single queue would make all wait for the few.
+One large job takes the looks of several small ones, so a single queue would make all wait for the few. Where more
+is asked than the cameras can take, it is the largest jobs that wait long or are refused.
 
-- The lane exists only over a scene whose cameras are heavily booked well ahead.
-- Routine jobs leave a few overflights to urgent ones, and those that need about a whole look leave more.
-- An overflight that is about to begin is open to all, so that what was kept in vain is not lost.
+- The lane exists only over a scene whose cameras are heavily booked in the coming hour.
+- A routine job leaves a few overflights to urgent ones, and one that needs about a whole look leaves a few more.
+- On top of that, it leaves the share that smaller jobs have booked of the coming hour: their like will come again.
+- An overflight is open to all once it is near, so that what was kept in vain is not lost. It opens to small jobs first.
+- Only half as much is kept hours ahead, so that a job with a longer deadline is always served in the end.
 - Repairs use every overflight.
 """
 
 import numpy as np
-from numba import njit
-from numpy.typing import NDArray
 
 from overfly.planning.overflights import Overflights
 from overfly.planning.situation import Situation
-from overfly.planning.timeline import BIN_S, BINS, Ints
 
-URGENT_SHARE, SMALL_SHARE = 0.1, 0.5
+URGENT_SHARE, SMALL_SHARE = 0.1, 0.2
 """Of the overflights, when the lane is at its widest."""
 SMALL_LOOKS, LARGE_LOOKS = 0.7, 1.1
 """A job's size, in looks of the usual length."""
-CALM, CROWDED = 0.4, 0.7
+CALM, CROWDED = 0.3, 0.6
 """Between these shares of camera time booked, the lane opens."""
-QUEUE_FROM_S, QUEUE_TO_S = 1800, 3600
-"""A queue counts if it reaches this far ahead."""
-RELEASE_S = 900
+QUEUE_S = 3600
+SIZES_LOOKS, RELEASES_S = (0, 1.85), (4400, 900)
+"""By a job's size: how near an overflight must be to be open to it anyway."""
+FAR_S = 9000
+"""A capture any later than this is of no use to a job with the usual deadline."""
 _LEAST_LOOKS = 2
 """Fewer than this, however full, are no sign of a queue."""
 _GOLDEN = (5**0.5 - 1) / 2
@@ -34,26 +36,19 @@ def open_to(situation: Situation, flights: Overflights) -> Overflights:
     """The overflights that this job may use."""
     if situation.urgent or not len(flights.satellite):
         return flights
-    # Satellites with near numbers cross a place in turn, and this spreads any share evenly among them.
-    ticket = flights.satellite * _GOLDEN % 1
     start_s, end_s = flights.start_s.min(axis=1), flights.end_s.max(axis=1)
     ahead_s, look_s = start_s - situation.now_s, float((end_s - start_s).mean())
-    queue = (ticket >= URGENT_SHARE + SMALL_SHARE) & (ahead_s >= QUEUE_FROM_S) & (ahead_s < QUEUE_TO_S)
-    ledger = situation.ledger
-    cameras = ledger.camera(0) + flights.satellite[queue] * ledger.lanes_each
-    booked_s = _booked_s(ledger.books.busy, cameras, start_s[queue], end_s[queue])
+    captures, queue = flights.start_s.shape[1], ahead_s < QUEUE_S
+    booked_s, by_smaller_s = situation.ledger.cameras_booked_s(
+        flights.satellite[queue], start_s[queue], end_s[queue], captures
+    )
     offered_s = max((end_s - start_s)[queue].sum(), _LEAST_LOOKS * look_s)
+    looks = captures * situation.fleet.satellite.capture_s / look_s
+    widest = URGENT_SHARE + np.interp(looks, (SMALL_LOOKS, LARGE_LOOKS), (0, SMALL_SHARE))
     width = np.interp(booked_s / offered_s, (CALM, CROWDED), (0, 1))
-    looks = flights.start_s.shape[1] * situation.fleet.satellite.capture_s / look_s
-    share = width * (URGENT_SHARE + np.interp(looks, (SMALL_LOOKS, LARGE_LOOKS), (0, SMALL_SHARE)))
-    is_open = (ticket >= share) | (ahead_s < RELEASE_S)
+    share = min(1.0, float(width * (widest + by_smaller_s / offered_s)))
+    # Satellites with near numbers cross a place in turn, and this spreads any share evenly among them.
+    ticket = flights.satellite * _GOLDEN % 1
+    is_kept = ticket < np.where(ahead_s < FAR_S, share, share / 2)
+    is_open = ~is_kept | (ahead_s < np.interp(looks, SIZES_LOOKS, RELEASES_S))
     return Overflights(*(column[is_open] for column in flights))
-
-
-@njit(cache=True)
-def _booked_s(busy: NDArray[np.uint64], lanes: Ints, start_s: Ints, end_s: Ints) -> int:
-    total_s = 0
-    for i, lane in enumerate(lanes):
-        for second in range(start_s[i], end_s[i]):
-            total_s += int(busy[second // BIN_S % BINS, lane] >> np.uint64(second % BIN_S) & np.uint64(1))
-    return total_s

@@ -19,6 +19,7 @@ from overfly.planning.timeline import (
     START,
     WHERE,
     Books,
+    Ints,
     Rows,
     apply,
     try_book_all,
@@ -27,6 +28,8 @@ from overfly.planning.timeline import (
 
 MOST_BOOKINGS = 1 << 17
 """In one plan."""
+_BULKIEST = 255
+"""A plan with more captures counts as having this many, so that a bin's tally cannot overflow."""
 
 
 def encode(rows: Rows) -> bytes:
@@ -60,6 +63,8 @@ class Ledger:
         )
         self.camera_s, self.processor_s = np.zeros((2, BINS, self._satellites), np.int8)
         """By bin and satellite: the seconds booked, trials apart. Far quicker to add up than the lanes are."""
+        self._camera_bulk = np.zeros((BINS, self._satellites), np.int16)
+        """Likewise, with each second of a camera counted once for every capture of the plan that has it."""
 
     def fits(self, bookings: bytes, replacing: bytes = b"") -> bool:
         """Whether all of `bookings` would fit, if `replacing`, which is booked now, were not."""
@@ -78,7 +83,7 @@ class Ledger:
 
     def _enter(self, rows: Rows, sign: int) -> None:
         apply(self.books, rows, sign)
-        _tally(self.camera_s, self.processor_s, self.lanes_each, rows, sign)
+        _tally(self.camera_s, self._camera_bulk, self.processor_s, self.lanes_each, rows, sign)
 
     def camera(self, satellite: int) -> int:
         return (satellite + 1) * self.lanes_each - 2
@@ -96,16 +101,55 @@ class Ledger:
             len(words) * self._satellites * BIN_S
         )
 
+    def cameras_booked_s(
+        self, satellites: Ints, start_s: Ints, end_s: Ints, captures: int
+    ) -> tuple[int, int]:
+        """In these spans, widened to whole bins: by all plans, and by those that have fewer captures than this.
+
+        Plans that share a bin count as being of their mean size.
+        """
+        return _cameras_booked_s(
+            self.camera_s, self._camera_bulk, satellites, start_s, end_s, min(captures, _BULKIEST)
+        )
+
+
+@njit(cache=True)
+def _cameras_booked_s(
+    camera_s: NDArray[np.int8],
+    camera_bulk: NDArray[np.int16],
+    satellites: Ints,
+    start_s: Ints,
+    end_s: Ints,
+    captures: int,
+) -> tuple[int, int]:
+    booked_s = by_smaller_s = 0
+    for i, satellite in enumerate(satellites):
+        for step in range(start_s[i] // BIN_S, end_s[i] // BIN_S + 1):
+            seconds = camera_s[step % BINS, satellite]
+            booked_s += seconds
+            by_smaller_s += seconds * (camera_bulk[step % BINS, satellite] < seconds * captures)
+    return booked_s, by_smaller_s
+
 
 @njit(cache=True)
 def _tally(
-    camera_s: NDArray[np.int8], processor_s: NDArray[np.int8], lanes_each: int, rows: Rows, sign: int
+    camera_s: NDArray[np.int8],
+    camera_bulk: NDArray[np.int16],
+    processor_s: NDArray[np.int8],
+    lanes_each: int,
+    rows: Rows,
+    sign: int,
 ) -> None:
+    captures = 0
+    for i in range(len(rows)):
+        captures += not rows[i, PARTS] and rows[i, WHERE] % lanes_each == lanes_each - 2
     for i in range(len(rows)):
         (satellite, lane), start_s, end_s = divmod(rows[i, WHERE], lanes_each), rows[i, START], rows[i, END]
         if not rows[i, PARTS] and lane >= lanes_each - 2:
-            booked_s = camera_s if lane == lanes_each - 2 else processor_s
             for step in range(start_s // BIN_S, (end_s - 1) // BIN_S + 1):
-                booked_s[step % BINS, satellite] += sign * (
-                    min(end_s, (step + 1) * BIN_S) - max(start_s, step * BIN_S)
-                )
+                seconds = sign * (min(end_s, (step + 1) * BIN_S) - max(start_s, step * BIN_S))
+                if lane == lanes_each - 2:
+                    camera_s[step % BINS, satellite] += seconds
+                    camera_bulk[step % BINS, satellite] += seconds * min(captures, _BULKIEST)
+                else:
+                    processor_s[step % BINS, satellite] += seconds

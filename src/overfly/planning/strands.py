@@ -14,7 +14,7 @@ from overfly.planning.express import open_to
 from overfly.planning.overflights import Scene
 from overfly.planning.search import RELEASE_S
 from overfly.planning.situation import Effort
-from overfly.planning.survey import FLIGHT, READY, Typical, choose, find_slots, gather
+from overfly.planning.survey import CAMERAS, FLIGHT, READY, Typical, choose, find_slots, gather
 from overfly.planning.timeline import NEVER, Ints
 
 _TOLERANCE_S = 45
@@ -52,7 +52,9 @@ class SurveyedScene:
         wanted = self._effort.breadth * (_EARLY_SLOTS_EACH * count + 4)
         while True:
             until_s = min(self._scene.handy_s(self._scene.covered_s + looks_s), last_s)
-            self._flights = open_to(draft.situation, self._scene.overflights(until_s))
+            flights = self._scene.overflights(until_s)
+            self._flights = open_to(draft.situation, flights)
+            draft.shortages[CAMERAS] += len(flights.satellite) - len(self._flights.satellite)
             slots = find_slots(draft.net, draft.books, self._flights, typical, limit_s, draft.shortages)
             if until_s == last_s or np.count_nonzero(slots[:, READY] <= until_s + strand_s) >= wanted:
                 break

@@ -8,6 +8,8 @@ from overfly.model.job import Job, Step
 from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
+from overfly.planning.situation import usable_storage_mb
+from overfly.planning.timeline import BIN_S, FULL
 from tests.fleets import small, small_contacts
 from tests.planning.validator import Validator
 
@@ -70,6 +72,11 @@ class Desk:
         plan = self.submit(job, now_s, avoid)
         assert isinstance(plan, Plan), plan
         return plan
+
+    def booked_mb(self, node: str, time_s: float) -> float:
+        fleet = self.validator.fleet
+        parts = int(self.ledger.books.level[fleet.index[node], int(time_s) // BIN_S])
+        return parts / FULL * usable_storage_mb(fleet)
 
     def repair(self, job: Job, plan: Plan, lost: set[str], now_s: float) -> Plan | Refusal:
         progress = self.after_loss(plan, lost, now_s)

@@ -40,6 +40,26 @@ def test_tight_stores_are_never_overfilled_and_refusals_say_so(piece_mb: float) 
     assert sum("storage" in reason for reason in reasons) > len(reasons) / 2
 
 
+def test_a_tile_that_waits_for_the_processor_books_room_for_its_raw_bytes_alone() -> None:
+    desk = Desk()
+    plan = desk.admit(tiled("job", 12))
+    sources = {task.node for task in plan.tasks if task.target} - {plan.tasks[-1].node}
+    tasks = max(([task for task in plan.tasks if task.node == node] for node in sources), key=len)
+    last = max((task for task in tasks if task.target), key=lambda task: task.start_s)
+    now = int(last.start_s) // BIN_S
+    begun_mb = sum(task.size_mb for task in tasks if task.start_s // BIN_S <= now)
+    booked_mb = desk.booked_mb(last.node, last.start_s)
+    assert booked_mb == pytest.approx(begun_mb, abs=10) and begun_mb < 0.8 * sum(t.size_mb for t in tasks)
+
+
+def test_the_joiner_books_no_room_for_tiles_that_are_yet_to_be_made() -> None:
+    desk = Desk()
+    plan = desk.admit(tiled("job", 12))
+    first_s = min(task.end_s for task in plan.tasks)
+    own_mb = sum(task.size_mb for task in plan.tasks[:-3] if task.start_s < first_s + BIN_S)
+    assert desk.booked_mb(plan.tasks[-1].node, first_s) < min(own_mb + 1, 12 * 900)
+
+
 def test_a_capture_that_no_store_can_hold_is_refused() -> None:
     assert "storage" in refusal(Desk(small_with(storage_mb=3000)).submit(tiled("big", 1))).reason
 
@@ -71,6 +91,17 @@ def test_any_dag_is_planned_and_survives_the_loss_of_any_node(job: Job, data: st
     lost = data.draw(st.sampled_from(sorted(plan.nodes())))
     desk.mend(job, plan, {lost}, data.draw(st.floats(0, 1)) * plan.delivery_s)
     desk.validator.check_shares()
+
+
+@settings(deadline=None, max_examples=60)
+@given(job=dags())
+def test_bookings_cover_all_that_a_satellite_may_hold(job: Job) -> None:
+    desk = Desk()
+    plan = desk.admit(job)
+    for node in {task.node for task in plan.tasks}.union(hop.to for s in plan.shipments for hop in s.route):
+        if not small().is_station(node):
+            for time_s in range(0, int(plan.delivery_s), BIN_S // 2):
+                assert desk.validator.held_mb(node, time_s) <= desk.booked_mb(node, time_s) + 1e-6
 
 
 def test_forty_captures_around_the_globe_meet_a_long_deadline() -> None:

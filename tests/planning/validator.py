@@ -71,6 +71,10 @@ class Validator:
             changes[node] += [(start_s, size_mb), (end_s, -size_mb)]
         return max((max(accumulate(mb for _, mb in sorted(c))) for c in changes.values()), default=0)
 
+    def held_mb(self, node: str, time_s: float) -> float:
+        holds = (hold for holds in self._holds.values() for hold in holds)
+        return sum(mb for holder, start_s, end_s, mb in holds if holder == node and start_s <= time_s < end_s)
+
     def pieces(self, task: Task) -> range:
         return range(piece_count(task.size_mb, self.settings.piece_mb))
 

@@ -36,8 +36,8 @@ class Run(NamedTuple):
     start_s: int
     end_s: int
     look_end_s: int = 0
-    working_row: int = -1
-    """For a capture: the booking that holds its strand's working outputs, if they are held to the end."""
+    working_rows: range = range(0)
+    """For a capture: the bookings that hold its strand's working outputs, if they are held to the end."""
 
 
 class Sending(NamedTuple):
@@ -129,6 +129,10 @@ class Draft:
             return True
         self.shortages[STORAGE] += 1
         return False
+
+    def hold_outputs(self, runs: Iterable[Run], end_s: int | None = None) -> bool:
+        """Each at its run's node, from when its step begins."""
+        return all(self.hold(run.node, self.shape.size_mb[run.step], run.start_s, end_s) for run in runs)
 
     def hold_from(self, row: int, start_s: int) -> None:
         """Lets a store's booking begin later."""

@@ -153,10 +153,10 @@ def _bookings(draft: Draft, shipments: list[Shipment], remains: Remains | None) 
     rows[np.flatnonzero(rows[:, FLAGS] & TO_THE_END), END] = draft.hold_until_s
     shape = draft.shape
     for run in draft.runs:
-        if run.working_row >= 0:
+        if run.working_rows:
             exports = shape.strands[run.step].exports
             backups = [sending for sending in draft.sendings if sending.step in exports]
             if sum(len(lot) for b in backups for lot in b.lots) == sum(len(shape.pieces[s]) for s in exports):
                 freed_s = max(backup.arrival_s for backup in backups) + RELEASE_S
-                rows[run.working_row, END], rows[run.working_row, FLAGS] = freed_s, 0
+                rows[run.working_rows, END], rows[run.working_rows, FLAGS] = freed_s, 0
     return rows

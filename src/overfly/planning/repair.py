@@ -154,13 +154,13 @@ class Remains:
             senders = (shipment.source, *(hop.to for hop in shipment.route[:-1]))
             slots.update((index[s], int(hop.start_s)) for s, hop in zip(senders, shipment.route, strict=True))
             relayed.update((index[a.to], int(b.end_s) + RELEASE_S) for a, b in pairwise(shipment.route))
-        given_up = (self.tasks[step] for step in self.again if self.tasks[step].op == CAPTURE)
-        shots = {(index[task.node], int(task.start_s)) for task in given_up}
-        taken_anyway = {(node, start_s) for node, start_s in shots if start_s < situation.ordered_s[node]}
+        given_up = (self.tasks[step] for step in self.again if self._shape.strand_of.get(step) in self.again)
+        starts = {(index[task.node], int(task.start_s)) for task in given_up}
+        run_anyway = {(node, start_s) for node, start_s in starts if start_s < situation.ordered_s[node]}
         is_too_soon = lanes[:, START] < situation.ordered_s[satellites]
         is_for_orders = pools[:, WHERE] >= situation.ledger.outbox(0)
         holds_data = _among(relayed, pools[:, WHERE], pools[:, END]) | _among(
-            taken_anyway, pools[:, WHERE], pools[:, START]
+            run_anyway, pools[:, WHERE], pools[:, START]
         )
         return np.concatenate(
             (

@@ -84,7 +84,7 @@ class SurveyedScene:
         return Typical(
             capture_s=slot_s[middle.capture.id],
             steps_s=np.array([slot_s[step.id] for step in middle.steps], np.int64),
-            parts=draft.situation.parts(middle.export_mb + middle.working_mb),
+            raw_parts=draft.situation.parts(draft.shape.size_mb[middle.capture.id]),
             export_mb=float(middle.export_mb),
             block_mb=lot_mb * (1 if self._effort.thorough else BLOCK_LOTS),
         )
@@ -161,14 +161,16 @@ class SurveyedScene:
         made_s = {shot.step: shot.end_s}
         if not draft.compute((step.id for step in strand.steps), shot.node, made_s):
             return NEVER
+        exports = [run for run in draft.runs[at:] if run.step in strand.exports]
+        working = [run for run in draft.runs[at:] if run.step not in strand.exports]
         if shot.node == joiner:
-            if strand.working_mb:
-                draft.runs[at] = shot._replace(working_row=draft.mark().rows)
-                if not draft.hold(joiner, strand.working_mb, shot.start_s):
-                    return NEVER
+            row = draft.mark().rows
+            draft.runs[at] = shot._replace(working_rows=range(row, row + len(working)))
+            if not draft.hold_outputs(working):
+                return NEVER
             here_s.update({step: made_s[step] for step in strand.exports})
             return max(made_s.values())
-        if not draft.hold(shot.node, strand.export_mb, shot.start_s):
+        if not draft.hold_outputs(exports):
             return NEVER
         saved_s = arrival_s = 0
         for step in strand.exports:
@@ -179,8 +181,4 @@ class SurveyedScene:
                 return NEVER
             here_s[step] = sent.arrival_s + draft.situation.hop_guard_s
             saved_s, arrival_s = max(saved_s, sent.saved_s()), max(arrival_s, sent.arrival_s)
-        if strand.working_mb and not draft.hold(
-            shot.node, strand.working_mb, shot.start_s, saved_s + RELEASE_S
-        ):
-            return NEVER
-        return arrival_s
+        return arrival_s if draft.hold_outputs(working, saved_s + RELEASE_S) else NEVER

@@ -30,7 +30,8 @@ class Typical(NamedTuple):
 
     capture_s: int
     steps_s: Ints
-    parts: int
+    raw_parts: int
+    """What it takes of a store while it waits for the processor."""
     export_mb: float
     block_mb: float
     """The search moves this much of the export whole; the rest follows at the pace of the slowest hop."""
@@ -59,7 +60,7 @@ def find_slots(
             if ready_s > limit_s:
                 break
             if not has_room(
-                books.level, satellite, first_s, ready_s, (rank + 1) * strand.parts + books.headroom
+                books.level, satellite, first_s, ready_s, (rank + 1) * strand.raw_parts + books.headroom
             ):
                 shortages[STORAGE] += 1
                 break

@@ -52,12 +52,10 @@ def test_a_tile_that_waits_for_the_processor_books_room_for_its_raw_bytes_alone(
     assert booked_mb == pytest.approx(begun_mb, abs=10) and begun_mb < 0.8 * sum(t.size_mb for t in tasks)
 
 
-def test_the_joiner_books_no_room_for_tiles_that_are_yet_to_be_made() -> None:
-    desk = Desk()
-    plan = desk.admit(tiled("job", 12))
-    first_s = min(task.end_s for task in plan.tasks)
-    own_mb = sum(task.size_mb for task in plan.tasks[:-3] if task.start_s < first_s + BIN_S)
-    assert desk.booked_mb(plan.tasks[-1].node, first_s) < min(own_mb + 1, 12 * 900)
+def test_a_strand_that_is_large_for_its_store_books_all_its_room_at_once() -> None:
+    desk = Desk(small_with(storage_mb=32_000))
+    capture = desk.admit(tiled("job", 1)).tasks[0]
+    assert desk.booked_mb(capture.node, capture.start_s) >= 3000 + 1800 + 900
 
 
 def test_a_capture_that_no_store_can_hold_is_refused() -> None:

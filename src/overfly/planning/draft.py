@@ -130,10 +130,6 @@ class Draft:
         self.shortages[STORAGE] += 1
         return False
 
-    def hold_outputs(self, runs: Iterable[Run], end_s: int | None = None) -> bool:
-        """Each at its run's node, from when its step begins."""
-        return all(self.hold(run.node, self.shape.size_mb[run.step], run.start_s, end_s) for run in runs)
-
     def hold_from(self, row: int, start_s: int) -> None:
         """Lets a store's booking begin later."""
         rows = self.books.journal[row : row + 1]

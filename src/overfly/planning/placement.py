@@ -11,13 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.model.job import Step
-from overfly.planning.draft import Draft, Mark, Sketch, alike
+from overfly.planning.draft import Draft, Sketch, alike
 from overfly.planning.overflights import Scene
 from overfly.planning.search import EVERYWHERE
 from overfly.planning.situation import NEAR_NODES, TUNED_FOR_SATELLITES, WIDE_NODES, Effort
 from overfly.planning.strands import Scope, SurveyedScene
 from overfly.planning.survey import LINKS, PASSES, come_down, run_trunk, spread
-from overfly.planning.timeline import BIN_S, NEVER, Ints
+from overfly.planning.timeline import NEVER, Ints
 from overfly.planning.work import Work
 
 _SLACK_S = 900
@@ -64,6 +64,7 @@ class Placement:
         reads = [name for step in self._trunk for name in step.inputs] or [self._shape.job.product]
         self._wanted = [name for name in dict.fromkeys(reads) if name in self._stock]
         self._wanted.sort(key=lambda name: max(min(holders.values()) for holders in self._stock[name]))
+        self._from_s = draft.situation.now_s if self._wanted else min(scene.first_s for scene in scenes)
         self._old_joiner = self._work.old_nodes.get(self._trunk[-1].id, -1) if self._trunk else -1
         self._scenes = [SurveyedScene(draft, scene, self._effort) for scene in scenes]
         best: tuple[float, int, Sketch] | None = None
@@ -200,27 +201,13 @@ class Placement:
         draft.shortages[PASSES] += len(joiners) > 0 and not candidates
         return sorted(candidates)
 
-    def _reserve(self, joiner: int, from_s: int) -> bool:
-        """Takes the joiner's room for the trunk and the new exports, and from now on for the stock that it lacks."""
-        draft, shape = self._draft, self._shape
-        lacking_mb = 0.0
+    def _incoming_mb(self, joiner: int) -> float:
+        """The inputs that the joiner does not have in stock."""
+        size_mb = sum(strand.export_mb for strand in self._work.strands)
         for step in self._wanted:
             missing = [joiner not in holders for holders in self._stock[step]]
-            lacking_mb += shape.size_mb[step] * sum(missing) / len(missing)
-        return (
-            draft.hold(joiner, shape.total_mb(self._trunk), from_s)
-            and draft.hold(joiner, sum(strand.export_mb for strand in self._work.strands), from_s)
-            and (not lacking_mb or draft.hold(joiner, lacking_mb, draft.situation.now_s))
-        )
-
-    def _fit_reserve(self, joiner: int, from_s: int, mark: Mark) -> bool:
-        """Adds room for what is made before the reserve begins. A detour may bring an export as soon as that."""
-        draft, runs = self._draft, self._draft.runs[mark.runs :]
-        draft.hold_from(mark.rows, min(run.start_s for run in runs[-len(self._trunk) :]))
-        steps = {step for strand in self._work.strands for step in strand.exports}
-        steps.update(step.id for step in self._trunk)
-        early = (run._replace(node=joiner) for run in runs if run.step in steps and run.start_s < from_s)
-        return draft.hold_outputs(early, from_s)
+            size_mb += self._shape.size_mb[step] * sum(missing) / len(missing)
+        return size_mb
 
     def _try(self, candidate: Candidate, by_s: int) -> int | None:
         """Books everything for this joiner, and returns the delivery."""
@@ -228,8 +215,8 @@ class Placement:
         mark = draft.mark()
         draft.hold_until_s = min(draft.limit_s, candidate.delivery_s + _SLACK_S) + draft.situation.linger_s
         # The joiner's room is taken first, or strands of its own might fill it.
-        reserved_s = candidate.gathered_s // BIN_S * BIN_S
-        if self._trunk and not self._reserve(joiner, reserved_s):
+        sizes_mb = (self._incoming_mb(joiner), self._shape.total_mb(self._trunk)) if self._trunk else ()
+        if not all(draft.hold(joiner, size_mb, self._from_s) for size_mb in sizes_mb):
             return None
         here_s = self._gather(candidate, by_s)
         if here_s is None:
@@ -239,8 +226,9 @@ class Placement:
             return delivery_s if draft.hold_to(delivery_s, mark) else None
         if not draft.compute((step.id for step in self._trunk), joiner, here_s):
             return None
-        if not self._fit_reserve(joiner, reserved_s, mark):
-            return None
+        if not self._wanted:
+            draft.hold_from(mark.rows, min(run.start_s for run in draft.runs[mark.runs :]))
+        draft.hold_from(mark.rows + 1, min(run.start_s for run in draft.runs[-len(self._trunk) :]))
         pieces, holders = self._shape.pieces[product], {joiner: here_s[product]}
         sent = draft.send(product, pieces, holders, self._ground, by_s=by_s)
         return sent.arrival_s if sent and draft.hold_to(sent.arrival_s, mark) else None

@@ -9,13 +9,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.planning.draft import Draft
+from overfly.planning.draft import Draft, Run
 from overfly.planning.express import open_to
 from overfly.planning.overflights import Scene
 from overfly.planning.search import RELEASE_S
 from overfly.planning.situation import Effort
 from overfly.planning.survey import CAMERAS, FLIGHT, READY, Typical, choose, find_slots, gather
 from overfly.planning.timeline import NEVER, Ints
+from overfly.planning.work import Strand
 
 _TOLERANCE_S = 45
 """An overflight is put back only if another promises to be this much sooner."""
@@ -84,10 +85,23 @@ class SurveyedScene:
         return Typical(
             capture_s=slot_s[middle.capture.id],
             steps_s=np.array([slot_s[step.id] for step in middle.steps], np.int64),
-            raw_parts=draft.situation.parts(draft.shape.size_mb[middle.capture.id]),
+            parts=draft.situation.parts(middle.size_mb if self._is_bulky(middle) else middle.capture.size_mb),
             export_mb=float(middle.export_mb),
             block_mb=lot_mb * (1 if self._effort.thorough else BLOCK_LOTS),
         )
+
+    def _is_bulky(self, strand: Strand) -> bool:
+        """Whether it books all its room at once, and not each output's as its step begins.
+
+        After a fault a strand may outstay its booking. The spare share of a store absorbs a small one. A large one
+        would stop the next strand's step, which then outstays its own.
+        """
+        fleet = self._draft.situation.fleet
+        return strand.size_mb > fleet.satellite.storage_mb * fleet.settings.spare_storage_share
+
+    def _hold(self, runs: list[Run], end_s: int | None = None) -> bool:
+        draft = self._draft
+        return all(draft.hold(run.node, draft.shape.size_mb[run.step], run.start_s, end_s) for run in runs)
 
     def _looks_of(self, flight: int) -> dict[int, tuple[int, int]]:
         """By strand."""
@@ -161,16 +175,19 @@ class SurveyedScene:
         made_s = {shot.step: shot.end_s}
         if not draft.compute((step.id for step in strand.steps), shot.node, made_s):
             return NEVER
-        exports = [run for run in draft.runs[at:] if run.step in strand.exports]
-        working = [run for run in draft.runs[at:] if run.step not in strand.exports]
+        runs = draft.runs[at:]
+        if self._is_bulky(strand):
+            runs = [run._replace(start_s=shot.start_s) for run in runs]
+        exports = [run for run in runs if run.step in strand.exports]
+        working = [run for run in runs if run.step not in strand.exports]
         if shot.node == joiner:
             row = draft.mark().rows
             draft.runs[at] = shot._replace(working_rows=range(row, row + len(working)))
-            if not draft.hold_outputs(working):
+            if not self._hold(working):
                 return NEVER
             here_s.update({step: made_s[step] for step in strand.exports})
             return max(made_s.values())
-        if not draft.hold_outputs(exports):
+        if not self._hold(exports):
             return NEVER
         saved_s = arrival_s = 0
         for step in strand.exports:
@@ -181,4 +198,4 @@ class SurveyedScene:
                 return NEVER
             here_s[step] = sent.arrival_s + draft.situation.hop_guard_s
             saved_s, arrival_s = max(saved_s, sent.saved_s()), max(arrival_s, sent.arrival_s)
-        return arrival_s if draft.hold_outputs(working, saved_s + RELEASE_S) else NEVER
+        return arrival_s if self._hold(working, saved_s + RELEASE_S) else NEVER

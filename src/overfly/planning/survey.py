@@ -30,7 +30,7 @@ class Typical(NamedTuple):
 
     capture_s: int
     steps_s: Ints
-    raw_parts: int
+    parts: int
     """What it takes of a store while it waits for the processor."""
     export_mb: float
     block_mb: float
@@ -60,7 +60,7 @@ def find_slots(
             if ready_s > limit_s:
                 break
             if not has_room(
-                books.level, satellite, first_s, ready_s, (rank + 1) * strand.raw_parts + books.headroom
+                books.level, satellite, first_s, ready_s, (rank + 1) * strand.parts + books.headroom
             ):
                 shortages[STORAGE] += 1
                 break

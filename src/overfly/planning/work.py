@@ -26,8 +26,8 @@ class Strand(NamedTuple):
     exports: tuple[str, ...]
     """The outputs that the trunk or the downlink reads."""
     export_mb: float
-    working_mb: float
-    """All its other outputs. The maker frees them once the exports are saved."""
+    size_mb: float
+    """Of all its outputs. The maker frees the others, its *working* outputs, once the exports are saved."""
 
 
 class Shape:
@@ -59,7 +59,7 @@ class Shape:
 
     def needs_mb(self) -> dict[str, float]:
         """What must be in one store at once, for each strand and for the trunk."""
-        needs_mb = {f"'{name}' and its steps": s.export_mb + s.working_mb for name, s in self.strands.items()}
+        needs_mb = {f"'{name}' and its steps": s.size_mb for name, s in self.strands.items()}
         if self.trunk:
             exports_mb = sum(strand.export_mb for strand in self.strands.values())
             needs_mb["the steps that join its captures"] = exports_mb + self.total_mb(self.trunk)
@@ -67,9 +67,8 @@ class Shape:
 
     def _strand(self, steps: list[Step]) -> Strand:
         exports = [s for s in steps if any(r not in self.strand_of for r in self.job.readers[s.id])]
-        export_mb = self.total_mb(exports)
         names = tuple(step.id for step in exports)
-        return Strand(steps[0], tuple(steps[1:]), names, export_mb, self.total_mb(steps) - export_mb)
+        return Strand(steps[0], tuple(steps[1:]), names, self.total_mb(exports), self.total_mb(steps))
 
 
 Holders = dict[int, int]

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.control.booking import BACKLOG_S, SWAMPED_WALL_S
+from overfly.ground.control.booking import BACKLOG_S, SWAMPED_S, SWAMPED_WALL_S
 from overfly.ground.desk import LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -41,6 +41,22 @@ def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, m
     stage.run(SUBMITTED_S + 3000)
     backlog_s = stage.world.machines[stage.leader()].core.leader.office.booker.backlog_s
     assert BACKLOG_S < backlog_s < SWAMPED_WALL_S * stage.world.timeline.speed
+    assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
+
+
+def test_a_wait_from_before_the_clock_slowed_does_not_pass_for_a_longer_one(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    monkeypatch.setattr(TimedPlanners, "_pace", lambda _: 1)
+    stage = flood(tmp_path, monkeypatch)
+    stage.until("booked")
+    booker = stage.world.machines[stage.leader()].core.leader.office.booker
+    while booker.backlog_s <= SWAMPED_S:
+        stage.run(10)
+    for machine in stage.world.machines.values():
+        machine.speed /= 2
+    stage.run(100)
+    assert SWAMPED_S < booker.backlog_s < SWAMPED_WALL_S * stage.world.timeline.speed
     assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
 
 

@@ -48,8 +48,11 @@ def workers_wanted(fleet: Fleet) -> int:
 
 
 class Booker:
-    def __init__(self, host: SiteHost, fleet: Fleet, outages: Outages) -> None:
+    def __init__(
+        self, host: SiteHost, fleet: Fleet, outages: Outages, top_speed: Callable[[], float]
+    ) -> None:
         self._host = host
+        self._top_speed = top_speed
         self._fleet = fleet
         self._outages = outages
         self._stale_s = fleet.settings.order_guard_s / 2
@@ -173,7 +176,8 @@ class Booker:
             self._slowest = seconds, self._host.now()
 
     def _is_swamped(self, rank: int) -> bool:
-        limit_s = max(SWAMPED_S, SWAMPED_WALL_S * self._host.speed)
+        """A queue slows the clock, but most of its wait was run up before that. So wall time counts at the top speed."""
+        limit_s = max(SWAMPED_S, SWAMPED_WALL_S * self._top_speed())
         return self.backlog_s > (2 * limit_s if rank == URGENT else limit_s)
 
     def _take_turn(self, rank: int) -> Future[None]:

@@ -41,7 +41,7 @@ class Office:
         self.pen = Pen(host.records, term)
         self.logbook = Logbook(host)
         self.outages = Outages()
-        self.booker = Booker(host, fleet, self.outages)
+        self.booker = Booker(host, fleet, self.outages, lambda: roll.first_tries.top_speed)
         self.health = Health(roll.lead.down if roll.lead else {})
         self.reliance = Reliance()
         self.seals = Seals(host, on_ground=True)

@@ -40,11 +40,11 @@ class FirstTries:
         """When each station was last found to have been away."""
         self._unled_s = (-math.inf, -math.inf)
         """The start and end of the latest spell in which no leader was heard for long enough to serve everyone."""
-        self._top_speed = host.speed
+        self.top_speed = host.speed
         """The clock may have been slowed since a client's first try, so wall time is counted back at this speed."""
 
     def tick(self) -> None:
-        self._top_speed = max(self._top_speed, self._host.speed)
+        self.top_speed = max(self.top_speed, self._host.speed)
 
     def trouble(self, station: str, at_s: float | None = None) -> None:
         """It could not serve clients, until now or until that time."""
@@ -56,7 +56,7 @@ class FirstTries:
 
     @property
     def retry_s(self) -> float:
-        return CLIENT_RETRY_WALL_S * self._top_speed
+        return CLIENT_RETRY_WALL_S * self.top_speed
 
     def unseen_s(self) -> float:
         """For a job that is admitted now."""

@@ -15,7 +15,9 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.principal import FOUNDER
 from overfly.planning.planner import Planner
 from overfly.simulation.planners import TimedPlanners
+from overfly.traffic.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain, slow_join
+from tests.swarm.trial import Trial
 
 
 def leader_of(stage: Stage) -> Leader:
@@ -228,6 +230,51 @@ def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Pa
     assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s
 
 
+def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    first_try_s = stage.now_s
+    with monkeypatch.context() as patch:
+        patch.setattr("overfly.simulation.planners.PLANNING_S", 1500)
+        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        stage.ask(leader, "submit", "b", chain("b"))
+        stage.until("refused")
+        stage.run(300)
+        again = parse_job(chain("b"), stage.world.fleet)
+        leader_of(stage).heed(Admit(leader, "held up", again, stage.now_s - 200, FOUNDER))
+        stage.until("refused")
+    stage.run(30)
+    assert stage.ask(leader, "submit", "b", chain("b")).code == 201
+    case = leader_of(stage).cases["b"]
+    assert case.record.start_s - case.live.unseen_s <= first_try_s + 1
+
+
+def test_another_job_under_a_key_that_was_slowly_refused_starts_afresh(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    refuse_once(stage, monkeypatch, 300)
+    start_s = stage.now_s
+    assert stage.ask(leader, "submit", "b", chain("b", deadline_s=9000)).code == 201
+    assert stage.record("b").start_s == pytest.approx(start_s, abs=1)
+
+
+def test_a_slow_refusal_that_was_heard_brings_no_capture_forward(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = chain(not_before_s=3000)
+    trial = Trial(tmp_path, "dense", [Submission(200, job), Submission(2200, job)])
+    with monkeypatch.context() as patch:
+        patch.setattr("overfly.simulation.planners.PLANNING_S", 150)
+        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        trial.run(1000)
+    assert trial.judge().problems == []
+    assert trial.record("a").due_s == pytest.approx(200 + 3000 + 10_800, abs=5)
+
+
 @pytest.mark.parametrize("is_seen", [True, False])
 def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_seen: bool
@@ -246,7 +293,8 @@ def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
         refuse_once(stage, monkeypatch, 300)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     case = leader_of(stage).cases["b"]
-    assert case.record.start_s - case.live.unseen_s <= first_try_s + 1
+    # So sudden a slowing looks like trouble, and the guess which follows would hide a try that was forgotten.
+    assert case.record.start_s - (0 if is_seen else case.live.unseen_s) <= first_try_s + 1
 
 
 def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_path: Path) -> None:

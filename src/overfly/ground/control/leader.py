@@ -163,14 +163,17 @@ class Leader:
 
     # Clients
 
-    async def _admit(self, job: Job, received_s: float, who: Principal) -> Answer:
+    async def _admit(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         record = await self._registry.record(job.key)
-        return answer_repeat(record, job, who) if record else await self._admit_new(job, received_s, who)
+        if record:
+            return answer_repeat(record, job, who)
+        return await self._admit_new(job, first_s, received_s, who)
 
-    async def _admit_new(self, job: Job, received_s: float, who: Principal) -> Answer:
+    async def _admit_new(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         office = self.office
-        start_s = received_s + job.not_before_s
-        due_s = start_s + job.deadline_s
+        due_s = first_s + job.not_before_s + job.deadline_s
+        # The first try's refusal may have been heard after all, and then `not_before_s` counts from this one.
+        start_s = received_s + job.not_before_s if job.not_before_s else first_s
         rank = URGENT if job.priority == "urgent" else ROUTINE
         plan = await office.booker.obtain(
             rank, lambda from_s: PlanRequest(job, from_s, start_s, due_s, office.avoid())
@@ -189,7 +192,7 @@ class Leader:
             due_s,
             plan.delivery_s,
             owner=who.name,
-            submitted_s=received_s,
+            submitted_s=first_s,
         )
         chapter = Chapter(plan.revision, self._host.now(), plan.delivery_s, "admitted")
         unseen_s = office.roll.first_tries.unseen_s()

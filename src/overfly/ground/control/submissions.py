@@ -3,7 +3,8 @@
 - One submission of a key is decided at a time.
 - A try that comes meanwhile shares its refusal. Planned anew, it would only lengthen the queue that made it ask again.
 - An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
-- A try that was held up on its way shows trouble on the ground, and is left to `network/first_try.py`.
+- A try that was held up on its way shows trouble on the ground, and is left to `network/first_try.py`,
+  unless an earlier one was seen.
 """
 
 from collections.abc import Awaitable, Callable
@@ -26,7 +27,10 @@ class _Submission:
 
 
 class Submissions:
-    def __init__(self, office: Office, decide: Callable[[Job, float, Principal], Awaitable[Answer]]) -> None:
+    def __init__(
+        self, office: Office, decide: Callable[[Job, float, float, Principal], Awaitable[Answer]]
+    ) -> None:
+        """`decide` is given the times of the first try and of this one."""
         self._office = office
         self._host = office.host
         self._decide = decide
@@ -42,14 +46,13 @@ class Submissions:
                 break
             await earlier.decided
             if is_again and earlier.refusal:
-                await (
-                    self._office.pen.check()
-                )  # This try may have come after another leader admitted the job.
+                # This try may have come after another leader admitted the job.
+                await self._office.pen.check()
                 return earlier.refusal
         submission = self._latest[job.key] = _Submission(job, who, first_s)
         may_come_again = True
         try:
-            answer = await self._decide(job, first_s, who)
+            answer = await self._decide(job, first_s, received_s, who)
             submission.refusal = answer if answer.code == 409 else None
             may_come_again = submission.refusal is not None and not self._is_listening(received_s)
             return answer
@@ -57,7 +60,8 @@ class Submissions:
             first_tries, now_s = self._office.roll.first_tries, self._host.now()
             if may_come_again and was_held_up:
                 first_tries.trouble(self._host.name)
-            forget_s = now_s + first_tries.retry_s if may_come_again and not was_held_up else now_s
+            knows_first_try = first_s < received_s or not was_held_up
+            forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
             self._host.at(now_s, lambda: submission.decided.resolve(None))
             self._host.at(forget_s, lambda: self._forget(submission))
 

@@ -43,6 +43,8 @@ It is mended too, since a slow host can still have one.
   counted as trouble at the leader, so a run without faults could log jobs as late that were not.
 - **Repairs pass new jobs by 5 s of wall time**, not 1. The jobs that they serve have been promised.
 - **New jobs are refused at once** while anything has waited for 15 min, and for 10 s of wall time; urgent ones at twice that.
+  Wall time counts at the clock's top speed. At its present one, a burst of 600 large jobs on two cores at speed 360 had the
+  next 52 jobs refused within 170 s, just as the clock was being slowed for it.
 
 | option | why not |
 |---|---|

@@ -176,7 +176,7 @@ class Booker:
             self._slowest = seconds, self._host.now()
 
     def _is_swamped(self, rank: int) -> bool:
-        """A queue slows the clock, but most of its wait was run up before that. So wall time counts at the top speed."""
+        """A queue slows the clock, but ran up most of its wait before that. So wall time counts at the top speed."""
         limit_s = max(SWAMPED_S, SWAMPED_WALL_S * self._top_speed())
         return self.backlog_s > (2 * limit_s if rank == URGENT else limit_s)
 

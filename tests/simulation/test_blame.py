@@ -325,3 +325,23 @@ def test_depots_that_may_be_blamed_for_a_delivery_are_asked_once_more(
 
     assert depots_say_so(stage.now_s - 5) != may_be_late
     assert depots_say_so(stage.now_s)
+
+
+def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_pieces_under_way(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(lon=20, deadline_s=30_000), shape="slow")
+    stage.until("stored", step="ortho")
+    leader, plan = leader_of(stage), stage.plan("a")
+    case = leader.cases["a"]
+    case.live = replace(case.live, plan=replace(plan, revision=2))
+    arrival_s = max(s.arrival_s for s in plan.shipments if s.route[0].opens_s <= stage.now_s)
+    whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
+    for depot in stage.world.fleet.depots[:2]:
+        case.landed(Landed(depot, "a", stage.now_s, (whole,)))
+    stage.until("delivered")
+    assert arrival_s > stage.now_s + 10
+    stage.world.timeline.run_until(arrival_s - 1)
+    assert "a" in leader.cases
+    stage.world.timeline.run_until(plan.delivery_s + 1)
+    assert "a" not in leader.cases

@@ -38,6 +38,7 @@ FOUND = {
     "a leader was paused between accepting a product and saying so, and no failure named the late job": 508824,
     "a product was accepted on the old word of a depot that was blamed in the same moment": 510473,
     "an order that tried an earlier window in its last moment gave up the one that it had booked": 515451,
+    "a job that was delivered ahead of its repair gave away slots that a relay went on to use": 533668,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""
 

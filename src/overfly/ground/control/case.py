@@ -287,9 +287,11 @@ class Case:
             if not office.fleet.is_station(node) and node not in office.health.down:
                 way = office.courier.send(node, Dispatch(ended=(record.key,)))
                 told_s = max(told_s, way.route[-1].end_s if way else math.inf)
-        if record.delivery is None:
+        if record.delivery is None or plan.revision > 1:
             # Satellites follow the plan until they hear, and pieces that a radio has been given go on.
+            # So too after a repair: the product may have come by another way than the one that is booked.
             sent_s = (s.arrival_s for s in plan.shipments if s.route[0].opens_s <= told_s)
-            await sleep(self._host, min(max([told_s, *sent_s]), plan.delivery_s) - self._host.now())
+            last_s = max([plan.delivery_s, *(s.arrival_s for s in plan.shipments)])
+            await sleep(self._host, min(max([told_s, *sent_s]), last_s) - self._host.now())
         await office.pen.close(record.key)
         office.booker.unbook(plan)

@@ -17,6 +17,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |
 | [overload](overload.md) | two days that collapsed, and why |
+| [storage](storage.md) | booked against held; who waits where cameras are crowded |
 | [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
 | **In orbit** | |
 | [custody](custody.md) | two holders, without receipts that travel |

@@ -73,6 +73,8 @@ those jobs, for want of cameras or processors, where none were refused before.
 
 ## Kept: an express lane
 
+It has since been made to follow demand: see `storage.md`.
+
 `planning/express.py`: where cameras are booked far ahead, large jobs leave 60% of overflights and small ones 10%,
 until 15 min before each. Seed 11, hours 9 to 17:
 

@@ -89,4 +89,4 @@ The gain did not survive fresh data. Most likely, planning again on good news al
   were left out because each contact is a session on real processes, and that cost was not measured; and because a sparse
   fleet needs long contacts.
 - **Storage.** A store is booked for a strand's raw and masked tiles until its result is saved. With no limit on storage the
-  tail is 1 min shorter*, and at twice the load 17 min.
+  tail is 1 min shorter*, and at twice the load 17 min. This was taken up in `storage.md`.

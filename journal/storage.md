@@ -6,7 +6,7 @@ unlimited storage took 17 min off the tail. Storage was the suspect for both. It
 ## Result
 
 Whole days, simulated, with 5% churn, one run each. *Before* is `69b3f31`, so *after* also has `28c93a3`, which stopped repairs
-booking a copy twice. Maps 1303, 61 and 62 were not used in tuning with the planner. No job failed.
+booking a copy twice. Seeds 61 and 62 were not used in tuning. No job failed.
 
 | map | p50 / p95, min: before | after | urgent p95 | refused | late |
 |---|---|---|---|---|---|
@@ -65,14 +65,14 @@ a deadline. On five maps, halving from 3 h on gave 83.0 min, but only two refusa
 
 ## Booked against held
 
-GB in a store, simulated, hours 13.7 to 14.6, in the twentieth of stores that had most booked.
+GB in a store, simulated, about hours 13.5 to 14.5, in the twentieth of stores that had most booked.
 
 | | booked / held, before | after |
 |---|---|---|
 | reference, no faults | 68 / 44 | 59 / 43 |
 | reference, churn | 74 / 46 | 64 / 46 |
 | twice the load, no faults | 92 / 56 | 77 / 57 |
-| twice the load, churn | 94 / 57 | 87 / 59 |
+| twice the load, churn | 94 / 58 | 87 / 59 |
 
 A tile that waited for the processor held 3,000 MB and had 5,700 booked, for it and both its outputs. The other large gap is at the
 joiner, whose room is booked from the first capture. Before `28c93a3`, each repair added to a job's bookings: at the end of a day, the

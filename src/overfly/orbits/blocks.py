@@ -62,7 +62,35 @@ class BlockPlanner:
         ticks = self.block_s // self._tick_s
         before = self._seams.get(block * ticks, self._seam) if block else _NONE
         after = self._seams.get((block + 1) * ticks, self._seam)
-        return self._table(_both(self._fill(block * ticks, ticks, _both(before, after)), after))
+        both = _both(self._fill(block * ticks, ticks, _both(before, after)), after)
+        if self._tuning.slots:
+            from overfly.orbits.slotted import slotted, P
+
+            t0 = block * self.block_s - 1200
+            e = self._propagator.ephemeris(t0, t0 + self.block_s + 1600)
+            tracks = tracks_km(e.km, t0 - e.first_s, 10.0, ticks + 160)
+            ps = both.passes.copy()
+            ps[:, [START, END]] -= t0 // 10
+            rows = slotted(
+                tracks,
+                t0 // 10,
+                ticks + 120,
+                self._crosslink_rules,
+                self._fleet.crosslink.terminals,
+                P(*(float(getattr(self._tuning, f)) for f in P._fields)),
+                ps,
+            )
+            rows[:, [START, END]] += t0 // 10
+            if self._tuning.pen:
+                self._links = np.full((len(self._fleet.satellites), 2, ticks), FREE, np.int32)
+                shift = np.zeros(COLUMNS, np.int32)
+                shift[[START, END]] = block * ticks
+                for r in rows - shift:
+                    mark(self._links, r, 1, True)
+                ps = self._passes(e, block * self.block_s, ticks, _both(before, after).passes - shift) + shift
+                both = _Contacts(rows, np.concatenate([ps, after.passes]))
+            both = _Contacts(rows, both.passes)
+        return self._table(both)
 
     def _seam(self, border: int) -> _Contacts:
         reach = self._footprint * 3 // 2
@@ -88,11 +116,24 @@ class BlockPlanner:
 
     def _crosslinks(self, ephemeris: Ephemeris, start_s: float, ticks: int, fixed: Ints) -> Ints:
         fleet, rules = self._fleet, self._crosslink_rules
+        self._links = np.full((1, 1, ticks), FREE, np.int32)
+        if self._tuning.slots:
+            return _NONE.crosslinks
         busy = np.full((len(fleet.satellites), fleet.crosslink.terminals, ticks), FREE, np.int32)
         for contact in fixed:
             mark(busy, contact, rules.repoint, True)
+        self._links = busy
         tracks = tracks_km(ephemeris.km, start_s - ephemeris.first_s, float(self._tick_s), ticks)
         near = stretches(tracks, 60 // self._tick_s, rules.shortest, rules.reach_km, self._tuning.neighbours)
+        if self._tuning.bp:
+            from overfly.orbits.bp import pack, Q
+
+            rows = pack(tracks, near, busy, rules, Q(*(float(getattr(self._tuning, f)) for f in Q._fields)))
+            return (
+                np.concatenate([rows, crosslinks.assign(tracks, near, busy, rules)])
+                if self._tuning.fill
+                else rows
+            )
         return crosslinks.assign(tracks, near, busy, rules)
 
     def _passes(self, ephemeris: Ephemeris, start_s: float, ticks: int, fixed: Ints) -> Ints:
@@ -111,7 +152,23 @@ class BlockPlanner:
         for contact in fixed:
             mark(busy, contact, self._pass_rules.repoint, True)
         rows = np.concatenate(found).astype(np.int32)
-        return passes.assign(rows[np.argsort(rows[:, passes.FIRST], kind="stable")], busy, self._pass_rules)
+        links = self._links
+        end = ticks - self._pass_rules.repoint
+        if self._tuning.pback:
+            rows[:, [2, 3]] = end - rows[:, [3, 2]]
+            busy = busy[:, :, ::-1].copy()
+            links = links[:, :, ::-1].copy()
+            rows[:, 2] = np.maximum(rows[:, 2], 0)
+        out = passes.assign(
+            rows[np.argsort(rows[:, passes.FIRST], kind="stable")],
+            busy,
+            self._pass_rules,
+            links,
+            self._tuning.pen,
+        )
+        if self._tuning.pback:
+            out[:, [START, END]] = end - out[:, [END, START]]
+        return out
 
     def _table(self, contacts: _Contacts) -> ContactTable:
         link, ground = self._fleet.crosslink, self._fleet.ground_link
@@ -150,6 +207,7 @@ class BlockPlanner:
             sphere_km=_GRAZING_SPHERE_KM + link.min_grazing_km,
             full_rate_km=float(link.full_rate_km),
             max_mbps=float(link.max_mbps),
+            gpower=float(self._tuning.gpower),
         )
 
     def _rules_for_passes(self) -> passes.Rules:

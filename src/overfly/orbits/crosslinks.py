@@ -54,6 +54,7 @@ class Rules(NamedTuple):
     sphere_km: float
     full_rate_km: float
     max_mbps: float
+    gpower: float
 
 
 @kernel
@@ -126,11 +127,15 @@ def _best_window(
         rate = min(mbps[start], mbps[start + rules.shortest])
         for length in range(1, most + 1):
             rate = min(rate, mbps[start + length])
-            if rate * (most - rules.guards) <= best * (most + cost):
+            if rules.gpower == 1 and rate * (most - rules.guards) <= best * (most + cost):
                 break
             if length >= rules.shortest:
                 volume = rate * (length - rules.guards)
-                worth = volume / (length + cost) * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
+                worth = (
+                    (volume if rules.gpower == 1 else volume**rules.gpower)
+                    / (length + cost)
+                    * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
+                )
                 if worth > best:
                     best = worth
                     contact[START], contact[END], contact[KBPS] = start, start + length, int(rate * 1000)

@@ -26,13 +26,19 @@ class Rules(NamedTuple):
 
 
 @kernel
-def assign(windows: Ints, busy: Ints, rules: Rules) -> Ints:
+def assign(windows: Ints, busy: Ints, rules: Rules, links: Ints, pen: int) -> Ints:
     """The passes that it adds to `busy`. The windows are sorted by their first tick."""
     passes, window_of = [], []
-    heard = np.full(len(busy), -1)
+    heard = np.full(len(busy), -1000)
     again = np.zeros(len(windows), np.int64)
     in_sight, risen = [0][:0], 0
     for tick in range(busy.shape[2]):
+        if pen:
+            was = np.minimum(heard, tick)
+            for a in range(len(links)):
+                for peer in links[a, :, tick]:
+                    if peer >= 0:
+                        heard[a] = max(heard[a], was[peer] - pen)
         while risen < len(windows) and windows[risen, FIRST] <= tick:
             in_sight.append(risen)
             risen += 1

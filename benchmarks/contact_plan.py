@@ -102,7 +102,9 @@ def main() -> None:
     args = parser.parse_args()
     tuning = Tuning(**{name: json.loads(value) for name, value in (pair.split("=") for pair in args.tune)})
     fleet, span_s = load_fleet(args.fleet), args.hours * 3600
-    ContactPlan(replace(fleet, satellites=fleet.satellites[:10])).table(0, 1)  # Compiles, untimed.
+    few = replace(fleet, satellites=fleet.satellites[:10])
+    for dense_peers in 0, math.inf:  # Compiles both ways of planning, untimed.
+        ContactPlan(few, None, Tuning(dense_peers=dense_peers)).table(0, 1)
     with tempfile.TemporaryDirectory() as cache:
         plan, began = ContactPlan(fleet, Path(cache), tuning), time.process_time()
         plan.table(0, span_s)

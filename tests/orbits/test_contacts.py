@@ -42,13 +42,20 @@ def rigid():
     return replace(flock(), crosslink=link)
 
 
+def crowd():
+    """A flock so large that it gets slots, which its three terminals do not divide evenly."""
+    first = flock().satellites[0]
+    satellites = (replace(first, name=f"f{i}", mean_anomaly_deg=0.4 * i) for i in range(360))
+    return replace(flock(), satellites=tuple(satellites))
+
+
 @cache
 def planned(make):
     fleet = make()
     return fleet, ContactPlan(fleet)
 
 
-FLEETS = pytest.mark.parametrize("make", [kestrel, small, flock, slow, rigid])
+FLEETS = pytest.mark.parametrize("make", [kestrel, small, flock, slow, rigid, crowd])
 
 
 @FLEETS
@@ -120,8 +127,21 @@ def test_the_fleet_stays_linked_across_a_border():
     assert min(linked) > 0.9 * min(linked_at(rows, t) for t in range(3000, 4200, 20))
 
 
-def test_close_companions_also_talk_to_others():
-    assert len({b for a, b, *_ in planned(flock)[1].rows(0, SPAN_S) if a == "f0" and b[0] == "f"}) > 3
+def test_a_dense_fleet_leaves_its_terminals_no_idle_time():
+    fleet, table = kestrel(), kestrel_contacts().table(0, 7200)
+    links = slice(table.first[len(fleet.satellites)])
+    busy_s = (table.end_s - table.start_s + fleet.crosslink.repoint_s)[links][table.lane[links] < 2]
+    assert busy_s.sum() > 0.95 * 2 * len(fleet.satellites) * 7200
+
+
+def test_in_slots_a_satellite_always_keeps_a_link_while_another_repoints():
+    rows = [row for row in kestrel_contacts().rows(0, SPAN_S) if not kestrel().is_station(row[1])]
+    assert min(linked_at(rows, t) for t in range(7000, 7400, 5)) > 0.45 * len(kestrel().satellites)
+
+
+@pytest.mark.parametrize("make", [flock, crowd])
+def test_close_companions_also_talk_to_others(make):
+    assert len({b for a, b, *_ in planned(make)[1].rows(0, SPAN_S) if a == "f0" and b[0] == "f"}) > 3
 
 
 def test_the_grid_finds_the_same_neighbours_as_testing_all_pairs():

@@ -20,11 +20,11 @@ LAT, LON = 20.0, 12.0
 NOW_S = 1800
 
 
-def crowded(jobs: int, tiles: int = 12) -> Desk:
+def crowded(jobs: int, tiles: int = 12, lat: float = LAT, lon: float = LON) -> Desk:
     """Jobs have been coming for one place."""
     desk = Desk(kestrel(), kestrel_contacts())
     for i in range(jobs):
-        desk.admit(tiled(f"job{i}", tiles, lat=LAT, lon=LON, hours=6), i * NOW_S / jobs)
+        desk.admit(tiled(f"job{i}", tiles, lat=lat, lon=lon, hours=6), i * NOW_S / jobs)
     return desk
 
 
@@ -47,10 +47,11 @@ def test_a_processor_is_dear_after_a_busy_place_and_free_elsewhere() -> None:
 
 
 def test_quick_jobs_keep_off_dear_processors(monkeypatch: pytest.MonkeyPatch) -> None:
-    desk, rng = crowded(12), random.Random(1)
+    lat, lon = 35, -100
+    desk, rng = crowded(12, lat=lat, lon=lon), random.Random(1)
     prices = Market(Sky(kestrel()), desk.ledger).prices(NOW_S)
     near = [
-        tiled(f"j{i}", 3, lat=LAT + rng.uniform(-25, 25), lon=LON - rng.uniform(10, 30)) for i in range(30)
+        tiled(f"j{i}", 3, lat=lat + rng.uniform(-25, 25), lon=lon - rng.uniform(10, 30)) for i in range(90)
     ]
 
     def taken_s(plan: Plan) -> float:
@@ -84,7 +85,7 @@ def test_small_and_urgent_jobs_pass_a_queue_of_large_ones() -> None:
 def test_a_large_job_yields_to_a_crowd_of_small_ones_until_its_deadline_is_longer() -> None:
     large = tiled("large", 12, lat=LAT, lon=LON)
     assert isinstance(crowded(12).submit(large, NOW_S), Plan)
-    desk = crowded(48, tiles=3)
+    desk = crowded(56, tiles=3)
     refusal = desk.submit(large, NOW_S)
     assert isinstance(refusal, Refusal) and "cameras" in refusal.reason and refusal.earliest_deadline_s
     desk.admit(replace(large, deadline_s=refusal.earliest_deadline_s), NOW_S)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.model.fleet import Fleet
-from overfly.orbits import crosslinks, passes
+from overfly.orbits import crosslinks, passes, slots
 from overfly.orbits.earth import ground_point
 from overfly.orbits.encounters import stretches
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
@@ -25,8 +25,8 @@ from overfly.orbits.windows import Sight, screen, windows
 
 _TWO_HOURS_S = 7200
 _GRAZING_SPHERE_KM = 6378.135
-_SPARSE_TO_DENSE = (160, 480)
-"""In satellites."""
+_SHELL_KM, _HORIZON_KM, _SPEED_KM_S = 7000, 5000, 7.5
+"""Of a typical low orbit: its radius, how far one satellite can see another, and how fast they part."""
 
 
 class _Contacts(NamedTuple):
@@ -62,35 +62,7 @@ class BlockPlanner:
         ticks = self.block_s // self._tick_s
         before = self._seams.get(block * ticks, self._seam) if block else _NONE
         after = self._seams.get((block + 1) * ticks, self._seam)
-        both = _both(self._fill(block * ticks, ticks, _both(before, after)), after)
-        if self._tuning.slots:
-            from overfly.orbits.slotted import slotted, P
-
-            t0 = block * self.block_s - 1200
-            e = self._propagator.ephemeris(t0, t0 + self.block_s + 1600)
-            tracks = tracks_km(e.km, t0 - e.first_s, 10.0, ticks + 160)
-            ps = both.passes.copy()
-            ps[:, [START, END]] -= t0 // 10
-            rows = slotted(
-                tracks,
-                t0 // 10,
-                ticks + 120,
-                self._crosslink_rules,
-                self._fleet.crosslink.terminals,
-                P(*(float(getattr(self._tuning, f)) for f in P._fields)),
-                ps,
-            )
-            rows[:, [START, END]] += t0 // 10
-            if self._tuning.pen:
-                self._links = np.full((len(self._fleet.satellites), 2, ticks), FREE, np.int32)
-                shift = np.zeros(COLUMNS, np.int32)
-                shift[[START, END]] = block * ticks
-                for r in rows - shift:
-                    mark(self._links, r, 1, True)
-                ps = self._passes(e, block * self.block_s, ticks, _both(before, after).passes - shift) + shift
-                both = _Contacts(rows, np.concatenate([ps, after.passes]))
-            both = _Contacts(rows, both.passes)
-        return self._table(both)
+        return self._table(_both(self._fill(block * ticks, ticks, _both(before, after)), after))
 
     def _seam(self, border: int) -> _Contacts:
         reach = self._footprint * 3 // 2
@@ -109,35 +81,24 @@ class BlockPlanner:
         ephemeris = self._propagator.ephemeris(first * self._tick_s, (first + ticks) * self._tick_s)
         shift = np.zeros(COLUMNS, np.int32)
         shift[[START, END]] = first
-        return _Contacts(
-            self._crosslinks(ephemeris, first * self._tick_s, ticks, fixed.crosslinks - shift) + shift,
-            self._passes(ephemeris, first * self._tick_s, ticks, fixed.passes - shift) + shift,
-        )
+        links = np.full((len(self._fleet.satellites), self._fleet.crosslink.terminals, ticks), FREE, np.int32)
+        between = self._crosslinks(ephemeris, first, links, fixed.crosslinks - shift)
+        relays = links if self._is_dense else links[:0]
+        down = self._passes(ephemeris, first * self._tick_s, relays, fixed.passes - shift)
+        return _Contacts(between + shift, down + shift)
 
-    def _crosslinks(self, ephemeris: Ephemeris, start_s: float, ticks: int, fixed: Ints) -> Ints:
-        fleet, rules = self._fleet, self._crosslink_rules
-        self._links = np.full((1, 1, ticks), FREE, np.int32)
-        if self._tuning.slots:
-            return _NONE.crosslinks
-        busy = np.full((len(fleet.satellites), fleet.crosslink.terminals, ticks), FREE, np.int32)
+    def _crosslinks(self, ephemeris: Ephemeris, first: int, busy: Ints, fixed: Ints) -> Ints:
+        rules, start_s, ticks = self._crosslink_rules, first * self._tick_s, busy.shape[2]
         for contact in fixed:
             mark(busy, contact, rules.repoint, True)
-        self._links = busy
         tracks = tracks_km(ephemeris.km, start_s - ephemeris.first_s, float(self._tick_s), ticks)
+        if self._is_dense:
+            return slots.assign(tracks, first, busy, rules, self._tuning)
         near = stretches(tracks, 60 // self._tick_s, rules.shortest, rules.reach_km, self._tuning.neighbours)
-        if self._tuning.bp:
-            from overfly.orbits.bp import pack, Q
-
-            rows = pack(tracks, near, busy, rules, Q(*(float(getattr(self._tuning, f)) for f in Q._fields)))
-            return (
-                np.concatenate([rows, crosslinks.assign(tracks, near, busy, rules)])
-                if self._tuning.fill
-                else rows
-            )
         return crosslinks.assign(tracks, near, busy, rules)
 
-    def _passes(self, ephemeris: Ephemeris, start_s: float, ticks: int, fixed: Ints) -> Ints:
-        fleet = self._fleet
+    def _passes(self, ephemeris: Ephemeris, start_s: float, links: Ints, fixed: Ints) -> Ints:
+        fleet, ticks = self._fleet, links.shape[2]
         busy = np.full((len(fleet.names), max(s.antennas for s in fleet.stations), ticks), FREE, np.int32)
         sight, end_s = Sight(fleet.ground_link.min_elevation_deg), start_s + ticks * self._tick_s
         found = []
@@ -152,23 +113,8 @@ class BlockPlanner:
         for contact in fixed:
             mark(busy, contact, self._pass_rules.repoint, True)
         rows = np.concatenate(found).astype(np.int32)
-        links = self._links
-        end = ticks - self._pass_rules.repoint
-        if self._tuning.pback:
-            rows[:, [2, 3]] = end - rows[:, [3, 2]]
-            busy = busy[:, :, ::-1].copy()
-            links = links[:, :, ::-1].copy()
-            rows[:, 2] = np.maximum(rows[:, 2], 0)
-        out = passes.assign(
-            rows[np.argsort(rows[:, passes.FIRST], kind="stable")],
-            busy,
-            self._pass_rules,
-            links,
-            self._tuning.pen,
-        )
-        if self._tuning.pback:
-            out[:, [START, END]] = end - out[:, [END, START]]
-        return out
+        rows = rows[np.argsort(rows[:, passes.FIRST], kind="stable")]
+        return passes.assign(rows, busy, links, self._pass_rules)
 
     def _table(self, contacts: _Contacts) -> ContactTable:
         link, ground = self._fleet.crosslink, self._fleet.ground_link
@@ -193,21 +139,23 @@ class BlockPlanner:
         shortest = self._ticks(link.min_window_s)
         wanted = self._ticks(max(self._tuning.longest_s, 2 * self._guards_s))
         slowest_km = link.full_rate_km * math.sqrt(link.max_mbps / max(link.min_mbps, 1e-3))
-        costs_s = self._tuning.extra_cost_s, self._tuning.dense_extra_cost_s
+        longest = min(int(link.max_window_s // self._tick_s), max(shortest, wanted))
+        piece_mbit = settings.piece_mb * 8 / (1 - self._fleet.margin_share)
+        two_pieces_s = self._guards_s + 2 * piece_mbit / link.max_mbps
+        slot = self._ticks(max(self._tuning.slot_s, 2 * self._guards_s, 2 * link.repoint_s, two_pieces_s))
         return crosslinks.Rules(
             shortest=shortest,
-            longest=min(int(link.max_window_s // self._tick_s), max(shortest, wanted)),
+            longest=longest,
+            slot=min(max(slot, shortest), longest),
             repoint=self._ticks(link.repoint_s),
             guards=self._guards_s / self._tick_s,
-            extra_cost=float(np.interp(len(self._fleet.satellites), _SPARSE_TO_DENSE, costs_s))
-            / self._tick_s,
+            extra_cost=self._tuning.extra_cost_s / self._tick_s,
             repeat_discount=float(self._tuning.repeat_discount),
-            piece=settings.piece_mb * 8 / (1 - self._fleet.margin_share) / self._tick_s,
+            piece=piece_mbit / self._tick_s,
             reach_km=float(min(link.max_range_km, slowest_km)),
             sphere_km=_GRAZING_SPHERE_KM + link.min_grazing_km,
             full_rate_km=float(link.full_rate_km),
             max_mbps=float(link.max_mbps),
-            gpower=float(self._tuning.gpower),
         )
 
     def _rules_for_passes(self) -> passes.Rules:
@@ -217,12 +165,20 @@ class BlockPlanner:
         turn_s = max(
             tuning.pass_s, shortest_s, min(max(2 * ground.repoint_s, two_pieces_s), tuning.longest_s)
         )
-        times_s = (shortest_s, turn_s, max(turn_s, tuning.longest_s), ground.repoint_s)
+        times_s = (shortest_s, turn_s, max(turn_s, tuning.longest_s), ground.repoint_s, tuning.relay_s)
         return passes.Rules(*map(self._ticks, times_s))
 
     def _ticks(self, at_least_s: float) -> int:
         """Never none: one contact of a pair must be over before their next begins."""
         return max(1, math.ceil(at_least_s / self._tick_s))
+
+    @cached_property
+    def _is_dense(self) -> bool:
+        """Whether a satellite has many others in reach throughout a slot, were they spread evenly."""
+        rules = self._crosslink_rules
+        reach_km = min(rules.reach_km, _HORIZON_KM) - _SPEED_KM_S * rules.slot * self._tick_s / 2
+        share = (max(reach_km, 0) / (2 * _SHELL_KM)) ** 2
+        return len(self._fleet.satellites) * share >= self._tuning.dense_peers
 
     @cached_property
     def _propagator(self) -> Propagator:

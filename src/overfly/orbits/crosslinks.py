@@ -1,4 +1,4 @@
-"""Gives out terminal time: first to whichever crosslink moves the most data per second of it.
+"""Gives out terminal time in a sparse fleet: first to whichever crosslink moves the most data per second of it.
 
 Each encounter waits in a queue at the worth of its best window. That worth can only fall as terminals are
 taken, so it is worked out again only when the encounter reaches the front. Strong links therefore get their
@@ -43,6 +43,8 @@ class Rules(NamedTuple):
 
     shortest: int
     longest: int
+    slot: int
+    """The length of every crosslink in a dense fleet: see `slots`."""
     repoint: int
     guards: float
     extra_cost: float
@@ -54,7 +56,6 @@ class Rules(NamedTuple):
     sphere_km: float
     full_rate_km: float
     max_mbps: float
-    gpower: float
 
 
 @kernel
@@ -118,7 +119,7 @@ def _best_window(
         if _narrow_room(busy, node, peer, first, limit, room, mbps) < rules.shortest + rules.repoint:
             return 0.0
     for tick in range(first, last + 1):
-        mbps[tick] = _rate_mbps(tracks, a, b, tick, rules)
+        mbps[tick] = rate_mbps(tracks, a, b, tick, rules)
     best = 0.0
     for start in range(first, min(last - rules.shortest + 1, limit)):
         most = min(int(room[start]) - rules.repoint, rules.longest, last - start)
@@ -127,15 +128,11 @@ def _best_window(
         rate = min(mbps[start], mbps[start + rules.shortest])
         for length in range(1, most + 1):
             rate = min(rate, mbps[start + length])
-            if rules.gpower == 1 and rate * (most - rules.guards) <= best * (most + cost):
+            if rate * (most - rules.guards) <= best * (most + cost):
                 break
             if length >= rules.shortest:
                 volume = rate * (length - rules.guards)
-                worth = (
-                    (volume if rules.gpower == 1 else volume**rules.gpower)
-                    / (length + cost)
-                    * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
-                )
+                worth = volume / (length + cost) * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
                 if worth > best:
                     best = worth
                     contact[START], contact[END], contact[KBPS] = start, start + length, int(rate * 1000)
@@ -163,7 +160,7 @@ def _narrow_room(
 
 
 @kernel
-def _rate_mbps(tracks: Floats, a: int, b: int, tick: int, rules: Rules) -> float:
+def rate_mbps(tracks: Floats, a: int, b: int, tick: int, rules: Rules) -> float:
     x, y, z = tracks[a, tick, 0], tracks[a, tick, 1], tracks[a, tick, 2]
     dx, dy, dz = tracks[b, tick, 0] - x, tracks[b, tick, 1] - y, tracks[b, tick, 2] - z
     range2 = dx * dx + dy * dy + dz * dz

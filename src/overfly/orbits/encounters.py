@@ -25,7 +25,7 @@ def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neigh
     sightings = []
     for step, start in enumerate(starts):
         here, there = tracks[:, start].copy(), tracks[:, start + shortest].copy()
-        sightings.append(_nearest_pairs(here, there, reach_km, neighbours) * (len(starts) + 1) + step)
+        sightings.append(nearest_pairs(here, there, reach_km, neighbours) * (len(starts) + 1) + step)
     keys = np.sort(np.concatenate(sightings))
     keys = keys[np.diff(keys, prepend=-1) > 0]
     opens = np.diff(keys, prepend=-2) > 1
@@ -41,7 +41,7 @@ def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neigh
 
 
 @kernel
-def _nearest_pairs(here: Floats, there: Floats, reach_km: float, neighbours: int) -> NDArray[np.int64]:
+def nearest_pairs(here: Floats, there: Floats, reach_km: float, neighbours: int) -> NDArray[np.int64]:
     """Pairs as `a * count + b` with a < b, nearest by the greater of their ranges here and there."""
     count = len(here)
     flying = np.flatnonzero(np.isfinite(here[:, 0] + there[:, 0]))

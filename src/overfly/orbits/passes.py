@@ -23,22 +23,25 @@ class Rules(NamedTuple):
     turn: int
     longest: int
     repoint: int
+    relay: int
 
 
 @kernel
-def assign(windows: Ints, busy: Ints, rules: Rules, links: Ints, pen: int) -> Ints:
-    """The passes that it adds to `busy`. The windows are sorted by their first tick."""
+def assign(windows: Ints, busy: Ints, links: Ints, rules: Rules) -> Ints:
+    """The passes that it adds to `busy`. The windows are sorted by their first tick.
+
+    `links` is the terminals' `busy`, or empty. A satellite that has heard through a crosslink has not waited.
+    """
     passes, window_of = [], []
-    heard = np.full(len(busy), -1000)
+    heard = np.full(len(busy), -busy.shape[2])
     again = np.zeros(len(windows), np.int64)
     in_sight, risen = [0][:0], 0
     for tick in range(busy.shape[2]):
-        if pen:
-            was = np.minimum(heard, tick)
-            for a in range(len(links)):
-                for peer in links[a, :, tick]:
-                    if peer >= 0:
-                        heard[a] = max(heard[a], was[peer] - pen)
+        second_hand = np.minimum(heard, tick) - rules.relay
+        for satellite in range(len(links)):
+            for peer in links[satellite, :, tick]:
+                if peer != FREE:
+                    heard[satellite] = max(heard[satellite], second_hand[peer])
         while risen < len(windows) and windows[risen, FIRST] <= tick:
             in_sight.append(risen)
             risen += 1

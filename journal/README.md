@@ -13,6 +13,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [scale](scale.md), [lending](lending.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; planning at other sites; real gigabytes; real hosts |
 | **Planning** | |
 | [contact plan](contact-plan.md) | which windows become contacts |
+| [slots](slots.md) | a dense fleet's crosslinks, matched by the news that they pass on |
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |

@@ -5,7 +5,8 @@ choice sets how fast data moves, and every node must reach the same choice from 
 
 Figures are from `benchmarks/contact_plan.py`, on a busy host. *Up*, *across* and *down* are p50 / p95 minutes
 on an empty fleet: an order to a satellite, a 900 MB tile between two satellites that saw one target, and a
-450 MB product to the ground. No choice here has yet been judged by the wait of whole jobs.
+450 MB product to the ground. No choice here was judged by the wait of whole jobs. That came later, and
+dense fleets such as Kestrel now get their crosslinks in another way: see `slots.md`.
 
 ## What was built
 

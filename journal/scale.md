@@ -37,6 +37,7 @@ All sizes share one map of demand, in which the hottest place gets 8% of the job
 reference day's, so compare the rows only with each other.
 
 A day's contact plan at ten times takes 209 s and 535 MB, for 1.18 million crosslinks and 197,000 passes.
+This page predates `slots.md`, with which it takes 235 s and 1.2 GB.
 
 ### Again, on one quiet machine
 

@@ -85,8 +85,6 @@ The gain did not survive fresh data. Most likely, planning again on good news al
 
 ## What to try next
 
-- **Slots.** Terminals are busy 82% of the time, and 97% in slots. Slots carry a sixth less, yet gave the shorter tail. They
-  were left out because each contact is a session on real processes, and that cost was not measured; and because a sparse
-  fleet needs long contacts.
+- **Slots** have since been built, and took 3 min off the p95: see `slots.md`.
 - **Storage.** A store is booked for a strand's raw and masked tiles until its result is saved. With no limit on storage the
   tail is 1 min shorter*, and at twice the load 17 min. This was taken up in `storage.md`.

@@ -39,6 +39,7 @@ FOUND = {
     "a product was accepted on the old word of a depot that was blamed in the same moment": 510473,
     "an order that tried an earlier window in its last moment gave up the one that it had booked": 515451,
     "a job that was delivered ahead of its repair gave away slots that a relay went on to use": 533668,
+    "the check took two partitions that began together for one": 537354,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""
 

@@ -1,10 +1,11 @@
 """The faults were the ones asked for, and were real: a node that is down or frozen does nothing."""
 
 from collections.abc import Iterable
+from itertools import chain
 
 from overfly.audit.case import Case
 from overfly.audit.events import Logged
-from overfly.audit.outages import KILLS, STOPS, STRIKES
+from overfly.audit.outages import KILLS, STOPS, STRIKES, Outage
 from overfly.audit.verdict import Rule
 
 
@@ -34,17 +35,18 @@ def check_stillness(case: Case, events: Iterable[Logged]) -> None:
 
 def _check_schedule(case: Case) -> None:
     end_s = case.record.end_s
-    injected = {(o.kind, frozenset(o.nodes), o.at_s): o for o in case.outages.all}
+    injected: dict[tuple[str, frozenset[str], float], list[Outage]] = {}
+    for o in case.outages.all:  # Partitions that begin together are taken in the order of the file.
+        injected.setdefault((o.kind, frozenset(o.nodes), o.at_s), []).append(o)
     for fault in case.record.scheduled_faults or ():
         nodes = fault.nodes or (fault.node or "",)
-        outage = injected.pop((fault.kind, frozenset(nodes), fault.at), None)
-        if outage is None:
+        if not (alike := injected.get((fault.kind, frozenset(nodes), fault.at))):
             if _overdue(case, fault.at, end_s):
                 case.flag(
                     Rule.FAULTS, f"the {fault.kind} of {', '.join(nodes)} at {fault.at:g} s never began"
                 )
             continue
-        act_s = case.tolerance.act_s
+        outage, act_s = alike.pop(0), case.tolerance.act_s
         if outage.begin_s < fault.at - act_s or _overdue(case, fault.at, outage.begin_s):
             case.flag(Rule.FAULTS, f"{outage} was to begin at {fault.at:g} s")
         elif fault.kind not in STRIKES:
@@ -52,7 +54,7 @@ def _check_schedule(case: Case) -> None:
             lifted_early = outage.end_s < fault.at + lasts_s - act_s
             if lifted_early or _overdue(case, outage.begin_s + lasts_s, min(outage.end_s, end_s)):
                 case.flag(Rule.FAULTS, f"{outage} was to last {lasts_s:g} s")
-    for outage in injected.values():
+    for outage in chain(*injected.values()):
         case.flag(Rule.FAULTS, f"{outage} is not in faults.jsonl")
 
 

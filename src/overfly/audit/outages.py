@@ -41,11 +41,11 @@ class Outages:
         self.all: list[Outage] = []
         self._of: defaultdict[str, list[Outage]] = defaultdict(list)
         self._starts: defaultdict[str, list[float]] = defaultdict(list)
-        begun: dict[tuple[str, tuple[str, ...], float], Outage] = {}
+        begun: dict[tuple[str, tuple[str, ...], float, float | None], Outage] = {}
         for event in record.faults:
-            name = (event.kind, event.nodes or (event.node,), event.at)
+            name = (event.kind, event.nodes or (event.node,), event.at, event.for_s)
             if event.phase == "begin":
-                begun[name] = outage = Outage(*name, event.for_s, event.t)
+                begun[name] = outage = Outage(*name, event.t)
                 self.all.append(outage)
                 for node in outage.nodes:
                     self._of[node].append(outage)

@@ -10,7 +10,7 @@ from overfly.ground.control.leader import Leader
 from overfly.ground.network.notes import Admit, Arrival, Landed
 from overfly.model.job import Delivery
 from overfly.model.job_format import parse_job
-from overfly.model.messages import Bulletin, Detour, Report, Silence
+from overfly.model.messages import Bulletin, Detour, Report, Run, Silence
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.principal import FOUNDER
 from overfly.planning.planner import Planner
@@ -54,6 +54,16 @@ def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     capture = stage.plan("a").tasks[0]
     way = stage.plan("a").orders[capture.node]
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
+    leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
+    assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
+
+
+def test_a_capture_that_began_late_names_the_way_of_its_order(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    capture = stage.plan("a").tasks[0]
+    way = stage.plan("a").orders[capture.node]
+    report = Report("a", 1, False, (), (Run(capture.output, capture.end_s + 200),), (), (), (), ())
     leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
     assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
 

@@ -123,10 +123,8 @@ class Belief:
             restarted = self._health.boot_s(node) > task.issued_s
             if output in self._news.dropped or restarted or self._health.down.get(node, math.inf) < end_s:
                 self.blamed.add(node)
-                way = self._news.ways.get(output.attempt, {}).get(node)
-                if way and output in self._news.dropped and not restarted:
-                    # The order may have come late.
-                    self.blamed.update((way.station, *(hop.to for hop in way.route)))
+                if output in self._news.dropped and not restarted:
+                    self._blame_order(task)
                 return
             if output not in self._news.ends_s:
                 missed = heard is not None and heard.at_s > task.start_s + ON_TIME_S
@@ -136,9 +134,16 @@ class Belief:
                     if task.target is None and node not in self._health.down:
                         self._waiting.add(output.step)
                     return
+        if task.target is not None and end_s > task.end_s + ON_TIME_S:
+            self._blame_order(task)
         self._sound.add(output.step)
         ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
         self._expect(output, range(self._counts[output]), node, ready_s, end_s + 1)
+
+    def _blame_order(self, task: Task) -> None:
+        """It may have come late."""
+        if way := self._news.ways.get(task.output.attempt, {}).get(task.node):
+            self.blamed.update((way.station, *(hop.to for hop in way.route)))
 
     def _follow_shipment(self, shipment: Shipment) -> None:
         output = shipment.output

@@ -132,6 +132,8 @@ class Progress(Struct, frozen=True):
     """Every copy that can be relied on, now or later, those from sound tasks and shipments included."""
     begun: frozenset[str] = frozenset()
     """Steps whose task is known to have started."""
+    leftovers: tuple[Copy, ...] = ()
+    """Reported copies of attempts that were given up. They are of no use, but take room until the job ends."""
 
 
 class PlanRequest(Struct, frozen=True):

@@ -44,4 +44,5 @@ def reopen(situation: Situation, progress: Progress) -> Progress:
         tuple(kept),
         tuple(copies),
         progress.begun,
+        progress.leftovers,
     )

@@ -190,6 +190,12 @@ class Remains:
             for node, count in counts.items():
                 parts = situation.parts(count * shape.size_mb[step] / len(pieces))
                 rows.append((node, min(from_s, until_s - 1), until_s, parts, flags))
+        for copy in self._progress.leftovers:
+            step, node = copy.output.step, situation.fleet.index[copy.node]
+            parts = situation.parts(len(copy.pieces) * shape.size_mb[step] / len(shape.pieces[step]))
+            rows.append(
+                (node, min(situation.now_s, hold_until_s - 1), hold_until_s, parts, SUNK | TO_THE_END)
+            )
         return rows
 
     def _freed_s(self, step: str, left_s: dict[tuple[Output, int], int]) -> int | None:

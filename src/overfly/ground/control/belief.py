@@ -85,6 +85,12 @@ class Belief:
             tuple(self._shipments),
             tuple(copies),
             frozenset(o.step for o in self._counts if o in self._news.ends_s),
+            tuple(
+                Copy(output, tuple(sorted(pieces)), node, heard.at_s)
+                for node, heard in self._news.heard.items()
+                for output, pieces in heard.held.items()
+                if output not in self._counts and heard.boot_s >= self._health.boot_s(node)
+            ),
         )
 
     def _follow_timetable(self) -> None:

@@ -24,6 +24,7 @@ from overfly.model.job import JobRecord
 from overfly.model.messages import Bulletin, Dispatch, Report
 from overfly.model.plan import Output, Plan, PlanRequest, Refusal, Task
 from overfly.model.story import Cause, Chapter
+from overfly.planning.standstill import standing_still
 
 MOST_RERUNS = 8
 """Repairs that run a step again. A job has more to lose with each further capture, and gets one more for it."""
@@ -34,6 +35,8 @@ GRACE_S = 4 * 3600
 KEEP_TRYING_S = 3600
 """When no repair can be found, satellites may yet return and stores empty: try for this long past the deadline."""
 RETRY_S = 300
+HOLD_S = 3600
+"""While none can be found, room for what the job holds is booked at least this far ahead."""
 BETWEEN_REPAIRS_S = 45
 OVERDUE_S = 75
 WORTHWHILE_S = 150
@@ -73,6 +76,9 @@ class Repairer:
         self._superseded: set[Output] = set()
         self._stuck_s = math.inf
         """Since when no search for a repair has found one."""
+        self._held_s = -math.inf
+        self._held: set[tuple[Output, str]] = set()
+        """When room was last booked for the wait, and for which copies."""
         self._hopeful = False
         self._in_doubt = False
         self.look_ahead(first)
@@ -163,14 +169,27 @@ class Repairer:
         request = partial(self._request, record, live, live.plan, afresh=False)
         plan = await self._office.booker.obtain(REPAIR, request)
         if not isinstance(plan, Refusal):
-            self._stuck_s = math.inf
+            self._stuck_s, self._held_s = math.inf, -math.inf
             self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
             return self._revise(live, plan, cause, setback)
         self._stuck_s = min(self._stuck_s, self._host.now())
         if delayed and self._host.now() > max(record.due_s, self._stuck_s) + KEEP_TRYING_S:
             return GivenUp(f"no new plan could be found ({plan.reason})")
         self._rest(RETRY_S, then_review=True)
-        return None
+        holding = self._hold_on(live) if delayed else None
+        return self._revise(live, holding, cause, setback) if holding else None
+
+    def _hold_on(self, live: Live) -> Plan | None:
+        """The same plan with room booked for the wait, unless it has enough."""
+        office, now_s, progress = self._office, self._host.now(), self._believe(live, live.plan).progress()
+        held = {(copy.output, copy.node) for copy in (*progress.copies, *progress.leftovers)}
+        if now_s < self._held_s + HOLD_S and held <= self._held:
+            return None
+        self._held_s, self._held = now_s, held
+        plan = standing_still(office.fleet, progress, now_s, max(now_s, live.plan.delivery_s) + 2 * HOLD_S)
+        office.booker.unbook(live.plan)
+        office.booker.book(plan)
+        return plan
 
     async def _move(self, record: JobRecord, live: Live) -> Revision | None:
         """Off the nodes that will be out. Nothing has failed yet, so the job may not be made late for it."""

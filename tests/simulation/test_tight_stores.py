@@ -1,0 +1,59 @@
+"""What a job that was set back really holds must stay booked, or other jobs find no room for their steps."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.model.plan import Refusal
+from overfly.planning.ledger import decode
+from overfly.planning.planner import Planner
+from overfly.planning.situation import usable_storage_mb
+from overfly.planning.timeline import END, FULL, PARTS, START, WHERE
+from tests.simulation.stage import Stage, chain
+
+
+def booked_mb(stage: Stage, node: str) -> float:
+    rows, fleet = decode(stage.plan("a").bookings), stage.world.fleet
+    now = (
+        (rows[:, WHERE] == fleet.index[node]) & (rows[:, START] <= stage.now_s) & (stage.now_s < rows[:, END])
+    )
+    return float(rows[now, PARTS].sum() / FULL * usable_storage_mb(fleet))
+
+
+def held_mb(stage: Stage, node: str) -> float:
+    return stage.world.machines[node].core.store.used_mb
+
+
+def test_a_repair_books_room_for_an_attempt_that_was_given_up_and_has_turned_up(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.control.repair.WORTHWHILE_S", 1e6)  # or it would be taken up again
+    stage = Stage(tmp_path, chain(), shape="dense")
+    maker = stage.until("captured")["node"]
+    stage.strike("reboot", maker, for_s=900)
+    stage.until("replanned")
+    stage.until("kept", node=maker)
+    news = stage.world.machines[stage.leader()].core.leader.cases["a"].news
+    while not news.heard[maker].boot_s:
+        stage.run(1)
+    capture = stage.plan("a").tasks[0]
+    assert capture.output.attempt > 1 and capture.node != maker
+    stage.strike("dropout", capture.node, for_s=9000)
+    stage.until("replanned")
+    stage.run(10)
+    assert booked_mb(stage, maker) >= held_mb(stage, maker) > 0
+    stage.keeps_every_promise()
+
+
+def test_a_job_that_waits_for_a_repair_keeps_its_room(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=20_000), shape="dense")
+    maker = stage.until("captured")["node"]
+    with monkeypatch.context() as patch:
+        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        stage.strike("reboot", maker, for_s=20)
+        for _ in range(4):
+            stage.run(3000)
+            assert booked_mb(stage, maker) >= held_mb(stage, maker) > 0
+    assert stage.keeps_every_promise().figures["delivered"] == 1

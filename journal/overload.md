@@ -34,6 +34,21 @@ Hours 9 on of the reference day at 20% churn, at 13:00. One simulation each.
 Played to the end, five hours of arrivals had 5 jobs of 2,420 refused and none failed. With 24,000 jobs a day and 5% churn, it
 was 1,034 of 6,423, and none failed. At 5% churn and the reference load, one slice showed no change in the wait.
 
+### What the surplus had been hiding
+
+Two things that a satellite really holds were never booked: copies of an attempt that an earlier repair gave up, and the data of a
+job for which no repair can be found, once its old plan has run out. With the surplus gone, other steps found no room. A step
+that is dropped for that is placed on the same satellite again, until its job is given up.
+
+The swarm's tight fleet, 150 runs of 90 jobs with two to six satellite faults each:
+
+| | steps dropped as `store_full` | late | failed | late with no faulty node to name |
+|---|---|---|---|---|
+| with the surplus | 43 | 90 | 0 | 0 |
+| without | 130 | 59 | 5 | 1 |
+| and repairs book the given-up attempts that are reported | 81 | 58 | 1 | 1 |
+| **and a job that waits books room for the wait** (`planning/standstill.py`) | 52 | 59 | 1 | 0 |
+
 ## The queue
 
 It is mended too, since a slow host can still have one.

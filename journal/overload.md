@@ -38,7 +38,7 @@ was 1,034 of 6,423, and none failed. At 5% churn and the reference load, one sli
 
 Two things that a satellite really holds were never booked: copies of an attempt that an earlier repair gave up, and the data of a
 job for which no repair can be found, once its old plan has run out. With the surplus gone, other steps found no room. A step
-that is dropped for that is placed on the same satellite again, until its job is given up.
+that was dropped for that was placed on the same satellite again, until its job was given up.
 
 The swarm's tight fleet, 150 runs of 90 jobs with two to six satellite faults each:
 
@@ -48,6 +48,9 @@ The swarm's tight fleet, 150 runs of 90 jobs with two to six satellite faults ea
 | without | 130 | 59 | 5 | 1 |
 | and repairs book the given-up attempts that are reported | 81 | 58 | 1 | 1 |
 | **and a job that waits books room for the wait** (`planning/standstill.py`) | 52 | 59 | 1 | 0 |
+
+In 80 fresh runs three jobs still failed in that way, within minutes. So a dropped step no longer counts against the job's budget
+of repairs. Played again, those three runs had no failure, and two more late jobs.
 
 ## The queue
 

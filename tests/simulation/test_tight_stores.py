@@ -4,11 +4,13 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.control.repair import MOST_RERUNS
 from overfly.model.plan import Refusal
 from overfly.planning.ledger import decode
 from overfly.planning.planner import Planner
 from overfly.planning.situation import usable_storage_mb
 from overfly.planning.timeline import END, FULL, PARTS, START, WHERE
+from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import Stage, chain
 
 
@@ -57,3 +59,15 @@ def test_a_job_that_waits_for_a_repair_keeps_its_room(
             stage.run(3000)
             assert booked_mb(stage, maker) >= held_mb(stage, maker) > 0
     assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_a_job_outlasts_a_store_that_is_full_for_a_while(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=20_000), shape="dense")
+    stage.until("captured")
+    with monkeypatch.context() as patch:
+        patch.setattr(SatelliteCore, "made", lambda core, task, *_, **__: core.drop(task, "store_full"))
+        stage.run(3000)
+    assert len(stage.all("failure", kind="store_full")) > MOST_RERUNS + 1
+    assert stage.judge().figures["delivered"] == 1

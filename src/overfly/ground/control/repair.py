@@ -257,12 +257,11 @@ class Repairer:
         return Revision(replace(live, plan=plan, relied_on=relied_on, reruns=reruns), self.about, setback)
 
     def _may_have_run(self, task: Task) -> bool:
-        """Only these count against the budget. A look missed on a slow host must cost time and nothing else."""
+        """Only these count against the budget. A missed look or a full store must cost time and nothing else."""
         if task.output in self._news.ends_s:
             return True
-        dropped = task.target is None and task.output in self._news.dropped
         was_out = self._office.health.was_out(task.node, task.start_s, task.end_s)
-        return task.start_s < self._host.now() and (dropped or was_out)
+        return task.start_s < self._host.now() and was_out
 
     def _rest(self, seconds: float, *, then_review: bool = False) -> None:
         self._rest_until_s = self._host.now() + seconds

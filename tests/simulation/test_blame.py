@@ -240,6 +240,19 @@ def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Pa
     assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s
 
 
+def test_a_held_up_try_does_not_admit_what_was_refused_meanwhile(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    first_try = Admit(leader, "held up", parse_job(chain("b"), stage.world.fleet), stage.now_s, FOUNDER)
+    stage.run(500)
+    refuse_once(stage, monkeypatch, 4)
+    leader_of(stage).heed(first_try)
+    stage.run(100)
+    assert stage.ask(leader, "status", "b").code == 404
+
+
 def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -4,7 +4,7 @@
 - A try that comes meanwhile shares its refusal. Planned anew, it would only lengthen the queue that made it ask again.
 - An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
 - A try that was held up on its way shows trouble on the ground, and is left to `network/first_try.py`,
-  unless an earlier one was seen.
+  unless an earlier one was seen. If its client can have been refused meanwhile, it is not decided at all.
 """
 
 from collections.abc import Awaitable, Callable
@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from overfly.ground.control.office import Office
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
+from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
 from overfly.model.principal import Principal
@@ -35,6 +36,8 @@ class Submissions:
         self._host = office.host
         self._decide = decide
         self._latest: dict[str, _Submission] = {}
+        self._refused_s = self._host.now()
+        """When any job was last refused. An earlier leader may have done so until this term began."""
 
     async def answer(self, job: Job, received_s: float, who: Principal) -> Answer:
         was_held_up = not self._is_listening(received_s)
@@ -52,8 +55,11 @@ class Submissions:
         submission = self._latest[job.key] = _Submission(job, who, first_s)
         may_come_again = True
         try:
+            if was_held_up and received_s < self._refused_s:
+                raise Unavailable
             answer = await self._decide(job, first_s, received_s, who)
-            submission.refusal = answer if answer.code == 409 else None
+            if answer.code == 409:
+                submission.refusal, self._refused_s = answer, self._host.now()
             may_come_again = submission.refusal is not None and not self._is_listening(received_s)
             return answer
         finally:

@@ -40,6 +40,7 @@ FOUND = {
     "an order that tried an earlier window in its last moment gave up the one that it had booked": 515451,
     "a job that was delivered ahead of its repair gave away slots that a relay went on to use": 533668,
     "the check took two partitions that began together for one": 537354,
+    "a letter that had missed every station went in a circle for too long": 542655,
 }
 """Seeds that once failed. A change of the planner moves what a seed meets, so several also have a story."""
 

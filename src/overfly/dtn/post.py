@@ -17,7 +17,7 @@ PATIENCE_S = 1200
 """A letter is dropped once it is this much later than its first route would have brought it."""
 
 MOST_WAITING = 2000
-MOST_REROUTES = 30
+MOST_REROUTES = 12
 """With no way round what it has missed, a letter can still go in a circle."""
 
 

@@ -85,6 +85,8 @@ only by names and times. That was wrong. At `69b3f31` it counted 3 of 240, and a
 The same day then counted 0 of 224, took no satellite for down, and had a p95 of 61.9 min against 62.3. The check is unchanged.
 Three of its 346 new plans still named only the sound end of the dead window. In the one that we traced, word of a piece's second
 detour had overtaken word of its first. A detour now names every peer that its piece has missed.
+At `b9c69a4` the day counted 0 of 240. Two new plans named no faulty node, each after a capture that began late but within its
+look. Those now name the order's way too.
 
 Two misses at one satellite within 40 s still look like an outage. And on real processes a frozen satellite's windows are cut
 only as each is next used, so it may now take one more silence to be down.

@@ -238,4 +238,26 @@ for jobs that were on time: those runs logged 106 and 109, and 26, with no late 
 
 The verdict now wants 200 from every site in the last sweep, and the test of blame accuses every bystander. Both are stricter than
 before. That test fails if the order's station is blamed, and the test of 28 fails without its fix. A capture that a slow host
-spoils is now logged as an `overrun`: no test covers that, and none of the three runs at `ce80080` met it.
+spoils is now logged as an `overrun`. None of the three runs at `ce80080` met that, but `test_stalls.py` now does.
+
+## Seeds from 500,000
+
+Seeds 500,000 to 543,875 had never been played. Each batch of about 3,000 ran on the newest code, from `69b3f31` to `9a9f3d9`.
+**Eight of the 43,876 failed.** All eight pass with their fixes, and one for each cause is kept as a test.
+
+| | seed | what was wrong | now |
+|---|---|---|---|
+| 29 | 504875 | Two relays sent a letter towards each other's dead windows, for as long as those were open. One had just restarted, and so had found nobody silent. Repeats multiplied it, and the seed did not end. | A letter carries each peer whose window was dead, and is dropped after 12. |
+| 30 | 515451, 515696 | Our first fix of 29 shunned every missed peer. With no fault, an order that had tried an earlier window in its last moment then gave up its booked one. | It waits for that one. A window that only ran out counts against nobody. |
+| 31 | 542655 | Our first limit was 30. A letter that has missed every station still goes in a circle, and its repeats grew by 1.44 at each turn. | 12. On a slice of the main job no letter needed more than 11. |
+| 32 | 508824 | A leader was paused between writing a delivery and logging it. The deadline passed, and no failure named the job. | Whoever logs it then logs `maybe_late`. |
+| 33 | 510473 | A product was accepted on 5 s old word from a depot that had just been erased, and which its `maybe_late` named for older trouble. The check took that as word of the loss. | Before a delivery that may be late, the depots are asked once more. |
+| 34 | 533668 | A job was delivered half an hour ahead of its repair, and its slots were given away. A relay still used one, which made a job late that no fault had touched. | It keeps them as a cancelled job does. |
+
+In 537354 it was the check that was wrong. It took two partitions of one station that began together for one, and now holds each
+against its own line of the fault file.
+
+**Left open, of 32.** If all sites are down from that moment until after the deadline, a client can read the delivery before a new
+leader has logged the failure. We saw that in a story, and in no seed. Closing it would make every status wait for a leader.
+
+One new seed in 5,500 failed, so more are likely.

@@ -88,6 +88,11 @@ detour had overtaken word of its first. A detour now names every peer that its p
 At `b9c69a4` the day counted 0 of 240. Two new plans named no faulty node, each after a capture that began late but within its
 look. Those now name the order's way too.
 
+**It is not always none.** With that, and the planner of `7f04024`, the day counted 1 of 239. That job had booked a satellite that
+had just missed a window, and its second repair names it. Its first named only a bystander of an earlier miss. It seems that word of
+a detour came before word of the silence, and `Repairer._mend` then prefers any troubled node to the ends of the missed contact.
+Naming both is the likely cure, and has not been tried.
+
 Two misses at one satellite within 40 s still look like an outage. And on real processes a frozen satellite's windows are cut
 only as each is next used, so it may now take one more silence to be down.
 

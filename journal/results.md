@@ -53,8 +53,8 @@ of demand, from `overfly generate`, and were not used in tuning.
 | seed 1303, no faults | 37.3 / 90.6 / inf | 60.2, 69.5, 90.5, 151.1 | 78.8, 92.2 | 113, 0 | 33.7 | 92 |
 | seed 1303, 5% churn | 40.6 / 112.8 / inf | 71.4, 82.2, 109.9, 167.4 | 97.9, 114.7 | 142, 21 | 33.3 | 119 |
 
-A missed window re-planned 0.88 jobs, and the check counted one as not depending on a miss. Since the two fixes in `repair.md`,
-"Who is to blame", it is 0.85 and none.
+A missed window re-planned 0.88 jobs, and the check counted one as not depending on a miss. Since the fixes in `repair.md`,
+"Who is to blame", three days at three commits have counted 0, 0 and 1.
 
 ## Two days that collapsed
 

@@ -161,7 +161,7 @@ class Repairer:
     async def _mend(self, record: JobRecord, live: Live, belief: Belief) -> Revision | GivenUp | None:
         delayed, troubled = belief.is_delayed, self.troubled(record, live)
         missed = self._news.missed
-        self.about = sorted(belief.blamed | (missed & troubled) or troubled or missed)
+        self.about = sorted(belief.blamed | (missed & troubled) or troubled | missed)
         cause: Cause = "plan_broken" if delayed else "copy_lost"
         setback = self.log_failure(cause, self.about, record.key)
         if delayed and live.reruns >= MOST_RERUNS + sum(t.target is not None for t in live.plan.tasks) - 1:

@@ -85,6 +85,11 @@ The gain did not survive fresh data. Most likely, planning again on good news al
 
 ## What to try next
 
-- **Slots** have since been built, and took 3 min off the p95: see `slots.md`.
-- **Storage.** A store is booked for a strand's raw and masked tiles until its result is saved. With no limit on storage the
-  tail is 1 min shorter*, and at twice the load 17 min. This was taken up in `storage.md`.
+Slots and tighter storage bookings were next, and have been built: see `slots.md` and `storage.md`.
+
+With both in, 24 settings were swept again in 384 slices, to a standard error of 0.12 min. None gained more than 0.2. The six
+most promising changes, together, on 64 slices with fresh churn, gave a tail of 72.5 against 72.4, for 8% less CPU, and were
+not kept. So the settings are on a plateau, and the rest of the way to 60 min needs another design. On the reference day the
+slowest jobs' first plans take 62 min, and repairs add 8.
+
+Not built: pointing terminals on demand, and moving a small job's steps aside for a large one that comes later.

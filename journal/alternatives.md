@@ -10,18 +10,18 @@ Overfly's row is from the record of `overfly simulate`, with second copies and r
 
 | workload | design | p50 / p95 / p99, min | within 3 h | moved |
 |---|---|---|---|---|
-| reference day | Overfly | 35.9 / 60.4 / 78.1 | 99.9% | 93 TB |
-| | contact graph routing | 48.3 / 124.3 / 155.2 | 99.8% | 56 TB |
-| | raw down, refusing late jobs | 180.0 / inf / inf | 71.0% | 327 TB |
-| | raw down, taking every job | 540 / 1,185 / 1,211 | 25.1% | 439 TB |
+| reference day | Overfly | 35.2 / 59.3 / 77.0 | 99.9% | 86 TB |
+| | contact graph routing | 46.3 / 122.1 / 151.2 | 99.9% | 57 TB |
+| | raw down, refusing late jobs | 180.0 / inf / inf | 71.0% | 328 TB |
+| | raw down, taking every job | 540 / 1,182 / 1,207 | 25.1% | 440 TB |
 | 18,000 jobs, older contact plan | contact graph routing | 76.9 / 190.5 / inf | 94.1% | 132 TB |
 | | raw down, refusing late jobs | inf / inf / inf | 43.6% | 327 TB |
 
-The plot and the reference day's rows are of `5379c6f`. The other figures on this page are of an earlier contact plan.
+The plot and the reference day's rows are of `34b49e4`. The other figures on this page are of an earlier contact plan.
 Waits over 24 hours count as infinite. Raw down taking every job was not played on the double day: the queue would
 only stand at that limit. Its refusing curve jumps at 180 min for the same reason: the queue stands at the deadline.
 
-**Where they win.** Contact graph routing moves three fifths as much as Overfly. And raw down is quick on a quiet
+**Where they win.** Contact graph routing moves two thirds as much as Overfly. And raw down is quick on a quiet
 fleet: with a quarter of the jobs of hours 13 to 15 it has 31.3 / 38.9 / 42.3 min, while Overfly's p95 is 45.5 for jobs
 that are alone (`planner.md`; other jobs, so only a rough match). It fails on volume. A day captures 175 TB; the
 standing plan's passes carry 87 TB, and 31 antennas that never rested would carry 134.

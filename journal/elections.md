@@ -38,7 +38,23 @@ time for 323 jobs, and grows with the jobs and the fleet. Now it admits first, a
 
 The real figures are from one run each way, on one busy host, with the sites killed in turn. Twice in each run the leader
 resigned when *another* site was killed, most likely etcd's own leader, and was elected again. That took 4.5 and 4.8 s before,
-and 3.5 and 3.9 s after. This has not been on real machines with a real delay again.
+and 3.5 and 3.9 s after.
+
+## On real machines
+
+The eleven machines of `many-machines.md` again, at `34b49e4`, with 80 ms between sites and 257 to 366 live jobs. Every promise
+held. All 2,209 admitted jobs were delivered, one of them late.
+
+| fault | elections | pause in admissions, s of wall time | before |
+|---|---|---|---|
+| the leader is cut off | 1 | 2.8 | 4.5 |
+| the leader loses power | 1 | 4.0 | 4.2 |
+| two machines are cut off | 1 | 3.0 | 7.5 |
+| the leader is replaced | 1 | 3.3 | 9.1 |
+| two are cut off again | 1, and 1 after the cut | 4.5, 8.0 and 4.7 | 22.6, with five elections |
+| all ground machines lose power | 1 | 34.8, of which 31 until etcd served | 47.7, with three |
+
+The pause of 8.0 s had no election. Neither it nor the election after the cut was traced.
 
 ## A client's first try
 

@@ -74,3 +74,18 @@ These three were reasoned, not measured.
 
 The simulator was also harsher than a real run, which slows its clock while plans queue. Its planners took a fixed 4.2 s each, so
 four of them could never make more than 3,430 plans an hour. They now get faster, in mission time, once the backlog passes the same limit.
+
+## Not cured: whole days still jam
+
+The slices above began with an empty fleet at 09:00 and ended their arrivals at 14:00. We took them for a cure, and they were not.
+At `34b49e4`, which also has `storage.md` and the bookings for leftovers and for waiting jobs, the two whole days were played again.
+Both were stopped unfinished, and **not checked**.
+
+| day | reached | delivered | refused | failed | deliveries an hour |
+|---|---|---|---|---|---|
+| 24,000 jobs, 5% churn | 20:50 | 14,505 | 5,431 | 68 | fell to about 420, then back to 850 |
+| reference, 20% churn | 16:34 | 4,610 | 845 | 24 | from 12:00: 424, 425, 315, 151, then about 85 |
+
+Clients now get answers: one 503 in all, and a refusal within 320 mission seconds. But most refusals are for storage, and at 20%
+churn the fleet hardly drained even with no arrivals after 15:00. The cause was not traced. Our guess is that jobs which wait for a
+repair hold and book the room that the others' repairs need. The next thing to try is to admit less as repairs begin to be refused.

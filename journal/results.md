@@ -1,93 +1,85 @@
 # Results, 4 January 2027
 
-One run each, unless it says otherwise. `overfly check` passed on every run that finished. The commands are
-`overfly run --speed 120` and `overfly simulate`, with `--fleet`, `--workload`, `--faults` and `--out`.
+One run each, unless it says otherwise, and all of `34b49e4`. `overfly check` passed on every run that finished. The commands
+are `overfly run --speed 120` and `overfly simulate`, with `--fleet`, `--workload`, `--faults` and `--out`.
 
 ## The main job
 
-The reference day with its churn, on real processes, at `7ea2d40`. The 32 cores were shared with fault tests.
+The reference day with its churn, on real processes. The 32 cores were shared with tests.
 
 | | |
 |---|---|
-| wait p50 / p95 / p99 | 39.0 / **74.0** / 102.2 min |
-| p95 by captures: 1, 2 to 4, 5 to 8, 9 or more | 34.6, 50.3, 68.9, 88.3 min |
-| p95 of urgent jobs, of routine ones | 72.0, 74.1 min |
-| refused, failed, late | 11, 0, 3 |
+| wait p50 / p95 / p99 | 37.7 / **67.4** / 92.6 min |
+| p95 by captures: 1, 2 to 4, 5 to 8, 9 or more | 30.9, 46.9, 64.4, 79.0 min |
+| p95 of urgent jobs, of routine ones | 66.0, 67.5 min |
+| refused, failed, late | 13, 0, 1 |
 | executions per step | 1.01 |
-| moved | 120 TB, 1.29 times the simulated day without faults |
-| exposure p95 | 34.0 min; all stores empty at the end |
-| second copies made again | 332, in 9.1 min at p50, 22.5 at p95 and 45.4 at most |
-| saved outputs that lost every copy | 2. So in a simulation, where both holders were erased within five minutes (`custody.md`) |
-| planning p50 / p99 | 12.9 / 136 ms |
-| speed, start-up, memory | 120.0, 26 s, 8.1 GB |
+| moved | 104 TB, 1.21 times the simulated day without faults |
+| exposure p95 | 34.7 min; all stores empty at the end |
+| second copies made again | 311, in 6.5 min at p50, 17.1 at p95 and 30.3 at most |
+| saved outputs that lost every copy | 2, not traced. Those traced in a simulation had both holders erased (`custody.md`) |
+| planning p50 / p99 | 13.0 / 183 ms |
+| speed, start-up, memory | 120.0, 23 s, 8.0 GB |
 
 | the same day, earlier | wait p50 / p95 / p99 | refused, late | planning p50 / p99 | speed |
 |---|---|---|---|---|
+| `337691d`, on a busier host | 37.7 / 68.7 / 93.5 | 13, 0 | 16.1 / 236 | 120.0 |
+| `7ea2d40`, before `slots.md`, `storage.md` and `overload.md` | 39.0 / 74.0 / 102.2 | 11, 3 | 12.9 / 136 | 120.0 |
 | `ce80080` | 38.9 / 73.6 / 101.3 | 12, 0 | 11.4 / 126 | 120.0 |
 | `817b1b6` | 38.9 / 73.6 / 104.2 | 10, 1 | 13.2 / 136 | 120.0 |
 | `08333b3`, on a busier host | 39.3 / 74.2 / 102.8 | 9, 0 | 18.9 / 214 | 120.0 |
 | `93492b1`, before `guards.md` and `the-tail-under-churn.md` | 41.7 / 84.1 / 120.0 | 12, 5 | 18.1 / 165 | 114.4 |
 
-## Speed
+The day's three busiest hours (`python -m benchmarks.main_job`), old and new in turn on a machine that ran nothing else:
 
-The reference day without faults, at `817b1b6`, on 32 cores that ran nothing else.
+| | p95, min | refused | planning p99, ms |
+|---|---|---|---|
+| `69b3f31` | 79.5, 77.7, 80.0 | 0, 0, 0 | 136, 145, 116 |
+| now | 72.7, 74.7, 73.5 | 3, 3, 2 | 190, 159, 176 |
 
-| | wall time | wait p50 / p95 / p99, min | refused, late | re-planned |
-|---|---|---|---|---|
-| `run --speed 300`, which reached 299.98 | 355 s | 38.5 / 64.3 / 81.8 | 7, 0 | 41, after 153 overruns |
-| `simulate`, twice | 407 and 367 s | 36.0 / 60.4 / 78.8 | 5, 0 | 0 |
+## Other real runs
+
+| | wait p50 / p95 / p99, min | refused, failed, late | also |
+|---|---|---|---|
+| no faults, `--speed 300`, which it reached | 37.5 / 63.4 / 80.9 | 8, 0, 0 | 348 s; 73 jobs re-planned, after 249 overruns |
+| leader killed at 14:00, hours 13.5 to 15 | 39.2 / 62.4 / 73.4 | 0, 0, 0 | |
+| eleven machines, with power cuts and partitions | 47.2 / 105.3 / inf | 41, 0, 1 | `elections.md` |
+
+The leader's run is
+`python -m benchmarks.main_job --workload day.jsonl.gz --faults examples/faults/leader-killed.jsonl --from-hour 13.5 --hours 1.5`.
 
 ## Simulated days
 
-At `5379c6f`, before the step guard of 0.5 s and the last fixes. The guard costs about 0.6 min on paper, though the
-reference day gave the same p95 with it (see above). Times are minutes. No job failed in any. Seeds 1302 and 1303 are other maps
-of demand, from `overfly generate`, and were not used in tuning.
+Times are minutes. No job failed in any. Seeds 1401 and 1402 are other maps of demand, from `overfly generate`, and were not
+used in tuning.
 
 | day | wait p50 / p95 / p99 | p95 by captures | urgent, routine p95 | refused, late | exposure p95 | TB |
 |---|---|---|---|---|---|---|
-| reference, no faults | 35.9 / 60.4 / 78.1 | 29.7, 42.7, 58.5, 67.0 | 57.4, 60.8 | 5, 0 | 33.6 | 93 |
-| with `misses.jsonl` | 36.2 / 61.7 / 82.9 | 30.7, 43.0, 58.8, 69.0 | 59.5, 61.8 | 5, 0 | 33.5 | 95 |
-| `day-double`, no faults | 53.3 / 97.8 / inf | 61.6, 76.9, 94.3, 140.9 | 85.7, 98.5 | 311, 0 | 45.8 | 229 |
-| seed 1302, no faults | 37.2 / 65.8 / 168.4 | 37.7, 50.0, 66.8, 86.7 | 60.0, 66.0 | 80, 0 | 34.1 | 95 |
-| seed 1302, 5% churn | 40.5 / 85.2 / inf | 45.3, 68.7, 82.8, 118.2 | 81.8, 85.5 | 99, 14 | 33.9 | 124 |
-| seed 1303, no faults | 37.3 / 90.6 / inf | 60.2, 69.5, 90.5, 151.1 | 78.8, 92.2 | 113, 0 | 33.7 | 92 |
-| seed 1303, 5% churn | 40.6 / 112.8 / inf | 71.4, 82.2, 109.9, 167.4 | 97.9, 114.7 | 142, 21 | 33.3 | 119 |
+| reference, no faults | 35.2 / 59.3 / 77.0 | 30.1, 41.9, 56.5, 66.1 | 57.4, 59.3 | 7, 0 | 34.7 | 86 |
+| with `misses.jsonl` | 35.1 / 60.5 / 76.9 | 27.9, 42.2, 57.4, 67.6 | 57.4, 60.6 | 7, 0 | 34.5 | 87 |
+| a plane of ten reboots at 14:00 | 35.1 / 59.6 / 77.3 | 30.2, 42.1, 56.7, 67.2 | 56.0, 59.7 | 7, 0 | 34.5 | 86 |
+| `day-double`, no faults | 48.0 / 81.9 / inf | 46.5, 61.8, 77.9, 101.1 | 72.4, 82.4 | 283, 0 | 49.0 | 199 |
+| three times the load, for 8 h | 60.5 / inf / inf | 62.7, 79.2, 162.1, inf | 88.7, inf | 506, 0 | 55.2 | 103 |
+| seed 1401, no faults | 38.0 / 77.0 / inf | 46.4, 61.5, 76.1, 113.8 | 66.0, 77.9 | 136, 0 | 36.3 | 88 |
+| seed 1401, 5% churn | 41.1 / 90.8 / inf | 49.1, 64.2, 86.0, 135.5 | 77.1, 91.6 | 150, 3 | 37.3 | 108 |
+| seed 1402, no faults | 36.1 / 70.6 / inf | 42.1, 59.2, 70.6, 160.1 | 64.4, 70.8 | 156, 0 | 34.6 | 86 |
+| seed 1402, 5% churn | 38.5 / 83.5 / inf | 44.8, 62.8, 79.8, 169.7 | 79.0, 84.3 | 180, 3 | 34.8 | 105 |
 
-A missed window re-planned 0.88 jobs, and the check counted one as not depending on a miss. Since the fixes in `repair.md`,
-"Who is to blame", three days at three commits have counted 0, 0 and 1.
+At three times the load a refusal took 11 mission seconds at most. A missed window re-planned 0.69 jobs, and the check counts
+two jobs as not depending on a miss; they were not traced (`repair.md` has earlier ones).
 
-## Two days that collapsed
+Two harder days still jam at their peak, and were stopped unfinished and **not checked**: see the end of `overload.md`.
 
-Both were simulated, stopped unfinished, and **not checked**.
+## Fault checks
 
-| day | reached | delivered | refused | failed | never answered | p95 of the first six hours |
-|---|---|---|---|---|---|---|
-| 24,000 jobs, 5% churn | 20:08 | 13,021 | 2,350 | 70 | 3,695 | 159 min |
-| reference, 20% churn | 17:58 | 3,460 | 5 | 603 | 1,243 | 123 min |
-
-Once plans queue for longer than a site waits for the leader (`LEADER_WALL_S`), every client gets 503 and asks again. A refusal
-is not remembered, so each try is planned anew, up to 16 times, and the queue does not drain. No refusal reached a client after
-13:06 in the first, or 10:40 in the second. **This is not mended.** The likely cure is to let a retry join the try that is
-still queued, to keep its refusal for a while, and to refuse at once when the queue is long.
-
-## Older runs
-
-These have not been repeated since the planner, the guards and the control sites changed.
-
-| run | commit | wait p50 / p95 / p99, min | refused, failed, late | also |
-|---|---|---|---|---|
-| leader killed at 14:00, real, hours 12.5 to 15 | after `93492b1` | 48.3 / 71.2 for the 355 in flight | 0, 0, 0 | admissions resumed in 3.1 s |
-| 20% churn, first six hours, simulated | `93492b1` | 45.7 / 149.8 / 202.1 | 0, 0, 28 | 1.03 executions per step |
-| a plane of ten reboots at 14:00, simulated | `305c104` | 38.1 / 65.6 / 92.1 | 0, 0, 0 | 95 jobs re-planned |
-| three times the load for 8 h, simulated | `305c104` | 75.0 / inf / inf | 674, 0, 0 | a refusal took at most 8 mission seconds |
-
-The fault files for the leader and the plane are in `examples/faults/`. The leader's run is
-`python -m benchmarks.main_job --workload day.jsonl.gz --faults examples/faults/leader-killed.jsonl --from-hour 13.5 --hours 1.5`.
+`python -m tests.swarm run --seeds 10000` had no failure. `python -m benchmarks.fault_check` held with seeds 31 and 33, and with
+32, 34 and 38 and `parts`. So did three runs of bursts and raced keys while leaders were killed, paused, cut off and erased.
 
 ## Targets missed
 
 - The aims of 60 min with churn and 50 without, and of 24,000 jobs with churn. `the-tail-under-churn.md` has what was tried.
-- A simulated day in 5 min: it takes 6.1 to 6.8.
-- Urgent jobs at 0.75 of routine: 0.97 with churn, 0.94 without.
-- At most 1% refused on other maps: 0.9 to 1.6%. On such maps the hottest place gets more captures than its cameras can take.
-- On seed 1303, the 110 min with churn and 90 without: 112.8 and 90.6.
+- A simulated day in 5 min: it took 9.3 and 10.6 on virtual machines, and 6.1 to 6.8 on a quicker host before the slots.
+- Urgent jobs at 0.75 of routine: 0.98 with churn, 0.97 without.
+- At most 1% refused on other maps: 1.5 to 2.0%. On such maps the hottest place gets more captures than its cameras can take.
+- No job re-planned that did not depend on a missed window: the check counts two.
+- At ten times Kestrel, a median plan of at most twice Kestrel's: 2.4 times in one run, and 1.5 in the next.

@@ -37,7 +37,9 @@ All sizes share one map of demand, in which the hottest place gets 8% of the job
 reference day's, so compare the rows only with each other.
 
 A day's contact plan at ten times takes 209 s and 535 MB, for 1.18 million crosslinks and 197,000 passes.
-This page predates `slots.md`, with which it takes 235 s and 1.2 GB.
+This page predates `slots.md`, with which it takes 235 s and 1.2 GB. At `34b49e4`, one hour of arrivals had waits of 35.0 / 71.0 / 115.9 min
+on Kestrel and 23.9 / 50.0 / 66.7 at ten times. The median plan took 11.6 and 28.0 ms, and 13.2 and 20.1 in a repeat on the same virtual
+machine. So the target of twice was missed once and met once.
 
 ### Again, on one quiet machine
 

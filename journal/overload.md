@@ -86,6 +86,7 @@ Both were stopped unfinished, and **not checked**.
 | 24,000 jobs, 5% churn | 20:50 | 14,505 | 5,431 | 68 | fell to about 420, then back to 850 |
 | reference, 20% churn | 16:34 | 4,610 | 845 | 24 | from 12:00: 424, 425, 315, 151, then about 85 |
 
-Clients now get answers: one 503 in all, and a refusal within 320 mission seconds. But most refusals are for storage, and at 20%
+Clients now get answers: as far as the histories were read, one 503 in all, and a refusal within 320 mission seconds.
+But most refusals are for storage, and at 20%
 churn the fleet hardly drained even with no arrivals after 15:00. The cause was not traced. Our guess is that jobs which wait for a
 repair hold and book the room that the others' repairs need. The next thing to try is to admit less as repairs begin to be refused.

@@ -68,7 +68,9 @@ used in tuning.
 At three times the load a refusal took 11 mission seconds at most. A missed window re-planned 0.69 jobs, and the check counts
 two jobs as not depending on a miss; they were not traced (`repair.md` has earlier ones).
 
-Two harder days still jam at their peak, and were stopped unfinished and **not checked**: see the end of `overload.md`.
+Hours 12 to 14 of the reference day at 20% churn, after an hour's lead-in, had waits of 59.8 / 150.0 / 226.8 min, with 9 refused,
+19 late and none failed. But two harder whole days still jam at their peak, and were stopped unfinished and **not checked**:
+see the end of `overload.md`.
 
 ## Fault checks
 

@@ -1,8 +1,9 @@
 # Ten times Kestrel
 
 The targets, at 4,800 satellites, 140 stations and ten times the jobs: a p95 wait no worse than Kestrel's, a median
-plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. **All three are met. The median
-plan takes 1.7 times Kestrel's**, down from five times. Its p99 is 3.7 times Kestrel's.
+plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. **The first and last are met. The median
+plan takes 1.5 to 2.4 times Kestrel's** in two runs of the latest code, down from five times. The plot and the table are of earlier
+code, with which it took 1.7 times, and its p99 3.7 times.
 
 ![Waits and planning time at one, three and ten times Kestrel](../docs/images/scale.png)
 

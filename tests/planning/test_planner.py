@@ -205,3 +205,27 @@ def test_a_step_guard_keeps_the_steps_of_one_processor_apart() -> None:
     capture, mask, ortho, _ = Desk(fleet).admit(tiled("a", 1), 0).tasks
     assert mask.start_s == capture.end_s
     assert ortho.start_s == mask.end_s + 7
+
+
+def test_a_job_that_would_fit_as_an_urgent_one_is_told_that_capacity_is_kept() -> None:
+    desk, rng = Desk(), random.Random(2)
+    jobs = [tiled(f"j{i}", 3, lat=rng.uniform(-55, 55), lon=rng.uniform(-180, 179)) for i in range(500)]
+    kept = 0
+    for job in jobs:
+        if isinstance(answer := desk.submit(job), Refusal):
+            as_urgent = desk.planner.plan(PlanRequest(replace(job, priority="urgent"), 0, 0, job.deadline_s))
+            assert "kept for" in answer.reason or isinstance(as_urgent, Refusal), answer.reason
+            kept += isinstance(as_urgent, Plan)
+    assert kept >= 5
+
+
+@pytest.mark.parametrize("priority", ["routine", "urgent"])
+def test_a_job_that_lacks_only_its_margin_is_told_so(priority: str) -> None:
+    job = replace(tiled("tight", 1), priority=priority)
+    deadline_s = Desk().admit(job).delivery_s + 30
+    assert "margin" in refusal(Desk().submit(replace(job, deadline_s=deadline_s))).reason
+
+
+def test_a_job_that_needs_the_spare_share_of_a_store_is_told_so() -> None:
+    reason = refusal(Desk(small_with(storage_mb=6000)).submit(tiled("big", 1))).reason
+    assert "600 MB is kept for repairs" in reason

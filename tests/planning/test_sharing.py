@@ -87,7 +87,8 @@ def test_a_large_job_yields_to_a_crowd_of_small_ones_until_its_deadline_is_longe
     assert isinstance(crowded(12).submit(large, NOW_S), Plan)
     desk = crowded(56, tiles=3)
     refusal = desk.submit(large, NOW_S)
-    assert isinstance(refusal, Refusal) and "cameras" in refusal.reason and refusal.earliest_deadline_s
+    assert isinstance(refusal, Refusal) and refusal.earliest_deadline_s
+    assert "kept for urgent jobs, smaller jobs" in refusal.reason and "fully booked" not in refusal.reason
     desk.admit(replace(large, deadline_s=refusal.earliest_deadline_s), NOW_S)
 
 

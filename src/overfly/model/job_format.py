@@ -17,6 +17,7 @@ from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
 
 MAX_STEPS = 500
 MAX_SIZE_MB = 1e12
+_ONE_BYTE_MB = 1e-6
 MAX_DEADLINE_S = 366 * 86_400
 MAX_NOT_BEFORE_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 10_800.0
@@ -69,13 +70,18 @@ def fingerprint(job: Job) -> str:
 
 
 def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
-    """The modelled size of every step's output. The downlink has none."""
+    """Return the modelled size of every step's output. The downlink has none.
+
+    An output has at least one byte and a finite size, however long the chain of steps that shrinks or grows it.
+    """
     sizes_mb: dict[str, float] = {}
     for step in job.steps:
-        if step.op == CAPTURE:
-            sizes_mb[step.id] = step.size_mb
-        elif step.op != DOWNLINK:
-            sizes_mb[step.id] = _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio
+        if step.op != DOWNLINK:
+            is_capture = step.op == CAPTURE
+            size_mb = (
+                step.size_mb if is_capture else _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio
+            )
+            sizes_mb[step.id] = min(max(size_mb, _ONE_BYTE_MB), MAX_SIZE_MB)
     return sizes_mb
 
 

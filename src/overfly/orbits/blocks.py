@@ -175,6 +175,8 @@ class BlockPlanner:
     @cached_property
     def _is_dense(self) -> bool:
         """Whether a satellite has many others in reach throughout a slot, were they spread evenly."""
+        if not self._fleet.crosslink.terminals:
+            return False
         rules = self._crosslink_rules
         reach_km = min(rules.reach_km, _HORIZON_KM) - _SPEED_KM_S * rules.slot * self._tick_s / 2
         share = (max(reach_km, 0) / (2 * _SHELL_KM)) ** 2

@@ -7,6 +7,8 @@ is one that the job really gets when it comes back with a longer deadline.
 
 from datetime import UTC, datetime
 
+from msgspec.structs import replace
+
 from overfly.model.fleet import Crosslink, Elements, Fleet, GroundLink, Hardware, OpCost, Station
 from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
@@ -24,7 +26,7 @@ from overfly.planning.protection import protect
 from overfly.planning.publish import UplinkFull, publish
 from overfly.planning.reopen import reopen
 from overfly.planning.repair import Remains
-from overfly.planning.situation import TUNED_FOR_SATELLITES, Effort, Situation, usable_storage_mb
+from overfly.planning.situation import TUNED_FOR_SATELLITES, Effort, Situation
 from overfly.planning.timeline import try_book_all, undo
 from overfly.planning.work import Shape, Work
 
@@ -51,8 +53,25 @@ class Planner:
     def plan(self, request: PlanRequest) -> Plan | Refusal:
         """Leaves the ledger as it was. For a repair, the old plan must still be booked in it."""
         shape = Shape(request.job, self._fleet)
-        if reason := refusals.too_large(shape, usable_storage_mb(self._fleet)):
+        if reason := refusals.too_large(shape, self._fleet):
             return Refusal(reason)
+        answer = self._search(request, shape)
+        if (
+            isinstance(answer, Refusal)
+            and answer.reason != refusals.NO_MARGIN
+            and self._needs_reserve(request, shape)
+        ):
+            return replace(answer, reason=refusals.RESERVED)
+        return answer
+
+    def _needs_reserve(self, request: PlanRequest, shape: Shape) -> bool:
+        """Whether a refused routine job would meet its deadline on the capacity that is kept for others."""
+        if request.progress or request.job.priority == "urgent":
+            return False
+        answer = self._search(replace(request, job=replace(request.job, priority="urgent")), shape)
+        return isinstance(answer, Plan) or answer.reason == refusals.NO_MARGIN
+
+    def _search(self, request: PlanRequest, shape: Shape) -> Plan | Refusal:
         old = request.progress.plan.bookings if request.progress else b""
         self.ledger.unbook(old)
         try:
@@ -117,9 +136,12 @@ class Planner:
         if not late:
             return Refusal(refusals.no_plan(draft.shortages))
         plan, draft = min(late, key=lambda tried: tried[0].delivery_s)
+        deadline_s = admission.earliest_deadline_s(plan.delivery_s)
+        if plan.delivery_s <= request.due_s:
+            return Refusal(refusals.NO_MARGIN, deadline_s)
         parts = refusals.breakdown(request.job, plan, request.start_s)
         reason = refusals.too_slow(parts, anchor_s - request.start_s, draft.shortages)
-        return Refusal(reason, admission.earliest_deadline_s(plan.delivery_s))
+        return Refusal(reason, deadline_s)
 
     def _looks_s(self, effort: Effort) -> int:
         """The span of looks to begin with."""

@@ -2,8 +2,10 @@
 
 from typing import NamedTuple
 
+from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan
+from overfly.planning.situation import usable_storage_mb
 from overfly.planning.survey import CAMERAS, LINKS, PASSES, PROCESSORS, STORAGE
 from overfly.planning.timeline import Ints
 from overfly.planning.work import Shape
@@ -16,6 +18,11 @@ _SHORTAGE = {
     PASSES: "the passes over ground stations cannot bring its product down in time",
 }
 FEW_LOOKS = "there are too few looks at its targets in time"
+RESERVED = (
+    "it could meet its deadline only on camera time, processor time or storage "
+    "that is kept for urgent jobs, smaller jobs and repairs"
+)
+NO_MARGIN = "it could meet its deadline, but not with the margin of time that is kept for repairs"
 NOT_BOOKED = "the plan that was to be repaired is no longer booked"
 NO_UPLINK = "the uplinks have no room for its orders"
 
@@ -56,13 +63,17 @@ def no_look(capture: Step) -> str:
     return f"no satellite that an order can reach has a look at '{capture.id}'{daylight} in time"
 
 
-def too_large(shape: Shape, usable_mb: float) -> str | None:
+def too_large(shape: Shape, fleet: Fleet) -> str | None:
     """If some part of the job would not fit even in an empty store."""
-    needs_mb = shape.needs_mb()
+    needs_mb, usable_mb = shape.needs_mb(), usable_storage_mb(fleet)
     part = max(needs_mb, key=needs_mb.__getitem__)
     if needs_mb[part] <= usable_mb:
         return None
-    return f"{part} need {needs_mb[part]:,.0f} MB of storage on one satellite, which has {usable_mb:,.0f} MB to book"
+    storage_mb = fleet.satellite.storage_mb
+    return (
+        f"Overfly books storage for {part} on one satellite, all at once: {needs_mb[part]:,.0f} MB. "
+        f"A satellite has {storage_mb:,.0f} MB, of which {storage_mb - usable_mb:,.0f} MB is kept for repairs"
+    )
 
 
 def no_plan(shortages: Ints) -> str:

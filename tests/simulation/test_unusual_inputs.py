@@ -1,0 +1,38 @@
+"""Valid jobs and fleets at the edge of what numbers can hold."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.model.plan import Refusal
+from overfly.orbits.contacts import ContactPlan
+from tests.fleets import kestrel, small
+from tests.planning.desk import Desk, tiled
+from tests.simulation.stage import Stage, chain, job
+
+
+def test_the_smallest_capture_is_delivered(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(size_mb=5e-324), job("raw", ("cap", "capture"), size_mb=5e-324))
+    stage.keeps_every_promise()
+    assert {event["job"] for event in stage.all("delivered")} == {"a", "raw"}
+
+
+def test_the_longest_chain_of_shrinking_steps_is_delivered(tmp_path: Path) -> None:
+    changes = [(f"s{i + 1}", "change", f"s{i}") for i in range(498)]
+    stage = Stage(tmp_path, job("a", ("s0", "capture"), *changes, deadline_s=43200))
+    stage.keeps_every_promise()
+    assert stage.all("delivered")
+
+
+@pytest.mark.parametrize("ratio", [1e10, 1e300])
+def test_outputs_that_grow_without_bound_are_refused(ratio: float) -> None:
+    ops = {name: replace(cost, output_ratio=ratio) for name, cost in small().ops.items()}
+    answer = Desk(replace(small(), ops=ops)).submit(tiled("a", 1))
+    assert isinstance(answer, Refusal) and "storage" in answer.reason
+
+
+def test_a_dense_fleet_without_terminals_serves_a_job_by_passes_alone() -> None:
+    fleet = replace(kestrel(), crosslink=replace(kestrel().crosslink, terminals=0))
+    plan = Desk(fleet, ContactPlan(fleet)).admit(tiled("a", 2, hours=6))
+    assert all(fleet.is_station(hop.to) for shipment in plan.shipments for hop in shipment.route)

@@ -32,7 +32,7 @@ from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.supervisor import Supervisor
-from overfly.runtime.launch.local import deploy_locally
+from overfly.runtime.launch.local import deploy_locally, renew_credentials
 from overfly.runtime.layout import Folders
 from overfly.runtime.vitals import Vital
 from overfly.traffic.events import EventLog, skim_file
@@ -247,7 +247,8 @@ def main(out: Path, seed: int, parts: bool) -> int:
     folders = Folders(out / "disks", out / "events", out / "logs")
     shutil.rmtree(folders.work, ignore_errors=True)
     with ExitStack() as held:
-        supervisor = Supervisor(deploy_locally(fleet, folders, held), fleet.names, SPEED, 0.0)
+        renew_credentials(deployment := deploy_locally(fleet, folders, held))
+        supervisor = Supervisor(deployment, fleet.names, SPEED, 0.0)
         seen, orphans = asyncio.run(play(supervisor, record.events("_injector"), work, seed, parts))
     for name, calls in (
         ("exchanges", seen),

@@ -27,6 +27,9 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import LOOPBACK, lay_out_locally
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.radio import Radio
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.trust import issue_credentials
 from tests.dtn.samples import parcel
 
 FLEET = load_fleet(Path("examples/kestrel.toml"))
@@ -37,7 +40,10 @@ class Chatter:
     def __init__(self, name: str, folder: Path, plan: ContactPlan, addresses: dict[str, tuple[str, int]]):
         self.name, self.clock = name, MissionClock.open(folder / "clock")
         ether = Ether(folder / "ether", FLEET)
-        self.radio = Radio(FLEET, name, plan, self.clock, ether, addresses, print, folder / name)
+        identity = Identity(folder / "credentials", name, Rejections(print))
+        self.radio = Radio(
+            FLEET, name, plan, self.clock, ether, addresses, print, folder / name, identity, b"key"
+        )
         self.up: set[Contact] = set()
         self.counts: Counter[str] = Counter()
         self.up_after_s: list[float] = []
@@ -75,6 +81,7 @@ class Chatter:
 def main(speed: float, folder: Path, held: ExitStack) -> None:
     plan, clock = ContactPlan(FLEET), MissionClock.create(folder / "clock", speed, 0)
     plan.prepare(0, 2 * MISSION_S)
+    issue_credentials(FLEET, dict.fromkeys(FLEET.names, LOOPBACK), folder / "credentials")
     addresses = {
         name: (LOOPBACK, ports["radio"]) for name, ports in lay_out_locally(FLEET, held).ports.items()
     }

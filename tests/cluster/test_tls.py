@@ -1,4 +1,4 @@
-"""`overfly up --tls`: a job goes through, and every port turns a stranger away."""
+"""`overfly up`, with and without `--tls`: a job goes through, and every port turns a stranger away."""
 
 import json
 import socket
@@ -28,7 +28,8 @@ def knock(port: int, tls: ssl.SSLContext | None) -> None:
         assert b"HTTP" not in line.recv(100)
 
 
-def test_nothing_is_open(tmp_path: Path) -> None:
+@pytest.mark.parametrize("options", [(), ("--tls",)], ids=["by default", "tls"])
+def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
     data = tmp_path / "data"
 
     def token(*words: str) -> str:
@@ -39,7 +40,7 @@ def test_nothing_is_open(tmp_path: Path) -> None:
         return {e["door"] for e in events(data, "rejected") if e["node"] == "oregon" and words in e["why"]}
 
     with overfly(
-        "up", "--tls", "--fleet", three_site_fleet(tmp_path), "--data", data, "--speed", 200
+        "up", *options, "--fleet", three_site_fleet(tmp_path), "--data", data, "--speed", 200
     ) as launcher:
         eventually((data / "endpoints.json").exists, launcher)
         ada, eve = (Client.from_folder(data, token=token("add", name).strip()) for name in ("ada", "eve"))
@@ -57,13 +58,16 @@ def test_nothing_is_open(tmp_path: Path) -> None:
                 eve.status(key)
 
         endpoints = json.loads((data / "endpoints.json").read_text())
-        trusts_others = Client(endpoints["urls"], endpoints["token"], patience_s=0)
-        with trusts_others, pytest.raises(NoAnswer, match=r"CERTIFICATE_VERIFY_FAILED.*SSL_CERT_FILE"):
-            trusts_others.status(key)
+        if options:
+            trusts_others = Client(endpoints["urls"], endpoints["token"], patience_s=0)
+            with trusts_others, pytest.raises(NoAnswer, match=r"CERTIFICATE_VERIFY_FAILED.*SSL_CERT_FILE"):
+                trusts_others.status(key)
+        else:
+            assert all(url.startswith("http://") for url in endpoints["urls"]) and not endpoints.get("ca")
 
         ports = json.loads((data / "state.json").read_text())["layout"]["ports"]["oregon"]
-        keys, ignore = Path(endpoints["ca"]).parent, Rejections(lambda *_, **__: None)
-        for door in ("api", "radio", "terrestrial", "etcd peer", "etcd gate"):
+        keys, ignore = data / "disks" / "credentials", Rejections(lambda *_, **__: None)
+        for door in ("radio", "terrestrial", "etcd peer", "etcd gate", *(["api"] if options else [])):
             knock(ports[door], None)
         eventually(lambda: rejected("") >= {"contact", "terrestrial", "etcd peer", "etcd gate"}, launcher)
         for door in ("etcd peer", "etcd gate"):

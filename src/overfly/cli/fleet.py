@@ -20,7 +20,7 @@ Workload = Annotated[Path, typer.Option(help="The jobs and their times: JSON Lin
 Faults = Annotated[Path | None, typer.Option(help="The faults to inject: JSON Lines.")]
 Out = Annotated[Path, typer.Option(help="The folder for the run's record: new, empty, or an earlier record.")]
 Products = Annotated[Path | None, typer.Option(help="A folder to keep the fetched products in.")]
-Tls = Annotated[bool, typer.Option("--tls", help="Authenticate and encrypt everything, as off loopback.")]
+Tls = Annotated[bool, typer.Option("--tls", help="Put the API and contacts in TLS too, as off loopback.")]
 
 
 def run(

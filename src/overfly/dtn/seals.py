@@ -7,7 +7,7 @@ opens a letter once. It forgets when it restarts: `docs/security.md` says why th
 A sender that is not sure that a letter has crossed sends it again, so genuine letters do come twice. A replay cannot
 be told from that, and achieves as little. Neither is a rejection: they are counted, in an event of their own.
 
-In a fleet without credentials there is no key, and bodies travel as they are.
+In a simulation there is no key, and bodies travel as they are.
 """
 
 import heapq

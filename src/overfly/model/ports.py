@@ -95,7 +95,7 @@ class Host(Clock, Protocol):
 
     @property
     def letter_key(self) -> bytes | None:
-        """For `dtn/seals.py`. None in a fleet without credentials."""
+        """For `dtn/seals.py`. None in a simulation, and at a plain station."""
 
     def reject(self, door: str, caller: str, why: str, /) -> None:
         """Log that something was turned away."""

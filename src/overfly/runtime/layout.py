@@ -70,6 +70,11 @@ class Folders(Struct, frozen=True):
         return (self.record or self.work) / "meters"
 
     @property
+    def credentials(self) -> Path:
+        """Where a fleet on one machine keeps them."""
+        return self.work / "credentials"
+
+    @property
     def snapshots(self) -> Path:
         return self.work / "snapshots"
 
@@ -99,23 +104,29 @@ class Deployment(Struct, frozen=True):
     token: str
     etcd: Path
     planner_workers: int
-    credentials: Path | None = None
-    """A folder as `issue_credentials` writes it. With one, every connection between nodes is mutual TLS."""
+    credentials: Path
+    """A folder as `issue_credentials` writes it."""
+    loopback_key: bytes | None = None
+    """For a fleet that is all on loopback. With one, the API is plain HTTP, and contacts are authenticated by this
+    key and not by TLS. Every other connection between nodes is mutual TLS in any case."""
 
     def __post_init__(self) -> None:
-        for node, host in self.layout.hosts.items() if self.credentials is None else ():
+        for node, host in () if self.tls else self.layout.hosts.items():
             if not _is_loopback(host):
-                raise InputError(
-                    f"{node}: would listen on {host}, open to anyone; off loopback a fleet needs credentials"
-                )
+                raise InputError(f"{node}: would listen on {host}; off loopback a fleet needs TLS")
+
+    @property
+    def tls(self) -> bool:
+        """Whether the API and contacts are in TLS."""
+        return self.loopback_key is None
 
     def urls(self) -> dict[str, str]:
-        return self.layout.urls(tls=self.credentials is not None)
+        return self.layout.urls(tls=self.tls)
 
     @property
     def authority(self) -> Path | None:
         """The certificate that clients are to trust."""
-        return self.credentials and self.credentials / AUTHORITY
+        return self.credentials / AUTHORITY if self.tls else None
 
 
 def _is_loopback(host: str) -> bool:

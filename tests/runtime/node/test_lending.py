@@ -16,6 +16,7 @@ from overfly.runtime.node import lending
 from overfly.runtime.node.lending import Borrower, Lender
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 from overfly.runtime.node.terrestrial import Terrestrial
+from tests.credentials import identity_of
 from tests.fleets import small
 from tests.runtime.node.test_planners import Telltale, request
 
@@ -28,7 +29,10 @@ class Sites:
         self.events: list[str] = []
         self.welcome = ["oregon"]
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
-        oregon, svalbard = (Terrestrial(name, addresses, lambda *_: False) for name in ("oregon", "svalbard"))
+        oregon, svalbard = (
+            Terrestrial(name, addresses, lambda *_: False, identity_of(name))
+            for name in ("oregon", "svalbard")
+        )
         lender = Lender(recruiter, self.welcome, SPARE, lambda _: self.cut, lambda *_: self._log("rejected"))
         svalbard.on_hotline = lender.lend
         svalbard.start(lambda _: None)

@@ -5,6 +5,7 @@ import uvloop
 
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node.terrestrial import Terrestrial
+from tests.credentials import identity_of
 from tests.fleets import small
 
 
@@ -12,7 +13,10 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
     async def story(held: ExitStack) -> None:
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
         cut, heard = False, asyncio.Queue[bytes]()
-        oregon, svalbard = (Terrestrial(name, addresses, lambda a, b: cut) for name in ("oregon", "svalbard"))
+        oregon, svalbard = (
+            Terrestrial(name, addresses, lambda a, b: cut, identity_of(name))
+            for name in ("oregon", "svalbard")
+        )
         oregon.start(heard.put_nowait)
 
         async def first_heard_of_many(note: bytes) -> bytes:

@@ -15,7 +15,10 @@ from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.radio import Radio
 from overfly.runtime.security.identity import Identity
 from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.trust import issue_credentials
 from tests.dtn.samples import FLEET, A, B
+
+LOOPBACK_KEY = b"known to the whole fleet"
 
 
 class HandClock:
@@ -101,6 +104,7 @@ class Bench:
     def __init__(self, folder: Path, windows: Windows) -> None:
         self.folder, self.clock, self.ether = folder, HandClock(), Ether(folder / "ether", FLEET)
         self.errors: list[object] = []
+        issue_credentials(FLEET, dict.fromkeys((A, B), "127.0.0.1"), folder / "credentials")
         self._windows = windows
         self._radios: list[Radio] = []
         # Bound but never listening: this keeps the ports from other tests, even while a radio is off.
@@ -111,13 +115,27 @@ class Bench:
         self.addresses = {name: held.getsockname() for name, held in self._held.items()}
 
     async def node(
-        self, name: str, addresses: dict[str, tuple[str, int]] | None = None, credentials: Path | None = None
+        self,
+        name: str,
+        addresses: dict[str, tuple[str, int]] | None = None,
+        credentials: Path | None = None,
+        key: bytes = LOOPBACK_KEY,
     ) -> Listener:
+        """Its contacts are in TLS if it is given credentials."""
         core = Listener(self.clock)
-        identity = credentials and Identity(credentials, name, Rejections(core.log))
+        identity = Identity(credentials or self.folder / "credentials", name, Rejections(core.log))
         where = self.addresses | (addresses or {})
         core.radio = Radio(
-            FLEET, name, self._windows, self.clock, self.ether, where, core.log, self.folder / name, identity
+            FLEET,
+            name,
+            self._windows,
+            self.clock,
+            self.ether,
+            where,
+            core.log,
+            self.folder / name,
+            identity,
+            None if credentials else key,
         )
         self._radios.append(core.radio)
         await core.radio.start(core)

@@ -4,10 +4,18 @@ from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.messages import END, START, Init, Segment
 from overfly.model.bundles import Bundle, CustodySignal
 from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, letter, parcel
-from tests.runtime.radio.bench import Bench, on_bench
+from tests.runtime.radio.bench import LOOPBACK_KEY, Bench, on_bench
 
 HEADER = b"dtn!\x04\x00"
+
+
+def greeting(name: str) -> bytes:
+    """How a member of the fleet begins a call to B."""
+    return (
+        HEADER + Init(1000, 1000, node_id(name), Proofs(LOOPBACK_KEY, node_id(name)).call(node_id(B))).pack()
+    )
 
 
 @on_bench((10, 100), (100, 130), (900, 1020))
@@ -217,7 +225,7 @@ async def test_a_bad_bundle_is_dropped_and_bad_framing_ends_the_session(bench: B
     await bench.run_to(12)
     _, writer = await asyncio.open_connection(*bench.addresses[B])
     good = Codec(FLEET, A).encode(letter(), B, 12)
-    writer.write(HEADER + Init(1000, 1000, node_id(A)).pack())
+    writer.write(greeting(A))
     for transfer, data in enumerate([good.replace(b"report", b"REPORT"), good]):
         writer.write(Segment(START | END, transfer, data).pack())
     writer.write(b"\xee")
@@ -236,14 +244,14 @@ async def test_only_a_peer_with_a_contact_now_is_admitted(bench: Bench) -> None:
     b = await bench.node(B)
     await bench.run_to(400)
     busy, refused = HEADER + b"\x05\x00\x03", HEADER + b"\x05\x00\x04"
-    calls = [(HEADER + Init(1000, 1000, node_id(name)).pack()) for name in (A, C, "mallory")]
+    calls = [greeting(name) for name in (A, C, "mallory")]
     for call, answer in zip([*calls, b"GET / HTTP/1.1\r\n"], [busy, busy, refused, b""], strict=True):
         reader, writer = await asyncio.open_connection(*bench.addresses[B])
         writer.write(call)
         assert await reader.read() == answer
         writer.close()
     assert b.story == []
-    assert [failure["about"] for failure in b.failures] == [[], []]
+    assert [failure["event"] for failure in b.failures] == ["rejected", "rejected"]
 
 
 @on_bench((10, 100))

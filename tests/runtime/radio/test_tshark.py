@@ -75,5 +75,7 @@ async def test_tshark_dissects_a_contact_as_tcpclv4_and_bpv7_with_good_crcs(benc
     assert records == ["13", "13"]
     assert crcs == [GOOD] * (len(sources) + len(blocks))
     assert malformed == []
-    # Wireshark may have no dissector for what is inside types 13, 192 and 193. It has nothing else to say.
-    assert {remark for remark in remarks if "SYN" not in remark} <= {"Unknown type code"}
+    # Wireshark may have no dissector for what is inside types 13, 192 and 193, or for the proofs in SESS_INIT.
+    # It has nothing else to say.
+    unknown = {"Unknown type code", "Session Extension type is unknown"}
+    assert {remark for remark in remarks if "SYN" not in remark} <= unknown

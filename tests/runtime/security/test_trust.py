@@ -2,12 +2,14 @@
 
 import asyncio
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 import uvloop
 
+from overfly.dtn.wire.bundles import node_id
+from overfly.dtn.wire.tcpcl import Session
 from overfly.model.bundles import CustodySignal
 from overfly.model.errors import InputError
 from overfly.runtime.frames import frame
@@ -133,6 +135,61 @@ async def test_a_recorded_contact_cannot_be_played_in_the_next(bench: Bench) -> 
     assert len(b.received) == 1 and len(rejections(b)) == 1
 
 
+@on_bench((10, 100))
+async def test_on_loopback_a_stranger_cannot_call_in_a_peers_name(bench: Bench) -> None:
+    b = await bench.node(B)
+    await bench.run_to(11)
+    stranger = Session(node_id(A), 1 << 20, active=True)
+    reader, writer = await asyncio.open_connection(*bench.addresses[B])
+    writer.write(stranger.data_to_send())
+    stranger.receive_data(await reader.readexactly(6))
+    stranger.next_event()
+    writer.write(stranger.data_to_send())
+    await bench.run_to(20)
+    writer.close()
+    assert b.story == []
+    assert rejections(b) == {f"SESS_INIT: 'dtn://{A}/' calls without a valid proof"}
+
+
+@on_bench((10, 100))
+async def test_on_loopback_another_fleet_is_not_heard(bench: Bench) -> None:
+    a, b = await bench.node(A, key=b"another fleet's"), await bench.node(B)
+    await never_up(bench, a, b)
+    assert rejections(b) == {f"SESS_INIT: 'dtn://{A}/' calls without a valid proof"}
+
+
+@on_bench((10, 100))
+async def test_on_loopback_a_stranger_gains_nothing_by_listening_for_a_node_that_is_down(
+    bench: Bench,
+) -> None:
+    overheard = bytearray()
+
+    async def pose_as_b(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        session, event = Session(node_id(B), 1 << 20, active=False), None
+        while event is None:
+            writer.write(session.data_to_send())
+            overheard.extend(data := await reader.read(1000))
+            session.receive_data(data)
+            event = session.next_event()
+        session.admit()
+        writer.write(session.data_to_send())
+        writer.close()
+
+    with closing(await asyncio.start_server(pose_as_b, *bench.addresses[B])):
+        a = await bench.node(A)
+        await bench.run_to(9.5)
+        a.radio.close()
+    assert rejections(a) == {f"SESS_INIT: 'dtn://{B}/' answers without a valid proof"}
+
+    await bench.settle()
+    b = await bench.node(B)
+    _, writer = await asyncio.open_connection(*bench.addresses[B])
+    writer.write(overheard)
+    await never_up(bench, a, b)
+    writer.close()
+    assert rejections(b) == {f"SESS_INIT: 'dtn://{A}/' calls with an old proof"}
+
+
 def test_only_stations_are_heard_between_stations_and_by_their_certified_names(tmp_path: Path) -> None:
     fleet, keys = small(), tmp_path / "keys"
     issue_credentials(fleet, dict.fromkeys(("oregon", "svalbard", "a-000"), LOOPBACK), keys)
@@ -189,8 +246,16 @@ def test_a_node_has_no_secret_but_its_own(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("host", ["192.0.2.7", "0.0.0.0", "ground.example"])
-def test_off_loopback_a_fleet_needs_credentials(tmp_path: Path, host: str) -> None:
-    given = small(), Layout({"oregon": host}, {}), Folders(tmp_path, tmp_path, tmp_path), "token", tmp_path, 1
-    with pytest.raises(InputError, match="needs credentials"):
-        Deployment(*given)
-    Deployment(*given, credentials=tmp_path)
+def test_off_loopback_a_fleet_needs_tls(tmp_path: Path, host: str) -> None:
+    given = (
+        small(),
+        Layout({"oregon": host}, {}),
+        Folders(tmp_path, tmp_path, tmp_path),
+        "token",
+        tmp_path,
+        1,
+        tmp_path,
+    )
+    with pytest.raises(InputError, match="needs TLS"):
+        Deployment(*given, loopback_key=b"key")
+    Deployment(*given)

@@ -21,6 +21,8 @@ SEGMENT_MRU = 1 << 20
 _MOST_EXTENSION_BYTES = 4096
 _CRITICAL = 0x01
 _TRANSFER_LENGTH = 0x0001
+_PROOF = 0x8001
+"""A session extension from the range for private use."""
 
 
 class Type(IntEnum):
@@ -46,12 +48,15 @@ class Init(Struct, gc=False):
     segment_mru: int
     transfer_mru: int
     node_id: str
+    proof: bytes = b""
+    """What shows that the sender has a right to that name, in a session without TLS."""
 
     def pack(self) -> bytes:
         """With keepalives off: a session lasts minutes, and silence is noticed by its missing acks."""
         name = self.node_id.encode()
         head = _INIT.pack(Type.SESS_INIT, 0, self.segment_mru, self.transfer_mru, len(name))
-        return head + name + _U32.pack(0)
+        items = _ITEM.pack(0, _PROOF, len(self.proof)) + self.proof if self.proof else b""
+        return head + name + _U32.pack(len(items)) + items
 
 
 class Segment(Struct, gc=False):
@@ -138,7 +143,7 @@ def _segment(buffer: bytearray) -> tuple[Segment, int]:
     _, flags, transfer = _SEGMENT.unpack_from(buffer)
     offset = _SEGMENT.size
     if flags & START:
-        offset = _skip_extensions(buffer, offset, "XFER_SEGMENT", known=_TRANSFER_LENGTH)
+        _, offset = _extension(buffer, offset, "XFER_SEGMENT", known=_TRANSFER_LENGTH)
     (length,) = _U64.unpack_from(buffer, offset)
     if length > SEGMENT_MRU:
         raise WireError(f"XFER_SEGMENT: {length} bytes, but a segment may have {SEGMENT_MRU}")
@@ -149,24 +154,27 @@ def _segment(buffer: bytearray) -> tuple[Segment, int]:
 def _init(buffer: bytearray) -> tuple[Init, int]:
     _, _, segment_mru, transfer_mru, length = _INIT.unpack_from(buffer)
     node_id = _slice(buffer, _INIT.size, length).decode(errors="replace")
-    size = _skip_extensions(buffer, _INIT.size + length, "SESS_INIT", known=None)
-    return Init(segment_mru, transfer_mru, node_id), size
+    proof, size = _extension(buffer, _INIT.size + length, "SESS_INIT", known=_PROOF)
+    return Init(segment_mru, transfer_mru, node_id, proof), size
 
 
-def _skip_extensions(buffer: bytearray, offset: int, place: str, known: int | None) -> int:
+def _extension(buffer: bytearray, offset: int, place: str, known: int) -> tuple[bytes, int]:
+    """The value of the one extension item that is known, or b"", and the offset after all items."""
     (length,) = _U32.unpack_from(buffer, offset)
     if length > _MOST_EXTENSION_BYTES:
         raise WireError(f"{place}: {length} bytes of extension items")
     offset += _U32.size
-    items, position = _slice(buffer, offset, length), 0
+    items, position, value = _slice(buffer, offset, length), 0, b""
     while position + _ITEM.size <= length:
         flags, kind, size = _ITEM.unpack_from(items, position)
-        if flags & _CRITICAL and kind != known:
+        if kind == known:
+            value = items[position + _ITEM.size : position + _ITEM.size + size]
+        elif flags & _CRITICAL:
             raise WireError(f"{place}: critical extension {kind} is unknown")
         position += _ITEM.size + size
     if position != length:
         raise WireError(f"{place}: an extension item is cut short")
-    return offset + len(items)
+    return value, offset + len(items)
 
 
 def _slice(buffer: bytearray, offset: int, length: int) -> bytes:

@@ -10,6 +10,7 @@
 - Anything malformed or out of turn raises WireError, once. `data_to_send` then has the farewell.
 - With `tls`, SECURING comes between HEADERS and GREETING. The caller then runs TLS, beginning with what
   `take_unread` gives, and calls `secured`. A peer that does not offer TLS is turned away.
+- Without it, each SESS_INIT may carry a proof of its sender. The session only passes those on.
 """
 
 from collections import deque
@@ -47,6 +48,7 @@ class Greeted(Struct, frozen=True, gc=False):
     """The peer has said who it is. The passive end answers with `admit` or `terminate`."""
 
     node_id: str
+    proof: bytes = b""
 
 
 class Received(Struct, frozen=True, gc=False):
@@ -111,6 +113,10 @@ class Session:
     def secured(self) -> None:
         assert self.state is State.SECURING
         self._greet()
+
+    def prove(self, proof: bytes) -> None:
+        """Put a proof in this end's SESS_INIT, which must not have been sent yet."""
+        self._ours.proof = proof
 
     def admit(self) -> None:
         assert self.state is State.ASKED
@@ -187,7 +193,7 @@ class Session:
                     raise WireError(f"SESS_INIT: a segment MRU of {message.segment_mru} is too small")
                 self._theirs = message
                 self.state = State.OPEN if self.active else State.ASKED
-                return Greeted(message.node_id)
+                return Greeted(message.node_id, message.proof)
             case Term():
                 self.terminate(message.reason, messages.REPLY)
                 return Ended(message.reason)

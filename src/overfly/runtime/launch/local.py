@@ -4,6 +4,8 @@ import asyncio
 import fcntl
 import os
 import resource
+import secrets
+import shutil
 import signal
 import sys
 import threading
@@ -13,7 +15,6 @@ from pathlib import Path
 from typing import Any
 
 import uvloop
-from msgspec.structs import replace
 
 from overfly.ground.control.booking import workers_wanted
 from overfly.imaging.imager import check_ops
@@ -32,12 +33,14 @@ def deploy_locally(
     layout: Layout | None = None,
     token: str | None = None,
     *,
+    tls: bool = False,
     stand_ins: bool = False,
 ) -> Deployment:
     """With the layout and the token of an earlier start, if there was one. Ports are ours while `held` is."""
     etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet)
     layout = lay_out_locally(fleet, held, layout)
-    return Deployment(fleet, layout, folders, token or new_token(), etcd, workers)
+    key = None if tls else secrets.token_bytes(32)
+    return Deployment(fleet, layout, folders, token or new_token(), etcd, workers, folders.credentials, key)
 
 
 def prepare_machine(fleet: Fleet, *, stand_ins: bool = False) -> Path:
@@ -60,11 +63,15 @@ def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
     return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
 
 
-def with_credentials(deployment: Deployment) -> Deployment:
-    """Issue them, under the authority of an earlier start if there was one."""
-    folder = deployment.folders.work / "credentials"
-    issue_credentials(deployment.fleet, deployment.layout.hosts, folder)
-    return replace(deployment, credentials=folder)
+def renew_credentials(deployment: Deployment) -> None:
+    """Issue every node's credentials, before any node starts.
+
+    The authority of an earlier start is kept only if clients have to trust it. So a fleet with a plain API starts
+    whatever has become of the old files.
+    """
+    if not deployment.tls:
+        shutil.rmtree(deployment.credentials, ignore_errors=True)
+    issue_credentials(deployment.fleet, deployment.layout.hosts, deployment.credentials)
 
 
 def claim(folder: Path, held: ExitStack) -> None:

@@ -20,7 +20,7 @@ from overfly.runtime.host.janitor import read_meters
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage
 from overfly.runtime.launch.clients import Clients
-from overfly.runtime.launch.local import claim, deploy_locally, until_signalled, with_credentials
+from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import write_endpoints
 from overfly.runtime.layout import Folders
 from overfly.traffic.faults import read_faults
@@ -52,14 +52,13 @@ class _Run:
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
-        deployment = deploy_locally(fleet, folders, held, stand_ins=True)
+        deployment = deploy_locally(fleet, folders, held, tls=tls, stand_ins=True)
         claim(out, held)
         self._record = Record.create(out, scenario.fleet_path, scenario.workload_path, scenario.faults_path)
         for stale in (folders.work, folders.logs):
             shutil.rmtree(stale, ignore_errors=True)
         held.callback(self._tidy)
-        if tls:
-            deployment = with_credentials(deployment)
+        renew_credentials(deployment)
 
         self._supervisor = Supervisor(deployment, fleet.names, speed, 0.0)
         self._injector = Injector(self._supervisor, faults, self._record.events("_injector"))

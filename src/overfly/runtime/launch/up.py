@@ -21,7 +21,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.host.janitor import tidy_for_ever
 from overfly.runtime.host.supervisor import Supervisor
-from overfly.runtime.launch.local import claim, deploy_locally, until_signalled, with_credentials
+from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import Deployment, Folders, Layout
 from overfly.runtime.node.disk import write_durably
 from overfly.runtime.vitals import Vital, Vitals
@@ -53,15 +53,14 @@ def up(
         (data / ENDPOINTS).unlink(missing_ok=True)
         held.callback((data / ENDPOINTS).unlink, missing_ok=True)
         if state is None:
-            deployment, start_s = deploy_locally(fleet, folders, held), 0.0
+            deployment, start_s = deploy_locally(fleet, folders, held, tls=tls), 0.0
             _clear(data, folders)
             copy_fleet(fleet_path, data)
         else:
-            deployment = deploy_locally(fleet, folders, held, state.layout, state.token)
+            deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
             start_s = _resume_s(data, folders, fleet)
-        supervisor = Supervisor(
-            with_credentials(deployment) if tls else deployment, fleet.names, speed, start_s
-        )
+        renew_credentials(deployment)
+        supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         until_signalled(_stay_up(supervisor, data, speed, on_ready, founding=state is None))
 
 

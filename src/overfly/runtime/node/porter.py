@@ -35,7 +35,7 @@ async def be_porter(
     crash_on_loop_errors(_crash)
     site = PortersEnd(*await asyncio.open_unix_connection(sock=line))
     folder, reject = deployment.folders.node(name), Rejections(site.log)
-    identity = Identity(keys, name, reject) if (keys := deployment.credentials) else None
+    identity = Identity(deployment.credentials, name, reject)
     member = Member(
         name,
         deployment.layout.members(),
@@ -49,8 +49,9 @@ async def be_porter(
     records = EtcdRecords(member)
     archived = partial(record_in, Onlooker(folder).label)
     front = make_front(relay_to(relay), records, archived, Tokens(records, deployment.token), reject)
+    api = serve(front, door, _crash, identity if deployment.tls else None)
     try:
-        await asyncio.gather(member.run(), site.run(records), serve(front, door, _crash, identity))
+        await asyncio.gather(member.run(), site.run(records), api)
     except Exception as error:
         _crash(error)
 

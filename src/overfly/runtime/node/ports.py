@@ -34,8 +34,8 @@ class ProcessHost:
         if folders.record is not None:
             self.listeners.append(NotableLog(folders.record / NOTABLE, name, self.clock.now).note)
         self.reject = Rejections(self.log)
-        self.identity = Identity(keys, name, self.reject) if (keys := deployment.credentials) else None
-        self.letter_key = self.identity.letter_key if self.identity else None
+        self.identity = Identity(deployment.credentials, name, self.reject)
+        self.letter_key = self.identity.letter_key
         addresses = deployment.layout.addresses("radio")
         self.radio = Radio(
             fleet,
@@ -47,6 +47,7 @@ class ProcessHost:
             self.log,
             folders.meters / name,
             self.identity,
+            deployment.loopback_key,
         )
 
     @property

@@ -1,7 +1,7 @@
 """The network between stations: notes over TCP, one connection each way, made when there is something to say.
 
 - `tell` never blocks. A note is lost if its peer is down, is cut off, or has too much waiting for it.
-- A connection opens with the sender's name, or with mutual TLS, and then the name is the certificate's.
+- A connection is mutual TLS, and its sender is whom the certificate names.
 - Both ends drop it as soon as they find the two cut apart.
 - A connection may instead become a *hotline*: a stream of its own, both ways, for a borrowed planner.
 """
@@ -21,7 +21,6 @@ _CONNECT_WALL_S = 2.0
 _UNHEARD_WALL_MS = 3000
 """TCP tries ever more rarely during a partition, so a connection that outlived one would stay silent long after."""
 _RETRY_WALL_S = 0.02
-_NAME_BYTES = 1024
 _DOOR = "terrestrial"
 _HOTLINE = b"hotline"
 
@@ -41,7 +40,7 @@ class Terrestrial:
         name: str,
         addresses: Mapping[str, Address],
         cut: Callable[[str, str], bool],
-        identity: Identity | None = None,
+        identity: Identity,
     ) -> None:
         self._identity = identity
         self._name = name
@@ -55,9 +54,7 @@ class Terrestrial:
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
         self._server = asyncio.create_task(
-            asyncio.start_server(self._ask_name, sock=listener, limit=2**20)
-            if self._identity is None
-            else self._identity.answer(_DOOR, listener, self._addresses, self._listen)
+            self._identity.answer(_DOOR, listener, self._addresses, self._listen)
         )
 
     def tell(self, station: str, note: bytes) -> None:
@@ -103,25 +100,13 @@ class Terrestrial:
 
     async def _call(self, station: str) -> Streams:
         async with asyncio.timeout(_CONNECT_WALL_S):
-            if self._identity is not None:
-                return await self._identity.call(_DOOR, station, self._addresses[station])
-            reader, writer = await asyncio.open_connection(*self._addresses[station])
-        if not writer.is_closing():
-            writer.write(frame(self._name.encode()))
-        return reader, writer
-
-    async def _ask_name(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        await self._listen(
-            (await read_frame(reader, _NAME_BYTES) or b"").decode(errors="replace"), reader, writer
-        )
+            return await self._identity.call(_DOOR, station, self._addresses[station])
 
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if sender in self._addresses:
-            while (note := await read_frame(reader)) is not None and not self._cut(sender, self._name):
-                if note == _HOTLINE:
-                    if self.on_hotline is not None:
-                        await self.on_hotline(sender, reader, writer)
-                    break
-                # Through the loop, so that a failure in the core ends the node and not just this task.
-                asyncio.get_running_loop().call_soon(self._hear, note)
-        writer.transport.abort()
+        while (note := await read_frame(reader)) is not None and not self._cut(sender, self._name):
+            if note == _HOTLINE:
+                if self.on_hotline is not None:
+                    await self.on_hotline(sender, reader, writer)
+                return
+            # Through the loop, so that a failure in the core ends the node and not just this task.
+            asyncio.get_running_loop().call_soon(self._hear, note)

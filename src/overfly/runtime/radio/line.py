@@ -1,6 +1,7 @@
 """A TCPCL session on a socket. It knows nothing of contacts: its owner says when bytes may pass.
 
-With an identity the session runs in TLS, and a greeting reaches the owner only if the certificate bears it out.
+A greeting reaches the owner only if the peer has proved the name in it: by its certificate in TLS, or on loopback
+by a proof in the greeting itself.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Event, Greeted, Received, Session, State
+from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.radio.tls import Tls
 from overfly.runtime.security.identity import Identity
 
@@ -34,11 +36,14 @@ class Owner(Protocol):
 class Line(asyncio.Protocol):
     """Both asyncio and uvloop turn Nagle's algorithm off on every TCP transport."""
 
-    def __init__(self, session: Session, owner: Owner, identity: Identity | None) -> None:
+    def __init__(self, name: str, transfer_mru: int, owner: Owner, trust: Identity | Proofs, to: str | None):
+        """`to` is the node that this end calls, or None if it answers."""
         self.caller = "?"
-        self._identity = identity
+        self._trust = trust
         self._tls: Tls | None = None
-        self.session = session
+        self.session = Session(node_id(name), transfer_mru, active=bool(to), tls=isinstance(trust, Identity))
+        self._call = trust.call(node_id(to)) if to and isinstance(trust, Proofs) else b""
+        self.session.prove(self._call)
         self.owner = owner
         self.full = False
         self.sent_bytes = 0
@@ -97,14 +102,25 @@ class Line(asyncio.Protocol):
                 self._end(None)
 
     def _next_event(self, data: bytes) -> Event | None:
+        if isinstance(self._trust, Identity):
+            return self._next_in_tls(self._trust, data)
+        self.session.receive_data(data)
+        if isinstance(event := self.session.next_event(), Greeted):
+            if self.session.active:
+                self._trust.check_answer(event.node_id, self._call, event.proof)
+            else:
+                self.session.prove(self._trust.answer(event.node_id, event.proof))
+        return event
+
+    def _next_in_tls(self, identity: Identity, data: bytes) -> Event | None:
         session = self.session
         if self._tls is None:
             session.receive_data(data)
             event = session.next_event()
-            if self._identity is None or session.state is not State.SECURING:
+            if session.state is not State.SECURING:
                 return event
             self.flush()  # The contact header goes in the clear.
-            self._tls, data = Tls(self._identity, active=session.active), session.take_unread()
+            self._tls, data = Tls(identity, active=session.active), session.take_unread()
         plain = self._tls.unwrap(data)
         if self._tls.peer is None:
             return None

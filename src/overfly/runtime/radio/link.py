@@ -63,7 +63,7 @@ class Link:
         # A call at the very end of a window could be taken for one at the start of the next.
         timely = self.contact.start_s - ahead_s <= self._clock.now() < self.contact.end_s - ahead_s - SKEW_S
         if wanted and timely and self.may_write():
-            self._line = self._rig.line(self, active=True)
+            self._line = self._rig.line(self, to=self.contact.peer)
             self._dialling = asyncio.create_task(self._connect(self._line))
 
     def expects_call(self) -> bool:

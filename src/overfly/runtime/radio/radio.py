@@ -6,6 +6,7 @@ now. What happens within one contact is in `link`.
 
 import asyncio
 import csv
+import socket
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,7 @@ from overfly.model.ports import Clock, Node
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.line import Line
 from overfly.runtime.radio.link import Link, Phase
+from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.radio.rig import SKEW_S, Rig, Vigil
 from overfly.runtime.security.identity import Identity
 
@@ -45,9 +47,11 @@ class Radio:
         addresses: Mapping[str, tuple[str, int]],
         log: Callable[..., None],
         meter: Path,
-        identity: Identity | None = None,
+        identity: Identity,
+        loopback_key: bytes | None,
     ) -> None:
-        self._identity = identity
+        """Contacts are in TLS, unless there is a `loopback_key` for their proofs."""
+        self._identity, self._loopback_key = identity, loopback_key
         self._fleet, self._name, self._contacts, self._clock = fleet, name, contacts, clock
         self._ether, self._addresses, self._log, self._meter_path = ether, addresses, log, meter
         self._links: list[Link] = []
@@ -60,16 +64,19 @@ class Radio:
 
     async def start(self, core: Node) -> None:
         """Listen, and point for contacts, those under way too. The core hears nothing until this returns."""
-        codec, vigil = Codec(self._fleet, self._name), Vigil(self._clock)
-        self._rig = Rig(
-            self._fleet, self._name, core, self._clock, vigil, self._ether, codec, self._log, self._identity
-        )
-        self._read_to_s = self._clock.now()
-        host, port = self._addresses[self._name]
+        fleet, name, clock = self._fleet, self._name, self._clock
+        host, port = self._addresses[name]
         try:
-            self._server = await asyncio.get_running_loop().create_server(self._pick_up, host, port)
+            listener = socket.create_server((host, port))
         except OSError as error:
-            raise OverflyError(f"{self._name}: the radio cannot listen on {host}:{port}: {error}") from error
+            raise OverflyError(f"{name}: the radio cannot listen on {host}:{port}: {error}") from error
+        proofs = Proofs(self._loopback_key, node_id(name)) if self._loopback_key else None
+        codec, vigil = Codec(fleet, name), Vigil(clock)
+        self._rig = Rig(
+            fleet, name, core, clock, vigil, self._ether, codec, self._log, self._identity, proofs
+        )
+        self._read_to_s = clock.now()
+        self._server = await asyncio.get_running_loop().create_server(self._pick_up, sock=listener)
         self._meter = self._meter_path.open("a", buffering=1, newline="")
         self._read_plan(under_way=True)
         self._clock.at(self._clock.now(), self._round)
@@ -149,7 +156,7 @@ class Radio:
     # Until a caller has said who it is, the radio itself owns the line.
 
     def _pick_up(self) -> Line:
-        line = self._rig.line(self, active=False)
+        line = self._rig.line(self, to=None)
         self._callers[line] = self._clock.now()
         return line
 

@@ -5,14 +5,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import ParamSpec
 
-from overfly.dtn.wire.bundles import Codec, node_id
+from overfly.dtn.wire.bundles import Codec
 from overfly.dtn.wire.errors import Untrusted, WireError
-from overfly.dtn.wire.tcpcl import Session
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Clock, Node
 from overfly.runtime.clock import TICK_WALL_S
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.line import Line, Owner
+from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.security.identity import Identity
 
 P = ParamSpec("P")
@@ -72,24 +72,26 @@ class Rig:
     ether: Ether
     codec: Codec
     log: Callable[..., None]
-    identity: Identity | None
+    identity: Identity
+    proofs: Proofs | None
+    """With these, contacts do without TLS."""
 
-    def line(self, owner: Owner, *, active: bool) -> Line:
+    def line(self, owner: Owner, *, to: str | None) -> Line:
+        """For a call to that node, or with None for one that comes in."""
         settings = self.fleet.settings
         # Rasters have a smallest size and products a header, so real pieces may be well over their scale.
         transfer_mru = int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
-        session = Session(node_id(self.name), transfer_mru, active=active, tls=self.identity is not None)
-        return Line(session, owner, self.identity)
+        return Line(self.name, transfer_mru, owner, self.proofs or self.identity, to)
 
     def turn_away(self, line: Line, peer: str | None, error: WireError) -> None:
         """Whatever may be a stranger's doing goes to the log of rejections, which is bounded."""
-        if self.identity is not None and (peer is None or isinstance(error, Untrusted)):
+        if peer is None or isinstance(error, Untrusted):
             self.identity.reject("contact", line.caller, str(error))
         else:
             self.complain(peer, str(error))
 
-    def complain(self, peer: str | None, detail: str) -> None:
-        self.log("failure", kind="bad_bundle", about=[peer] if peer else [], jobs=[], detail=detail)
+    def complain(self, peer: str, detail: str) -> None:
+        self.log("failure", kind="bad_bundle", about=[peer], jobs=[], detail=detail)
 
 
 def tell(callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:

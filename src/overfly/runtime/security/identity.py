@@ -8,6 +8,7 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Collection
+from functools import cached_property
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -28,9 +29,20 @@ class Identity:
     def __init__(self, folder: Path, name: str, reject: Rejections) -> None:
         self.reject = reject
         self._folder, self._name = folder, name
-        self.calling = self._context(ssl.PROTOCOL_TLS_CLIENT)
-        self.answering = self._context(ssl.PROTOCOL_TLS_SERVER)
-        self.letter_key = read_letter_key(folder / f"{name}.key")
+        try:
+            self.letter_key = read_letter_key(folder / f"{name}.key")
+        except (OSError, ValueError) as error:
+            raise self._unusable(error) from None
+
+    # A satellite on loopback never needs these two, and they take memory.
+
+    @cached_property
+    def calling(self) -> ssl.SSLContext:
+        return self._context(ssl.PROTOCOL_TLS_CLIENT)
+
+    @cached_property
+    def answering(self) -> ssl.SSLContext:
+        return self._context(ssl.PROTOCOL_TLS_SERVER)
 
     def for_clients(self) -> ssl.SSLContext:
         """Clients have tokens in place of certificates."""
@@ -105,10 +117,13 @@ class Identity:
             context.load_cert_chain(self._folder / f"{self._name}.pem", self._folder / f"{self._name}.key")
             context.load_verify_locations(self._folder / AUTHORITY)
         except OSError as error:
-            raise InputError(
-                f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
-            ) from None
+            raise self._unusable(error) from None
         return context
+
+    def _unusable(self, error: Exception) -> InputError:
+        return InputError(
+            f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
+        )
 
 
 def peer_name(tls: ssl.SSLObject | None) -> str:

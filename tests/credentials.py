@@ -1,0 +1,23 @@
+"""Credentials for tests in which nodes call each other."""
+
+import tempfile
+from functools import cache
+from pathlib import Path
+
+from overfly.runtime.layout import LOOPBACK
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
+from overfly.runtime.security.trust import issue_credentials
+from tests.fleets import small
+
+
+@cache
+def _issued() -> "tempfile.TemporaryDirectory[str]":
+    folder, fleet = tempfile.TemporaryDirectory(), small()
+    issue_credentials(fleet, dict.fromkeys(fleet.names, LOOPBACK), Path(folder.name))
+    return folder
+
+
+def identity_of(node: str) -> Identity:
+    """A node of the small fleet. What it turns away is printed."""
+    return Identity(Path(_issued().name), node, Rejections(lambda event, **fields: print(event, fields)))

@@ -177,6 +177,20 @@ def test_a_piece_that_leaves_before_it_is_there(draft: Draft) -> None:
     draft.breaks(Rule.VOLUME, "too soon")
 
 
+def test_a_paused_sender_has_no_airtime(draft: Draft) -> None:
+    """The product needs 12 s of the pass that opens at 300 s."""
+    draft.fault(302, "pause", WORKER, 8)
+    draft.passes()
+    draft.fault(311, "pause", WORKER, 6)
+    draft.breaks(Rule.VOLUME, "200.0 MB too much")
+
+
+def test_an_idle_start_of_the_contact_does_not_hide_a_pause(draft: Draft) -> None:
+    """The crosslink opens at 50 s, but the capture, which needs 40 s of it, is there only at 160 s."""
+    draft.fault(184, "pause", CAMERA, 20)
+    draft.breaks(Rule.VOLUME, "25.0 MB too much")
+
+
 def test_control_traffic_counts(draft: Draft) -> None:
     draft.contacts[3][5] = 9700
     draft.breaks(Rule.VOLUME, "9700.0 MB besides")

@@ -65,6 +65,24 @@ def test_a_parcel_that_cannot_finish_cuts_off_nothing() -> None:
     assert link.unsent() == [late]
 
 
+def test_a_parcel_that_misses_its_slot_in_a_pause_gives_way_to_one_that_can_keep_its_own() -> None:
+    link = pacer()
+    for sequence, start_s in enumerate([0, 10, 66]):
+        link.offer_parcel(parcel(sequence, slot=(start_s, start_s + 10)), 0)
+    link.delay(60, now_s=65)
+    assert order(link) == [(75, 2), (85, 0), (95, 1)]
+
+
+def test_a_pause_puts_letters_off_and_past_the_end_of_the_contact() -> None:
+    link = pacer(end_s=25)
+    link.offer_control(first := letter(b"first"), 4 * CONTROL_BYTES_PER_S, 0)
+    link.offer_control(second := letter(b"second"), 4 * CONTROL_BYTES_PER_S, 0)
+    link.offer_parcel(parcel(), 0)
+    link.delay(20, now_s=21)
+    assert drain(link) == [(24, first)]
+    assert link.unsent() == [second, parcel()]
+
+
 def test_control_goes_first_and_job_data_waits_for_it() -> None:
     link = pacer()
     link.offer_parcel(parcel(), 0)

@@ -1,6 +1,7 @@
 """A piece comes from a node that held it, within one contact that was alive and had room for it.
 
-Between stations there are no contacts and no rates, but nothing passes an isolation.
+Time for which the sender was paused is no airtime. Between stations there are no contacts and no rates, but
+nothing passes an isolation.
 """
 
 import math
@@ -24,6 +25,8 @@ class Crossings:
         self._arrivals: defaultdict[tuple[str, str], list[tuple[Stored, float, float]]] = defaultdict(list)
         """By sender and receiver: each piece, and from when until when the sender held it."""
         self._carried_mb: defaultdict[tuple[Contact, str], float] = defaultdict(float)
+        self._around_pause: defaultdict[tuple[Contact, str], list[tuple[float, float]]] = defaultdict(list)
+        """For a contact in which the sender was paused: when it got each piece that crossed, and its size."""
         self._arrived_s: defaultdict[Contact, list[float]] = defaultdict(list)
         """Only of the pieces that can have crossed in no other contact."""
         self.moved_mb = {"crosslinks": 0.0, "passes": 0.0, "ground": 0.0}
@@ -100,6 +103,8 @@ class Crossings:
         for contact in candidates:
             mb_per_s, by_s = self._mbps(contact, sender) / 8, min(event.t, contact.end_s) + SKEW_S
             carried_mb = self._carried_mb[contact, sender] + event.size_mb
+            paused = self._case.outages.during(sender, contact.start_s, contact.end_s, ("pause",))
+            pieces = [*self._around_pause[contact, sender], (since_s, event.size_mb)] if paused else []
             if until_s < contact.start_s - SKEW_S:
                 wrong = Rule.CROSSING, f"which had not held it since {until_s:.1f} s, before the {contact}"
             elif carried_mb > mb_per_s * (by_s - contact.start_s) + SIZE_MB:
@@ -109,19 +114,44 @@ class Crossings:
                 )
             elif event.size_mb > mb_per_s * (by_s - since_s + store_s) + SIZE_MB:
                 wrong = Rule.VOLUME, f"which got it at {since_s:.1f} s: too soon for the {contact}"
+            elif paused and (excess_mb := self._excess_mb(contact, sender, pieces, event.t)) > SIZE_MB:
+                wrong = (
+                    Rule.VOLUME,
+                    f"making {excess_mb:.1f} MB too much for the {contact}, given {paused[0]}",
+                )
             else:
                 self._carried_mb[contact, sender] = carried_mb
+                if paused:
+                    self._around_pause[contact, sender] = pieces
                 if len(candidates) == 1:
                     self._arrived_s[contact].append(event.t)
                 return
         self._flag(wrong[0], event, wrong[1])
 
+    def _excess_mb(
+        self, contact: Contact, sender: str, pieces: list[tuple[float, float]], by_s: float
+    ) -> float:
+        """By how much the pieces exceed the sender's airtime until `by_s`.
+
+        Airtime from before the sender had a piece is of no use to that piece. So the pieces that it got from any
+        moment on must fit in the airtime from that moment on, or an idle start of the contact would hide a pause.
+        """
+        excess_mb, sent_mb, by_s = -math.inf, 0.0, min(by_s, contact.end_s)
+        for since_s, size_mb in sorted(pieces, reverse=True):
+            sent_mb += size_mb
+            from_s = max(contact.start_s, since_s - self._case.tolerance.store_s)
+            excess_mb = max(excess_mb, sent_mb - self._room_mb(contact, sender, from_s, by_s))
+        return excess_mb
+
+    def _room_mb(self, contact: Contact, sender: str, from_s: float, until_s: float) -> float:
+        """What the sender can send in that span of the contact, with the skew between clocks in its favour."""
+        paused_s = self._case.outages.seconds(sender, from_s, until_s, ("pause",))
+        return self._mbps(contact, sender) / 8 * (until_s - from_s - paused_s + SKEW_S)
+
     def _check_volume(self, contact: Contact) -> None:
         """`control_mb` does not say which way it went, so it may use what is left either way."""
         ends = (contact.a, contact.b)
-        room_mb = (
-            sum(self._mbps(contact, end) for end in ends) / 8 * (contact.end_s - contact.start_s + SKEW_S)
-        )
+        room_mb = sum(self._room_mb(contact, end, contact.start_s, contact.end_s) for end in ends)
         data_mb = sum(self._carried_mb.get((contact, end), 0.0) for end in ends)
         if data_mb + contact.control_mb > room_mb + 2 * SIZE_MB:
             self._case.flag(

@@ -7,6 +7,7 @@ it has had its time on the air.
 - Parcels go in the order of their booked slots, and early if the link is idle.
 - A parcel that is not booked, or has missed its slot, gets only idle time. It is cut off, to start over
   later, rather than keep a booked parcel waiting.
+- Time for which the sender was frozen is no airtime: see `delay`.
 """
 
 import heapq
@@ -54,15 +55,36 @@ class Pacer:
         if now_s + self._airtime_s(parcel) > self._closes_s:
             self._too_long.append(parcel)
             return
-        slot = parcel.waybill.route[0]
-        booked = not parcel.waybill.detours and now_s + self._airtime_s(parcel) <= slot.end_s + SLOT_GRACE_S
-        slot_s = slot.start_s if booked else math.inf
+        slot_s = self._slot_s(parcel, now_s + self._airtime_s(parcel))
         heapq.heappush(self._waiting, (slot_s, parcel.sequence, now_s, parcel))
         if self._on_air is None:
             self._start_next(now_s)
-        elif slot_s < self._on_air[0] and self._ends_s > max(slot_s, now_s):
-            heapq.heappush(self._waiting, self._on_air)
+        else:
+            self._give_way(slot_s, now_s)
+
+    def delay(self, frozen_s: float, now_s: float) -> None:
+        """Put off all that has not left yet, because the sender has just been frozen for `frozen_s`.
+
+        The parcel on the air goes on from where it was, unless it has now missed its slot and a booked one waits.
+        """
+        self._control_free_s += frozen_s
+        later = ((leaves_s + frozen_s, bundle) for leaves_s, bundle in self._control)
+        self._control = deque((s if s <= self._closes_s else math.inf, bundle) for s, bundle in later)
+        if self._on_air is None:
+            return
+        now_s = max(now_s, self._control_free_s)
+        self._ends_s += frozen_s
+        _, sequence, offered_s, parcel = self._on_air
+        self._on_air = self._slot_s(parcel, self._ends_s), sequence, offered_s, parcel
+        self._waiting = sorted(
+            (self._slot_s(waiting, now_s + self._airtime_s(waiting)), waiting.sequence, now_s, waiting)
+            for *_, waiting in self._waiting
+        )
+        if self._ends_s > self._closes_s:
+            self._too_long.append(parcel)
             self._start_next(now_s)
+        elif self._waiting:
+            self._give_way(self._waiting[0][0], now_s)
 
     def next_s(self) -> float:
         """When `take` will next have something. Infinite if the link is idle."""
@@ -85,6 +107,18 @@ class Pacer:
         queued = [*self._waiting, self._on_air] if self._on_air else self._waiting
         letters = [bundle for _, bundle in self._control if isinstance(bundle, Letter)]
         return [*letters, *(parcel for *_, parcel in queued), *self._too_long]
+
+    def _slot_s(self, parcel: Parcel, ends_s: float) -> float:
+        """Its place in the queue: the start of its slot, or infinity if it has none that it can still keep."""
+        slot = parcel.waybill.route[0]
+        booked = not parcel.waybill.detours and ends_s <= slot.end_s + SLOT_GRACE_S
+        return slot.start_s if booked else math.inf
+
+    def _give_way(self, slot_s: float, now_s: float) -> None:
+        """Cut off the parcel on the air if it would hold up a waiting one that has this slot."""
+        if self._on_air is not None and slot_s < self._on_air[0] and self._ends_s > max(slot_s, now_s):
+            heapq.heappush(self._waiting, self._on_air)
+            self._start_next(now_s)
 
     def _start_next(self, start_s: float) -> None:
         self._on_air, self._ends_s = None, math.inf

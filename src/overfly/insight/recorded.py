@@ -22,6 +22,7 @@ _FAILURES = {
     "overrun": "{node} fell behind the clock, because its host was too slow",
     "missed_look": "{node} could not start a capture while its target was in view",
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
+    "paused_sender": "{node} was frozen while it had data to send",
     "operation_failed": "{node} could not run a step",
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
     "plan_broken": "{node} saw that the plan could no longer be kept ({about})",

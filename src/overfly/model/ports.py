@@ -25,6 +25,14 @@ class Clock(Protocol):
         """Call back once, and never before `now()` has reached `time_s`."""
 
 
+class NodeClock(Clock, Protocol):
+    """The clock of a node, which may be paused."""
+
+    @property
+    def frozen_s(self) -> float:
+        """A running total of the time that this node has woken to find gone. It may be too high, never too low."""
+
+
 def sleep(clock: Clock, seconds: float) -> Future[None]:
     woken: Future[None] = Future()
     clock.at(clock.now() + seconds, lambda: woken.resolve(None))
@@ -74,7 +82,7 @@ PARTS = "parts"
 """And two more if it is bulky: for a capture that is being made, and for the bytes of a product."""
 
 
-class Host(Clock, Protocol):
+class Host(NodeClock, Protocol):
     """What every node runs on."""
 
     @property
@@ -82,10 +90,6 @@ class Host(Clock, Protocol):
 
     @property
     def disk(self) -> Disk: ...
-
-    @property
-    def frozen_s(self) -> float:
-        """A running total of the time that this node has woken to find gone. It may be too high, never too low."""
 
     def log(self, event: str, **fields: object) -> None:
         """Add an event, with `t` and `node`, to the run's record. It is there even if the node dies next.

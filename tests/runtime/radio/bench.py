@@ -26,12 +26,16 @@ class HandClock:
     """Fast enough for a small letter to leave at once, and slow enough for no timeout to be stretched."""
 
     def __init__(self) -> None:
-        self.now_s = 0.0
+        self.now_s = self.frozen_s = 0.0
         self.timers: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()
 
     def now(self) -> float:
         return self.now_s
+
+    def pause(self, for_s: float) -> None:
+        self.now_s += for_s
+        self.frozen_s += for_s
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         heapq.heappush(self.timers, (time_s, next(self._order), callback))

@@ -51,6 +51,21 @@ async def test_parcels_keep_to_the_rate_and_the_windows_end_cuts_them_off(bench:
 
 
 @on_bench((10, 100))
+async def test_the_time_for_which_a_sender_is_frozen_is_no_airtime(bench: Bench) -> None:
+    a, b = await bench.pair()
+    await bench.run_to(35)
+    for sequence in range(1, 7):
+        a.radio.transmit(B, parcel(sequence))
+    await bench.run_to(50)
+    bench.clock.pause(20)
+    await bench.run_to(110)
+    assert b.received == [(45, parcel(1)), (75, parcel(2)), (85, parcel(3)), (95, parcel(4))]
+    assert a.unsent == [parcel(5), parcel(6)]
+    job = parcel().piece.output.job
+    assert a.failures == [{"event": "failure", "kind": "paused_sender", "about": [A], "jobs": [job]}]
+
+
+@on_bench((10, 100))
 async def test_letters_keep_to_the_rate(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(20)

@@ -6,6 +6,7 @@
 - Only UP carries bundles. The window and the ether are looked at before every write and every hand-over.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
 - CUT is told to the core on a later turn, because the cut may come from inside `transmit`.
+- The pacer is told of a pause before it is next used, so that the frozen time carries nothing.
 """
 
 import asyncio
@@ -43,6 +44,7 @@ class Link:
         self._dialling: asyncio.Task[None] | None = None
         self._opened = self._reported = self._broken = False
         self._pacer = Pacer(rig.fleet, rig.name, contact)
+        self._frozen_s = rig.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()
         """The pacer's letters and signals, in its order. They are encoded early to learn their size."""
@@ -92,6 +94,7 @@ class Link:
             self._clock.at(self._clock.now() + max(0, patience_s) + self._vigil.second_look_s, self._blame)
 
     def transmit(self, bundle: Bundle) -> None:
+        self._allow_for_pause()
         now_s, peer = self._clock.now(), self.contact.peer
         if isinstance(bundle, Parcel):
             self._pacer.offer_parcel(bundle, now_s)
@@ -188,6 +191,7 @@ class Link:
         if self._dark():
             self._lose(broken=True)
             return
+        self._allow_for_pause()
         self._due += self._pacer.take(now_s, self._vigil.burst_s)
         while self._due and not line.full and self.may_write():
             bundle = self._due[0]
@@ -209,6 +213,14 @@ class Link:
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
             self._clock.at(next_s, self._ring)
+
+    def _allow_for_pause(self) -> None:
+        """Delay what is queued by any time that this node was frozen, and log the jobs that this sets back."""
+        before_s, self._frozen_s = self._frozen_s, self._clock.frozen_s
+        if self._frozen_s > before_s:
+            self._pacer.delay(self._frozen_s - before_s, self._clock.now())
+            if jobs := {b.piece.output.job for b in self._pacer.unsent() if isinstance(b, Parcel)}:
+                self._rig.log("failure", kind="paused_sender", about=[self._rig.name], jobs=sorted(jobs))
 
     def _ring(self) -> None:
         if self._clock.now() >= self._alarm_s:

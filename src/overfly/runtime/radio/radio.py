@@ -21,7 +21,7 @@ from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Clock, Node
+from overfly.model.ports import Node, NodeClock
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.line import Line
 from overfly.runtime.radio.link import Link, Phase
@@ -42,7 +42,7 @@ class Radio:
         fleet: Fleet,
         name: str,
         contacts: Contacts,
-        clock: Clock,
+        clock: NodeClock,
         ether: Ether,
         addresses: Mapping[str, tuple[str, int]],
         log: Callable[..., None],

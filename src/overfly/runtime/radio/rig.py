@@ -8,7 +8,7 @@ from typing import ParamSpec
 from overfly.dtn.wire.bundles import Codec
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Clock, Node
+from overfly.model.ports import Clock, Node, NodeClock
 from overfly.runtime.clock import TICK_WALL_S
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.line import Line, Owner
@@ -67,7 +67,7 @@ class Rig:
     fleet: Fleet
     name: str
     core: Node
-    clock: Clock
+    clock: NodeClock
     vigil: Vigil
     ether: Ether
     codec: Codec

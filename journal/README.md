@@ -33,6 +33,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
 | [security](security.md) | what closes each door, and what it costs |
+| [quotas](quotas.md) | keeping room for a modest analyst beside a greedy one |
 | **What people touch** | |
 | [ordering](ordering.md) | areas, dry runs and STAPI |
 | [console](console.md) | showing what only the leader knows |

@@ -31,7 +31,7 @@ from overfly.model.job import Complaint, JobRecord, Quote
 from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Change, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
-from overfly.model.principal import Principal
+from overfly.model.principal import Principal, QuotaChange
 from overfly.model.story import Story
 from overfly.products.recipes import USUAL_TERMS, Terms, write_job
 
@@ -215,11 +215,15 @@ class Client:
         return files
 
     def add_token(self, holder: Principal) -> str:
-        """For operators, like the next two."""
+        """For operators, like the next three."""
         return str(self._call("POST", "/v1/tokens", msgspec.json.encode(holder)).json()["token"])
 
     def token_holders(self) -> list[Principal]:
         return _decoded(self._call("GET", "/v1/tokens"), list[Principal])
+
+    def change_quota(self, name: str, change: QuotaChange) -> Principal:
+        path = f"/v1/tokens/{_segment(name)}/quota"
+        return _decoded(self._call("PATCH", path, msgspec.json.encode(change)), Principal)
 
     def revoke_token(self, name: str) -> None:
         self._call("DELETE", f"/v1/tokens/{_segment(name)}")

@@ -2,6 +2,7 @@ from pathlib import Path
 
 from overfly.ground.control.booking import MOST_QUOTING
 from overfly.model.job import Answer, Quote
+from overfly.model.principal import FOUNDER
 from tests.simulation.stage import STEP_S, Stage, chain
 
 
@@ -12,7 +13,7 @@ def test_a_dry_run_foretells_the_job_and_leaves_nothing_behind(tmp_path: Path) -
     desk = stage.world.machines[site].core.desk
 
     def quotes(*jobs: object) -> list[Quote | Answer]:
-        asked = [desk.quote(job) for job in jobs]
+        asked = [desk.quote(job, FOUNDER) for job in jobs]
         while not all(future.done for future in asked):
             stage.world.timeline.run_until(stage.now_s + STEP_S)
         return [future.result() for future in asked]

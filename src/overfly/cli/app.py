@@ -62,6 +62,7 @@ _add_group(
     "Say who may order from a running fleet.",
     tokens.add,
     tokens.list_tokens,
+    tokens.quota,
     tokens.revoke,
     panel=_RUNNING,
 )

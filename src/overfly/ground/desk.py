@@ -82,17 +82,17 @@ class Desk:
         """What has changed since that cursor. Without one, just the cursor of this moment."""
         return spawn(self._changes(after, who))
 
-    def quote(self, raw: object) -> Future[Quote | Answer]:
+    def quote(self, raw: object, who: Principal) -> Future[Quote | Answer]:
         """What this job would get, whatever its key. Nothing is booked or written."""
-        return spawn(self._quote(raw))
+        return spawn(self._quote(raw, who))
 
-    async def _quote(self, raw: object) -> Quote | Answer:
+    async def _quote(self, raw: object, who: Principal) -> Quote | Answer:
         received_s = self._host.now()
         try:
             job = parse_job(raw, self.fleet)
         except InputError as error:
             return Answer(422, reason=str(error))
-        answer = await self._ask_leader(lambda ticket: DryRun(self._host.name, ticket, job, received_s))
+        answer = await self._ask_leader(lambda ticket: DryRun(self._host.name, ticket, job, received_s, who))
         return answer.quote or answer
 
     async def _submit(self, raw: object, who: Principal) -> Answer:

@@ -11,6 +11,8 @@ DOWNLINK = "downlink"
 Status = Literal["accepted", "capturing", "processing", "downlinking", "delivered", "failed", "cancelled"]
 UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlinking")
 """Status moves only rightward through these, and then for good to one of the other three."""
+Limit = Literal["jobs", "capture_gb", "fair_share", "queue"]
+"""What an analyst can have too much of."""
 
 
 class Step(Struct, frozen=True, omit_defaults=True):
@@ -121,6 +123,8 @@ class Complaint(Struct, frozen=True, omit_defaults=True):
     """True if the job does not fit, which leaves its key free."""
     earliest_deadline_s: float | None = None
     """With a refusal: the shortest `deadline_s` that would have been admitted, if one is known."""
+    limit: Limit | None = None
+    """With a refusal: which of the analyst's limits was reached, if that is the reason."""
 
 
 class Answer(Struct, frozen=True):
@@ -134,3 +138,4 @@ class Answer(Struct, frozen=True):
     body: bytes | None = None
     """What is no record: a product or a part of one, an overview, or a segment of the archive."""
     quote: Quote | None = None
+    limit: Limit | None = None

@@ -1,17 +1,48 @@
 """Who is asking. An analyst may touch the jobs that they submitted, and an operator everything."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
 from overfly.model.job import JobRecord
 
 Role = Literal["analyst", "operator"]
+_Amount = Annotated[int, Meta(ge=0, le=10**9)]
+
+
+class Quota(Struct, frozen=True, forbid_unknown_fields=True):
+    """The most that an analyst may have under way at one time."""
+
+    jobs: _Amount = 100
+    capture_gb: _Amount = 1000
+    """The sum of `size_mb` over those jobs' captures."""
+
+
+class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """New values for some of a quota's limits."""
+
+    jobs: _Amount | None = None
+    capture_gb: _Amount | None = None
+
+    def applied_to(self, quota: Quota) -> Quota:
+        return Quota(
+            quota.jobs if self.jobs is None else self.jobs,
+            quota.capture_gb if self.capture_gb is None else self.capture_gb,
+        )
 
 
 class Principal(Struct, frozen=True):
     name: str
     role: Role
+    quota: Quota | None = None
+    """An analyst always has one, which is the default unless another is given. An operator has none."""
+
+    def __post_init__(self) -> None:
+        if self.is_operator and self.quota is not None:
+            raise ValueError("quota: an operator's token has none; leave it out, or make an analyst's token")
+        if not self.is_operator and self.quota is None:
+            force_setattr(self, "quota", Quota())
 
     @property
     def is_operator(self) -> bool:

@@ -1,8 +1,9 @@
 """Ground control for one term: admits jobs, passes news to their cases, and answers for those that have ended."""
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
+from overfly.ground.admission.limits import AnalystLimits, BookedJob, OverLimit
 from overfly.ground.control.booking import ROUTINE, URGENT
 from overfly.ground.control.case import Case
 from overfly.ground.control.office import Office
@@ -66,6 +67,10 @@ def _refused(refusal: Refusal) -> Answer:
     return Answer(409, reason=f"refused: {refusal.reason}", earliest_deadline_s=refusal.earliest_deadline_s)
 
 
+def _over_limit(over: OverLimit) -> Answer:
+    return Answer(409, reason=f"refused: {over}", limit=over.limit)
+
+
 class Leader:
     def __init__(self, office: Office, registry: Registry) -> None:
         self._registry = registry
@@ -73,6 +78,7 @@ class Leader:
         self._host = office.host
         self.cases: dict[str, Case] = {}
         self._submissions = Submissions(office, self._admit)
+        self._limits = AnalystLimits(self._host, office.fleet, self._booked_jobs)
         self._probe_due_s: dict[str, float] = {}
         self._cut_off: set[str] = set()
         self._secretary = Secretary(office, self._outage_planned)
@@ -126,7 +132,7 @@ class Leader:
             case Admit():
                 self._reply(note, lambda: self._submissions.answer(note.job, note.received_s, note.who))
             case DryRun():
-                self._reply(note, lambda: self._quote(note.job, note.received_s))
+                self._reply(note, lambda: self._dry_run(note.job, note.received_s, note.who))
             case Cancel():
                 self._reply(note, lambda: self._cancel(note.key))
             case AskOverview() | Announce() | Withdraw():
@@ -167,7 +173,25 @@ class Leader:
         record = await self._registry.record(job.key)
         if record:
             return answer_repeat(record, job, who)
-        return await self._admit_new(job, first_s, received_s, who)
+        try:
+            return await self._limits.submission(
+                who,
+                job,
+                received_s + job.not_before_s,
+                lambda: self._admit_new(job, first_s, received_s, who),
+            )
+        except OverLimit as over:
+            return await self._refuse(job, _over_limit(over))
+
+    def _booked_jobs(self) -> Iterator[BookedJob]:
+        return (BookedJob(case.record, case.live.job, case.live.plan) for case in self.cases.values())
+
+    async def _refuse(self, job: Job, refusal: Answer) -> Answer:
+        # A deposed leader's ledger is out of date, and the key may be in use by now.
+        await self.office.pen.check()
+        reason = (refusal.reason or "").removeprefix("refused: ")
+        self._host.log("refused", job=job.key, priority=job.priority, reason=reason)
+        return refusal
 
     async def _admit_new(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         office = self.office
@@ -179,10 +203,7 @@ class Leader:
             rank, lambda from_s: PlanRequest(job, from_s, start_s, due_s, office.avoid())
         )
         if isinstance(plan, Refusal):
-            # A deposed leader's ledger is out of date, and the key may be in use by now.
-            await office.pen.check()
-            self._host.log("refused", job=job.key, priority=job.priority, reason=plan.reason)
-            return _refused(plan)
+            return await self._refuse(job, _refused(plan))
         record = JobRecord(
             job.key,
             "accepted",
@@ -203,8 +224,14 @@ class Leader:
         self._follow(case, inherited=False)
         return Answer(201, record)
 
-    async def _quote(self, job: Job, received_s: float) -> Answer:
+    async def _dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         start_s = received_s + job.not_before_s
+        try:
+            return await self._limits.dry_run(who, job, start_s, lambda: self._quote(job, start_s))
+        except OverLimit as over:
+            return _over_limit(over)
+
+    async def _quote(self, job: Job, start_s: float) -> Answer:
         quote = await self.office.booker.quote(
             lambda from_s: PlanRequest(job, from_s, start_s, start_s + job.deadline_s, self.office.avoid())
         )

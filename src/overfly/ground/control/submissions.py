@@ -43,7 +43,7 @@ class Submissions:
         was_held_up = not self._is_listening(received_s)
         first_s = received_s
         while earlier := self._latest.get(job.key):
-            is_again = (earlier.job, earlier.who) == (job, who)
+            is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
             if earlier.decided.done:
                 break

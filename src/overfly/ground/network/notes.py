@@ -120,6 +120,7 @@ class DryRun(_Note, frozen=True):
     ticket: str
     job: Job
     received_s: float
+    who: Principal
 
 
 class Cancel(_Note, frozen=True):

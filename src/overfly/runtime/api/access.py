@@ -1,6 +1,6 @@
 """Who may come in at the API, and the calls with which operators decide that."""
 
-from typing import cast
+from typing import Any, cast
 from urllib.parse import unquote
 
 import msgspec
@@ -10,7 +10,8 @@ from starlette.responses import JSONResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
-from overfly.model.principal import Principal
+from overfly.model.principal import Principal, QuotaChange
+from overfly.runtime.api.replies import json_body
 from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.tokens import Tokens
 
@@ -64,11 +65,27 @@ def token_routes(tokens: Tokens) -> APIRouter:
             raise HTTPException(503, _UNSURE) from None
 
     @routes.get("")
-    async def holders(request: Request) -> list[dict[str, str]]:
-        """Who has a token."""
+    async def holders(request: Request) -> list[dict[str, Any]]:
+        """Who has a token, and with what quota."""
         require_operator(request)
         try:
-            return [msgspec.structs.asdict(holder) for holder in await tokens.holders()]
+            return [msgspec.to_builtins(holder) for holder in await tokens.holders()]
+        except Unavailable:
+            raise HTTPException(503, _UNSURE) from None
+
+    @routes.patch("/{name}/quota")
+    async def change_quota(request: Request, name: str) -> JSONResponse:
+        """Change an analyst's quota. A limit that is left out stays as it is."""
+        require_operator(request)
+        try:
+            change = msgspec.convert(await json_body(request), QuotaChange)
+            return JSONResponse(msgspec.to_builtins(await tokens.change_quota(unquote(name), change)))
+        except msgspec.ValidationError as error:
+            raise HTTPException(422, str(error)) from None
+        except NotFound as error:
+            raise HTTPException(404, str(error)) from None
+        except Refused as error:
+            raise HTTPException(409, str(error)) from None
         except Unavailable:
             raise HTTPException(503, _UNSURE) from None
 

@@ -16,7 +16,7 @@ from overfly.model.job import Complaint, Job, JobRecord, Quote
 from overfly.model.listing import Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
-from overfly.model.principal import Principal
+from overfly.model.principal import Principal, QuotaChange
 from overfly.model.story import Story
 
 Schema = dict[str, Any]
@@ -44,6 +44,7 @@ _CALLS = {
     "get /v1/changes": _Call("text/event-stream", (200, 422)),
     "post /v1/tokens": _Call(dict[str, str], (201, 403, 409, 422), Principal),
     "get /v1/tokens": _Call(list[Principal], (200, 403)),
+    "patch /v1/tokens/{name}/quota": _Call(Principal, (200, 403, 404, 409, 413, 422), QuotaChange),
     "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
     "get /v1/outages": _Call(PlannedOutages, (200, 403)),
     "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
@@ -61,7 +62,7 @@ MEANINGS = {
     401: "The token is missing or not valid.",
     403: "This token may not do that.",
     404: "There is no such thing.",
-    409: "Refused: it does not fit, the name is taken, or the job's status rules it out.",
+    409: "Refused: it does not fit, it is over quota, the name is taken, or the job's status rules it out.",
     413: "The body is too large.",
     416: "The range lies beyond the end.",
     422: "Not valid. The reason names the field and the fix.",

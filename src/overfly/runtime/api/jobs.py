@@ -22,7 +22,7 @@ def job_routes(desk: Desk) -> APIRouter:
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:
         """Whether a job fits, and when its product would arrive. Nothing is booked."""
-        return respond(await awaited(desk.quote(await json_body(request))))
+        return respond(await awaited(desk.quote(await json_body(request), holder_of(request))))
 
     @routes.get("/v1/jobs/{key}")
     async def status(request: Request, key: str) -> Response:

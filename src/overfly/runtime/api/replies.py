@@ -50,6 +50,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         job=answer.record,
         refused=answer.code == 409 and (answer.reason or "").startswith("refused"),
         earliest_deadline_s=answer.earliest_deadline_s,
+        limit=answer.limit,
     )
     return as_json(answer.code, complaint)
 

@@ -19,7 +19,7 @@ from msgspec import msgpack
 
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FOUNDER, Principal, QuotaChange
 from overfly.runtime.bridge import awaited
 
 KEY = "tokens"
@@ -71,6 +71,23 @@ class Tokens:
 
         await self._change(added)
         return token
+
+    async def change_quota(self, name: str, change: QuotaChange) -> Principal:
+        """Return the holder with the new quota. Jobs that are under way go on, even if they now exceed it."""
+        changed: dict[bytes, Principal] = {}
+
+        def with_quota(table: _Table) -> _Table:
+            changed.clear()
+            for digest, holder in table.items():
+                if holder.name == name:
+                    if holder.quota is None:
+                        raise Refused(f"{name!r} is an operator, whose token has no quota")
+                    changed[digest] = Principal(name, holder.role, change.applied_to(holder.quota))
+                    return table | changed
+            raise NotFound(f"nobody called {name!r} has a token")
+
+        await self._change(with_quota)
+        return changed.popitem()[1]
 
     async def revoke(self, name: str) -> None:
         """The jobs stay that name's, so revoking and adding replaces a lost token."""

@@ -17,6 +17,7 @@ from stapi_pydantic import Link, Opportunity, OpportunityPayload, OpportunityPro
 from overfly.ground.desk import Desk
 from overfly.model.job import Answer, Quote
 from overfly.model.job_format import job_to_json
+from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.stapi.requests import Parameters, date_of, failure, job_for, seconds_of, timed
 from overfly.runtime.bridge import awaited
 
@@ -51,9 +52,10 @@ class Opportunities:
             from_s = max(from_s, int(after))
         found: list[Opportunity[Any, Any]] = []
         while len(found) < min(max(limit, 1), MOST_PER_PAGE):
-            quote = await awaited(self._desk.quote(job_to_json(timed(job, self._desk, from_s, until_s))))
+            raw = job_to_json(timed(job, self._desk, from_s, until_s))
+            quote = await awaited(self._desk.quote(raw, holder_of(request)))
             if isinstance(quote, Answer):
-                if quote.code == 409:
+                if quote.code == 409 and quote.limit is None:
                     return Success((found, Nothing))
                 if found:
                     break

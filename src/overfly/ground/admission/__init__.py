@@ -1,0 +1,1 @@
+"""What an analyst may have of the fleet and its planners. Operators have no such limits."""

@@ -1,0 +1,166 @@
+"""Holds each analyst to their token's quota, to a fair share of the fleet, and to a fair share of the planners.
+
+Nothing is stored for this. Only the leader admits jobs, and it counts an analyst's use from the jobs that it is
+running, which a new leader reads from the records before it admits any. A job counts against the quota from the
+moment that it passes the check, so requests that are planned side by side cannot exceed it together.
+
+An analyst's requests wait in a queue of their own, and only a few at a time go on to the planners' queue. So a flood
+delays its sender, and takes turns with everybody else.
+"""
+
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from overfly.ground.admission.fair_share import FairShare
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.future import Future
+from overfly.model.job import Answer, Job, JobRecord, Limit
+from overfly.model.plan import Plan
+from overfly.model.ports import Clock
+from overfly.model.principal import Principal, Quota
+
+PLANNED_AT_ONCE = 2
+"""Of one analyst's jobs. A leader plans at least twice as many at once."""
+MOST_WAITING = 200
+"""Of one analyst's jobs."""
+MOST_DRY_RUNS = 2
+"""Of one analyst, waiting or being planned."""
+
+
+class BookedJob(NamedTuple):
+    record: JobRecord
+    job: Job
+    plan: Plan
+
+
+class OverLimit(Exception):
+    def __init__(self, limit: Limit, reason: str) -> None:
+        super().__init__(reason)
+        self.limit = limit
+
+
+class _Queue:
+    """Lets so many requests through at a time, in the order in which they came."""
+
+    def __init__(self, clock: Clock, at_once: int) -> None:
+        self._clock = clock
+        self._free = at_once
+        self._waiting: deque[Future[None]] = deque()
+
+    async def __aenter__(self) -> None:
+        if self._free:
+            self._free -= 1
+        else:
+            self._waiting.append(Future())
+            await self._waiting[-1]
+
+    async def __aexit__(self, *_: object) -> None:
+        if self._waiting:
+            self._clock.at(self._clock.now(), partial(self._waiting.popleft().resolve, None))
+        else:
+            self._free += 1
+
+
+@dataclass
+class _Requests:
+    """One analyst's requests that have no answer yet."""
+
+    queue: _Queue
+    submissions: int = 0
+    dry_runs: int = 0
+    planning: dict[str, Job] = field(default_factory=dict)
+
+
+class AnalystLimits:
+    def __init__(self, clock: Clock, fleet: Fleet, booked: Callable[[], Iterable[BookedJob]]) -> None:
+        self._clock = clock
+        self._booked = booked
+        self._fair_share = FairShare(fleet)
+        self._requests: dict[str, _Requests] = {}
+        self._dry_runs = _Queue(clock, at_once=1)
+
+    async def submission(
+        self, who: Principal, job: Job, start_s: float, admit: Callable[[], Awaitable[Answer]]
+    ) -> Answer:
+        """Call `admit` when it is this job's turn, or raise `OverLimit`."""
+        if who.quota is None:
+            return await admit()
+        requests = self._requests_of(who)
+        if requests.submissions >= MOST_WAITING:
+            raise OverLimit(
+                "queue",
+                f"over quota: {MOST_WAITING} of your jobs are waiting to be planned. "
+                "Wait for their answers, and submit this one again",
+            )
+        requests.submissions += 1
+        try:
+            async with requests.queue:
+                self._check(who.name, who.quota, job, start_s)
+                requests.planning[job.key] = job
+                return await admit()
+        finally:
+            requests.submissions -= 1
+            requests.planning.pop(job.key, None)
+
+    async def dry_run(
+        self, who: Principal, job: Job, start_s: float, quote: Callable[[], Awaitable[Answer]]
+    ) -> Answer:
+        """Call `quote` when it is this dry run's turn, or raise `OverLimit` if a submission would."""
+        if who.quota is None:
+            return await quote()
+        requests = self._requests_of(who)
+        if requests.dry_runs >= MOST_DRY_RUNS:
+            raise Unavailable("this analyst's other dry runs are being planned")
+        requests.dry_runs += 1
+        try:
+            async with self._dry_runs:
+                self._check(who.name, who.quota, job, start_s)
+                return await quote()
+        finally:
+            requests.dry_runs -= 1
+
+    def _requests_of(self, who: Principal) -> _Requests:
+        if who.name not in self._requests:
+            self._requests[who.name] = _Requests(_Queue(self._clock, PLANNED_AT_ONCE))
+        return self._requests[who.name]
+
+    def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
+        booked = list(self._booked())
+        own = [b for b in booked if b.record.owner == name]
+        under_way = {b.job.key: b.job for b in own if not b.record.ended} | self._requests[name].planning
+        _check_quota(name, quota, job, list(under_way.values()))
+        # A cancelled job keeps its bookings until its satellites have heard, so it still counts here.
+        others = [b.plan for b in booked if b.record.owner != name]
+        start_s = max(start_s, self._clock.now())
+        if share := self._fair_share.used_up(job, start_s, [b.plan for b in own], others):
+            raise OverLimit(
+                "fair_share",
+                f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "
+                "cancel some, or give it a later not_before_s",
+            )
+
+
+def _check_quota(name: str, quota: Quota, job: Job, under_way: list[Job]) -> None:
+    if len(under_way) >= quota.jobs:
+        raise OverLimit(
+            "jobs",
+            f"over quota: your token may have {quota.jobs} jobs under way, and has {len(under_way)}. "
+            f"Wait for one to end, cancel one, or ask an operator for `overfly token quota {name} --jobs N`",
+        )
+    held_gb, more_gb = sum(map(_capture_gb, under_way)), _capture_gb(job)
+    if held_gb + more_gb > quota.capture_gb:
+        remedy = "Split the job" if more_gb > quota.capture_gb else "Wait for a job to end, cancel one"
+        raise OverLimit(
+            "capture_gb",
+            f"over quota: your token's jobs under way may capture {quota.capture_gb:,} GB. They capture "
+            f"{held_gb:,.1f} GB, and this one would add {more_gb:,.1f}. "
+            f"{remedy}, or ask an operator for `overfly token quota {name} --capture-gb N`",
+        )
+
+
+def _capture_gb(job: Job) -> float:
+    return sum(step.size_mb for step in job.steps) / 1000

@@ -1,0 +1,156 @@
+"""A greedy analyst, Eve, and a modest one, Ada, share a fleet and its planners."""
+
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from overfly.model.future import Future
+from overfly.model.job import Answer, Quote
+from overfly.model.principal import FOUNDER, Principal, Quota
+from overfly.traffic.generate import make_workload
+from tests.simulation.stage import STEP_S, Stage, chain, job
+from tests.swarm.jobs import Json
+
+ADA = Principal("ada", "analyst")
+EVE = Principal("eve", "analyst", Quota(jobs=10**6, capture_gb=10**6))
+"""Only her fair share holds her back."""
+
+
+class Desks(Stage):
+    def __init__(self, folder: Path, shape: str = "five-sites") -> None:
+        super().__init__(folder, chain("first"), shape=shape)
+        self.until("booked")
+
+    def send(self, who: Principal, jobs: list[Json], call: str = "submit") -> list[Future[Any]]:
+        """All at once, spread over the sites that are up."""
+        machines = [self.world.machines[site] for site in self.world.fleet.sites]
+        desks = [machine.core.desk for machine in machines if machine.alive]
+        return [getattr(desks[i % len(desks)], call)(job, who) for i, job in enumerate(jobs)]
+
+    def hear(self, asked: list[Future[Any]]) -> list[Any]:
+        while not all(future.done for future in asked):
+            self.world.timeline.run_until(self.now_s + STEP_S)
+        return [future.result() for future in asked]
+
+    def submit(self, who: Principal, jobs: list[Json]) -> list[Answer]:
+        batches = (jobs[first : first + 30] for first in range(0, len(jobs), 30))
+        return [answer for batch in batches for answer in self.hear(self.send(who, batch))]
+
+
+def outcomes(answers: list[Answer]) -> Counter[int | str]:
+    return Counter(answer.limit or answer.code for answer in answers)
+
+
+def chains(prefix: str, count: int, **more: object) -> list[Json]:
+    return [chain(f"{prefix}{i}", **more) for i in range(count)]
+
+
+def later(prefix: str, count: int, **more: object) -> list[Json]:
+    """Jobs that stay under way for as long as a test lasts."""
+    return chains(prefix, count, **{"size_mb": 100, "not_before_s": 20_000} | more)
+
+
+def test_a_quota_holds_against_requests_that_come_together_at_all_sites(tmp_path: Path) -> None:
+    stage, eve = Desks(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
+    jobs = later("e", 30)
+    answers = stage.submit(eve, jobs)
+    assert outcomes(answers) == {201: 5, "jobs": 25}
+    over = next(answer for answer in answers if answer.limit)
+    assert over.code == 409 and "over quota" in over.reason and "overfly token quota eve" in over.reason
+
+    # At her quota she can still repeat a submission, and a dry run says what a new one would get.
+    again = stage.submit(eve, jobs)
+    assert [answer.code for answer in again] == [200 if a.code == 201 else 409 for a in answers]
+    assert outcomes(stage.hear(stage.send(eve, later("dry", 1), "quote"))) == {"jobs": 1}
+    assert outcomes(stage.submit(ADA, later("a", 6))) == {201: 6}
+
+    admitted = next(answer.record.key for answer in answers if answer.record)
+    assert stage.ask(stage.leader(), "cancel", admitted).code == 200
+    refused = [job for job, answer in zip(jobs, answers, strict=True) if answer.limit]
+    assert outcomes(stage.submit(eve, refused)) == {201: 1, "jobs": 24}
+
+
+def test_a_quota_of_data_counts_every_capture_until_its_job_is_delivered(tmp_path: Path) -> None:
+    stage, eve = Desks(tmp_path), Principal("eve", "analyst", Quota(capture_gb=3))
+    assert outcomes(stage.submit(eve, chains("e", 4, size_mb=1200))) == {201: 2, "capture_gb": 2}
+    [too_large] = stage.submit(eve, [chain("large", size_mb=3001)])
+    assert "Split the job" in too_large.reason
+    while not all(record.ended for record in stage.records()):
+        stage.run(60)
+    assert outcomes(stage.submit(eve, chains("f", 4, size_mb=1200))) == {201: 2, "capture_gb": 2}
+
+
+@pytest.mark.parametrize("after_s", [1, 4.5, 5, 9, 60])
+def test_a_quota_holds_when_the_leader_dies_in_a_burst(tmp_path: Path, after_s: float) -> None:
+    stage, eve = Desks(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
+    stage.send(eve, later("e", 20))
+    stage.run(after_s)
+    stage.strike("kill", stage.leader(), for_s=10_000)
+    stage.run(1)
+    while 503 in outcomes(stage.submit(eve, later("f", 20))):
+        stage.run(60)
+    stage.run(60)
+    assert sum(record.owner == "eve" for record in stage.records()) == 5
+
+
+def everywhere(seed: int, count: int) -> list[Json]:
+    return [submission.job for submission in make_workload(seed, count, hours=1, max_tiles=2)]
+
+
+def snapshots(count: int) -> list[Json]:
+    """Jobs that take much camera time at one place, and hardly anything else."""
+    captures = [(f"cap{i}", "capture") for i in range(10)]
+    join = ("join", "mosaic", *(name for name, _ in captures))
+    return [job(f"e{i}", *captures, join, size_mb=1, deadline_s=40_000) for i in range(count)]
+
+
+@pytest.mark.parametrize(
+    ("greedy", "modest", "short"),
+    [
+        (everywhere(1, 240), everywhere(2, 10), "processor time"),
+        (snapshots(90), chains("a", 10, size_mb=100), "camera time"),
+    ],
+    ids=["everywhere", "at one place"],
+)
+def test_a_greedy_analyst_leaves_room_for_a_modest_one(
+    tmp_path: Path, greedy: list[Json], modest: list[Json], short: str
+) -> None:
+    stage = Desks(tmp_path / "analyst", "dense")
+    answers = stage.submit(EVE, greedy)
+    reasons = [answer.reason for answer in answers if answer.limit == "fair_share"]
+    assert outcomes(answers)[201] >= 10 and short in reasons[0]
+    assert outcomes(stage.submit(ADA, modest)) == {201: 10}
+
+    # An operator has no limits, so the same flood is admitted until the fleet is full.
+    stage = Desks(tmp_path / "operator", "dense")
+    unlimited = outcomes(stage.submit(FOUNDER, greedy))
+    assert "fair_share" not in unlimited and unlimited[201] > 2 * outcomes(answers)[201]
+
+
+def test_an_analyst_who_has_had_her_share_of_one_place_can_order_another_place_or_time(
+    tmp_path: Path,
+) -> None:
+    stage = Desks(tmp_path, "dense")
+    assert "fair_share" in outcomes(stage.submit(EVE, snapshots(60)))
+    others = [chain("elsewhere", size_mb=1, lon=20), chain("later", size_mb=1, not_before_s=20_000)]
+    assert outcomes(stage.submit(EVE, others)) == {201: 2}
+
+
+def test_a_flood_waits_for_the_planners_behind_a_modest_analysts_job(tmp_path: Path) -> None:
+    stage = Desks(tmp_path)
+    flood = stage.send(EVE, chains("e", 260, deadline_s=1, priority="urgent"))
+    stage.run(1)
+    assert outcomes(stage.submit(ADA, [chain("modest")])) == {201: 1}
+    assert outcomes([future.result() for future in flood if future.done])[409] <= 4
+    assert outcomes(stage.hear(flood))["queue"] == 60
+
+
+def test_floods_of_dry_runs_leave_room_for_other_peoples(tmp_path: Path) -> None:
+    stage = Desks(tmp_path)
+    for who in (EVE, Principal("mallory", "analyst")):
+        stage.send(who, chains("e", 50), "quote")
+    stage.run(1)
+    asked = stage.send(ADA, [chain()], "quote") + stage.send(FOUNDER, [chain()], "quote")
+    assert [type(answer) for answer in stage.hear(asked)] == [Quote, Quote]

@@ -17,7 +17,7 @@ from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
 
 MAX_STEPS = 500
 MAX_SIZE_MB = 1e12
-_ONE_BYTE_MB = 1e-6
+_MIN_SIZE_MB = 1e-12
 MAX_DEADLINE_S = 366 * 86_400
 MAX_NOT_BEFORE_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 10_800.0
@@ -72,7 +72,7 @@ def fingerprint(job: Job) -> str:
 def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
     """Return the modelled size of every step's output. The downlink has none.
 
-    An output has at least one byte and a finite size, however long the chain of steps that shrinks or grows it.
+    Each is finite and above zero, however long the chain of steps that shrinks or grows it.
     """
     sizes_mb: dict[str, float] = {}
     for step in job.steps:
@@ -81,7 +81,7 @@ def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
             size_mb = (
                 step.size_mb if is_capture else _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio
             )
-            sizes_mb[step.id] = min(max(size_mb, _ONE_BYTE_MB), MAX_SIZE_MB)
+            sizes_mb[step.id] = min(max(size_mb, _MIN_SIZE_MB), MAX_SIZE_MB)
     return sizes_mb
 
 

@@ -20,6 +20,7 @@ import msgspec
 from benchmarks.alternatives import cgr, raw_down
 from benchmarks.alternatives.network import PATIENCE_S, Result, build_network
 from benchmarks.alternatives.placement import Placer
+from benchmarks.alternatives.planned import PlannedPlacer
 from benchmarks.alternatives.tasking import Request, Tasking
 from overfly.audit.events import Stored
 from overfly.audit.figures import percentiles
@@ -32,7 +33,7 @@ from overfly.model.job_format import parse_job
 from overfly.orbits.contacts import ContactPlan
 from overfly.traffic.workload import Submission, read_workload
 
-DESIGNS = ("cgr", "raw", "raw-refusing")
+DESIGNS = ("cgr", "cgr-planned", "raw", "raw-refusing")
 CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "overfly" / "alternatives"
 IN_TIME_S = 3 * 3600
 
@@ -53,9 +54,10 @@ def play(design: str, fleet: Fleet, requests: Sequence[Request]) -> Result:
     contacts = ContactPlan(fleet)
     end_s = max(request.start_s + max(request.job.deadline_s, PATIENCE_S) for request in requests)
     tasking = Tasking(fleet, contacts, end_s)
-    if design == "cgr":
+    if design in ("cgr", "cgr-planned"):
         net = build_network(fleet, contacts, end_s, cgr.HOP_TOLL_S)
-        return cgr.play(fleet, net, Placer(fleet, tasking, end_s), requests)
+        placer = Placer(fleet, tasking, end_s) if design == "cgr" else PlannedPlacer(fleet, contacts)
+        return cgr.play(fleet, net, placer.place, requests)
     net = build_network(fleet, contacts, end_s, raw_down.HOP_TOLL_S)
     return raw_down.play(fleet, net, tasking, requests, refuse=design == "raw-refusing")
 

@@ -20,7 +20,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from benchmarks.alternatives.network import PATIENCE_S, Network, Result, searcher
-from benchmarks.alternatives.placement import Placement, Placer
+from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
@@ -182,11 +182,13 @@ class _World:
         self._work(node)
 
 
-def play(fleet: Fleet, net: Network, placer: Placer, requests: Sequence[Request]) -> Result:
+def play(
+    fleet: Fleet, net: Network, place: Callable[[Request], Placement | None], requests: Sequence[Request]
+) -> Result:
     world = _World(fleet, net)
     runs: list[_Run | None] = []
     for request in requests:
-        placed = placer.place(request)
+        placed = place(request)
         runs.append(placed and _Run(request, placed, fleet))
         for step, captured_s in placed.captured_s.items() if placed else ():
             world.at(captured_s, world.capture, runs[-1], step)

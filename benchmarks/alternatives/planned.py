@@ -1,0 +1,37 @@
+"""Overfly's own placement, for contact graph routing to route between.
+
+Overfly's planner plans each job as it is submitted. The satellite of each step and the time of each capture
+are kept, and the planned routes are thrown away. So this design differs from Overfly in how data is routed and
+when steps run, and from plain contact graph routing only in its placement.
+"""
+
+import heapq
+
+from benchmarks.alternatives.placement import Placement
+from benchmarks.alternatives.tasking import Request
+from overfly.model.fleet import Fleet
+from overfly.model.plan import PlanRequest, Refusal
+from overfly.orbits.contacts import ContactPlan
+from overfly.planning.planner import Planner
+
+
+class PlannedPlacer:
+    def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
+        self._fleet, self._planner = fleet, Planner(fleet, contacts)
+        self._booked: list[tuple[float, bytes]] = []
+        """A heap of the bookings in the ledger, by when their job is delivered."""
+
+    def place(self, request: Request) -> Placement | None:
+        """None if Overfly would refuse the job. Requests must come in the order of their submission."""
+        job, ledger = request.job, self._planner.ledger
+        while self._booked and self._booked[0][0] < request.at_s:
+            ledger.unbook(heapq.heappop(self._booked)[1])
+        due_s = request.start_s + job.deadline_s
+        plan = self._planner.plan(PlanRequest(job, request.at_s, request.start_s, due_s))
+        if isinstance(plan, Refusal):
+            return None
+        ledger.book(plan.bookings)
+        heapq.heappush(self._booked, (plan.delivery_s, plan.bookings))
+        node = {task.output.step: self._fleet.index[task.node] for task in plan.tasks}
+        captured_s = {task.output.step: task.end_s for task in plan.tasks if task.target}
+        return Placement(node | {job.steps[-1].id: len(self._fleet.satellites)}, captured_s)

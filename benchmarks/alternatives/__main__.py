@@ -17,10 +17,9 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.alternatives import cgr, raw_down
+from benchmarks.alternatives import cgr, planned, raw_down
 from benchmarks.alternatives.network import PATIENCE_S, Result, build_network
 from benchmarks.alternatives.placement import Placer
-from benchmarks.alternatives.planned import PlannedPlacer
 from benchmarks.alternatives.tasking import Request, Tasking
 from overfly.audit.events import Stored
 from overfly.audit.figures import percentiles
@@ -54,10 +53,12 @@ def play(design: str, fleet: Fleet, requests: Sequence[Request]) -> Result:
     contacts = ContactPlan(fleet)
     end_s = max(request.start_s + max(request.job.deadline_s, PATIENCE_S) for request in requests)
     tasking = Tasking(fleet, contacts, end_s)
-    if design in ("cgr", "cgr-planned"):
+    if design == "cgr":
         net = build_network(fleet, contacts, end_s, cgr.HOP_TOLL_S)
-        placer = Placer(fleet, tasking, end_s) if design == "cgr" else PlannedPlacer(fleet, contacts)
-        return cgr.play(fleet, net, placer.place, requests)
+        return cgr.play(fleet, net, Placer(fleet, tasking, end_s).place, requests)
+    if design == "cgr-planned":
+        net = build_network(fleet, contacts, end_s, planned.HOP_TOLL_S)
+        return cgr.play(fleet, net, planned.PlannedPlacer(fleet, contacts).place, requests)
     net = build_network(fleet, contacts, end_s, raw_down.HOP_TOLL_S)
     return raw_down.play(fleet, net, tasking, requests, refuse=design == "raw-refusing")
 

@@ -14,6 +14,8 @@ from overfly.model.plan import PlanRequest, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 
+HOP_TOLL_S = 180
+
 
 class PlannedPlacer:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:

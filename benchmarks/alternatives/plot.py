@@ -12,8 +12,8 @@ LONGEST_MIN = 360
 DEADLINE_MIN = 180
 LINES = {
     "overfly": ("Overfly", "#0072b2", "-"),
-    "cgr": ("Contact graph routing", "#009e73", "-"),
-    "cgr-planned": ("The same, with Overfly's placement", "#009e73", "--"),
+    "cgr": ("Contact graph routing (CGR)", "#009e73", "-"),
+    "cgr-planned": ("CGR with Overfly's placement", "#009e73", "--"),
     "raw": ("Raw down, taking every job", "#d55e00", "-"),
     "raw-refusing": ("Raw down, refusing late jobs", "#d55e00", "--"),
 }

@@ -25,6 +25,7 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
+from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.job import Complaint, JobRecord, Quote
@@ -201,12 +202,12 @@ class Client:
     def product(self, key: str) -> bytes:
         """The product's bytes, checked against the checksum that ground control accepted."""
         with TemporaryDirectory() as folder:
-            return self._fetch(key, Path(folder, "product.tif")).read_bytes()
+            return self.fetch_product(key, Path(folder, "product.tif")).read_bytes()
 
     def download(self, key: str, to: Path) -> Files:
         """Into a folder, or to a .tif file with the other two beside it. One that was cut short is resumed."""
         files = files_for(key, to)
-        self._fetch(key, files.product)
+        self.fetch_product(key, files.product)
         files.quicklook.write_bytes(self._call("GET", f"{_path(key)}/quicklook").content)
         item = self._call("GET", f"{_path(key)}/stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
@@ -240,8 +241,15 @@ class Client:
         query = {"node": node} if from_s is None else {"node": node, "from_s": from_s}
         self._call("DELETE", f"/v1/outages?{urlencode(query, errors='replace')}")
 
-    def _fetch(self, key: str, path: Path) -> Path:
-        """Bytes gather in a file named after their checksum, which gets the name asked for only once they match."""
+    def snapshot(self) -> Snapshot:
+        """The job records at one moment. For operators' backups, like the next one."""
+        return _decoded(self._call("GET", "/v1/backup"), Snapshot)
+
+    def segment(self, number: int) -> list[SavedJob]:
+        return _decoded(self._call("GET", f"/v1/backup/segments/{number}"), list[SavedJob])
+
+    def fetch_product(self, key: str, path: Path) -> Path:
+        """Write just the product to a file, which gets its name only once it matches its checksum."""
         job = self.status(key)
         if job.delivery is None:
             raise NotFound(f"job {key!r} has no product: it is {job.status}")

@@ -11,7 +11,7 @@ import pytest
 from overfly.audit.check import check
 from overfly.audit.verdict import render
 from overfly.client import Client
-from overfly.model.errors import NoAnswer
+from overfly.model.errors import InputError, NoAnswer
 from overfly.runtime.cluster.kits import Kit
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_workload
@@ -43,7 +43,7 @@ def product(hosts: Hosts, key: str) -> bytes:
         return client.product(key)
 
 
-def test_a_replaced_site_never_founds_and_a_backup_restores_all(hosts: Hosts, tmp_path: Path) -> None:
+def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts, tmp_path: Path) -> None:
     hosts.start(*NAMES)
     first = deliver(hosts, "first")
 
@@ -77,6 +77,37 @@ def test_a_replaced_site_never_founds_and_a_backup_restores_all(hosts: Hosts, tm
     hosts.start(*NAMES)
     assert product(hosts, "first") == first
     assert deliver(hosts, "second")
+
+
+def test_a_backup_of_a_serving_cluster_restores_it_and_shuts_the_lost_one_out(
+    hosts: Hosts, tmp_path: Path
+) -> None:
+    hosts.start(*NAMES)
+    first, old_token = deliver(hosts, "first"), Kit.open(hosts.kits).token
+    with hosts.client() as client:
+        client.submit(JOB | {"key": "under way", "not_before_s": 30_000})
+    command("backup", tmp_path / "backup", "--data", hosts.kits)
+    hosts.await_serving()
+    hosts.stop(*NAMES, kill=True)
+
+    command("restore", tmp_path / "backup", "--kits", hosts.kits, "--data", tmp_path / "restored")
+    assert "move the folder aside" in command(*hosts.arguments("h0"), fails=True)
+    for name in NAMES:
+        hosts.erase(name)
+        shutil.move(tmp_path / "restored" / name, tmp_path / name)
+    hosts.start(*NAMES)
+    assert product(hosts, "first") == first
+    with hosts.client() as client:
+        assert client.status("under way").status == "failed"
+    with Client.from_folder(hosts.kits, token=old_token) as client, pytest.raises(InputError, match="token"):
+        client.status("first")
+    second = deliver(hosts, "second")
+
+    # It is a fleet like any other: a site that is replaced needs no backup, and a restart repeats no restore.
+    hosts.stop(*NAMES)
+    hosts.erase("h1")
+    hosts.start(*NAMES)
+    assert [product(hosts, "first"), product(hosts, "second")] == [first, second]
 
 
 def test_the_fleet_changes_between_jobs(hosts: Hosts, tmp_path: Path) -> None:

@@ -5,7 +5,19 @@ from typing import Annotated
 
 import typer
 
-from overfly.cli import cluster, contacts, demo, fleet, generate, insight, jobs, order, outages, tokens
+from overfly.cli import (
+    backups,
+    cluster,
+    contacts,
+    demo,
+    fleet,
+    generate,
+    insight,
+    jobs,
+    order,
+    outages,
+    tokens,
+)
 from overfly.cli.exits import EXIT_CODES_HELP, Command, plainly
 
 
@@ -50,6 +62,7 @@ _SPREADING = "Run a fleet on many hosts"
 _LOOKING = "Look into it"
 
 _add(app, demo.demo, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
+_add(app, backups.backup, backups.restore, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
 _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
 _add(app, insight.explain, insight.report, contacts.contacts, contacts.route, panel=_LOOKING)

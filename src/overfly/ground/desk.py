@@ -128,7 +128,8 @@ class Desk:
         if found is None or record is None or not who.may_see(record):
             return _withheld(key, record)
         if isinstance(found, Story):
-            return found
+            # A restore knows of some jobs only from the event logs.
+            return found if found.job.steps else Answer(409, record, f"it has no story: {record.reason}")
         # Reports are not written down as they come. Without the leader, the story is as of the latest plan.
         told = await self._ask_leader(lambda ticket: AskRuns(self._host.name, ticket, key), RUNS_WALL_S)
         runs = msgpack.decode(told.body, type=tuple[Run, ...]) if told.body else ()

@@ -20,7 +20,7 @@ from overfly.ground.network.roll import Roll
 from overfly.model.future import Future
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
-from overfly.model.ports import PARTS, PRODUCTS, Host, breathe
+from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, breathe
 
 SOUND_WALL_S = 60.0
 """A product that was read through this recently is taken to be intact. Whoever asks waits less than that takes."""
@@ -33,6 +33,10 @@ def output_of(key: str, delivery: Delivery) -> Output:
 def _count(delivery: Delivery) -> int:
     assert delivery.parts is not None
     return delivery.parts.count
+
+
+def put_part(disk: Disk, key: str, index: int, data: bytes) -> None:
+    disk.put(PARTS, f"{index}/{key}", google_crc32c.value(data).to_bytes(4), data)
 
 
 class BulkyVault:
@@ -112,7 +116,7 @@ class BulkyVault:
                 return self._has(key)
             source, data = fetched
             digest.update(data)
-            self._disk.put(PARTS, f"{index}/{key}", google_crc32c.value(data).to_bytes(4), data)
+            put_part(self._disk, key, index, data)
         if digest.hexdigest() != delivery.sha256:
             return False
         self._enter(key, delivery)

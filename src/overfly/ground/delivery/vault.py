@@ -4,19 +4,20 @@ A station never holds a product and pieces of it too. The record counts bytes, s
 """
 
 import hashlib
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
 from msgspec import msgpack
 
 from overfly.dtn.store import Store, log_span
-from overfly.ground.delivery.bulky_vault import BulkyVault, output_of
+from overfly.ground.delivery.bulky_vault import BulkyVault, output_of, put_part
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.notes import Fetch, Keep
 from overfly.ground.network.roll import Roll
 from overfly.model.fleet import Fleet
 from overfly.model.job import Delivery
-from overfly.model.ports import PRODUCTS, Host
+from overfly.model.ports import PRODUCTS, Disk, Host
 
 FETCH_WALL_S = 2.0
 
@@ -36,6 +37,23 @@ class Absence(NamedTuple):
 
 def _matches(data: bytes, delivery: Delivery) -> bool:
     return hashlib.sha256(data).hexdigest() == delivery.sha256
+
+
+def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], bytes]) -> bool:
+    """Put a product from a backup on a disk, given its file's `read`. False if it does not match its checksum."""
+    parts, data = delivery.parts, b""
+    if parts is None:
+        digest = hashlib.sha256(data := read(-1))
+    else:
+        digest = hashlib.sha256()
+        for index in range(parts.count):
+            part = read(parts.start_byte(index + 1) - parts.start_byte(index))
+            digest.update(part)
+            put_part(disk, key, index, part)
+    if digest.hexdigest() != delivery.sha256:
+        return False
+    disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+    return True
 
 
 class Vault:

@@ -5,6 +5,7 @@ This only steers messages. Nothing that must be right depends on it: writes are 
 
 import hashlib
 import math
+from collections.abc import Iterable, Sequence
 from itertools import takewhile
 
 from overfly.ground.network.first_try import FirstTries
@@ -83,16 +84,8 @@ class Roll:
         return {site: self._boot_s[site] for site in self._depots if self.hears(site)}
 
     def depots(self, job: str) -> list[str]:
-        """The depots that are up, in the job's own order. The first two should hold its product.
-
-        The first site is the last of the sites, since it usually leads, and each piece would hold it up for a sync.
-        """
-
-        def rank(site: str) -> tuple[bool, bool, bytes]:
-            lot = hashlib.blake2s(f"{site} {job}".encode()).digest()
-            return site not in self._sites, site == self._sites[0], lot
-
-        return sorted(self.roster(), key=rank)
+        """The depots that are up, in the job's own order. The first two should hold its product."""
+        return depots_in_order(job, self.roster(), self._sites)
 
     def sites_by_leisure(self) -> list[str]:
         """The control sites that are up, with the leader last."""
@@ -100,3 +93,13 @@ class Roll:
 
     def _is_recent(self, time_s: float) -> bool:
         return self._host.now() - time_s < SILENT_WALL_S * self._host.speed
+
+
+def depots_in_order(job: str, depots: Iterable[str], sites: Sequence[str]) -> list[str]:
+    """The first control site comes after the others: it usually leads, and each piece would hold it up for a sync."""
+
+    def rank(depot: str) -> tuple[bool, bool, bytes]:
+        lot = hashlib.blake2s(f"{depot} {job}".encode()).digest()
+        return depot not in sites, depot == sites[0], lot
+
+    return sorted(depots, key=rank)

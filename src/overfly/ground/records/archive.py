@@ -18,7 +18,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
-from overfly.model.ports import SiteHost
+from overfly.model.ports import Disk, SiteHost
 
 LEND_WALL_S = 2.0
 
@@ -36,7 +36,7 @@ class Filed(Struct, frozen=True, array_like=True):
     """One job in a segment."""
 
     revision: int
-    """Of the write that ended it."""
+    """The cursor of the write that ended it."""
     record: JobRecord
     story: bytes
 
@@ -85,7 +85,7 @@ class Archive:
                 continue
             fetching = self._fetching = Future()
             try:
-                self._shelve(await self._fetch(self.count + 1))
+                shelve(self._disk, await self._fetch(self.count + 1))
                 self.count += 1
             except Unavailable as error:
                 self._fetching = None
@@ -108,7 +108,7 @@ class Archive:
         segment = _opened(self.lend(number), number)
         if segment is None:
             segment = await self._fetch(number)
-            self._shelve(segment)
+            shelve(self._disk, segment)
         return segment
 
     def lend(self, number: int) -> bytes | None:
@@ -155,16 +155,17 @@ class Archive:
             raise Unavailable(f"no site that holds segment {number} of the archive can be reached")
         return segment
 
-    def _shelve(self, segment: Segment) -> None:
-        """One sync covers it all, so a crash or a rollback leaves a segment and its indexes, or neither."""
-        for filed in segment.jobs:
-            record = filed.record
-            self._disk.put(_BY_KEY, record.key, encode(_Card(segment.number, record)), b"")
-            for shelf in (_shelf_of(None), _shelf_of(record.owner)):
-                self._disk.put(shelf, place_of(record), encode(record), b"")
-        spine = _Spine(segment.jobs[-1].revision, tuple(filed.record.key for filed in segment.jobs))
-        self._disk.put(_SEGMENTS, _name(segment.number), encode(spine), segment.sealed())
-        self._disk.sync()
+
+def shelve(disk: Disk, segment: Segment) -> None:
+    """One sync covers it all, so a crash or a rollback leaves a segment and its indexes, or neither."""
+    for filed in segment.jobs:
+        record = filed.record
+        disk.put(_BY_KEY, record.key, encode(_Card(segment.number, record)), b"")
+        for shelf in (_shelf_of(None), _shelf_of(record.owner)):
+            disk.put(shelf, place_of(record), encode(record), b"")
+    spine = _Spine(segment.jobs[-1].revision, tuple(filed.record.key for filed in segment.jobs))
+    disk.put(_SEGMENTS, _name(segment.number), encode(spine), segment.sealed())
+    disk.sync()
 
 
 def record_in(label_of: Callable[[str, str], bytes | None], key: str) -> JobRecord | None:

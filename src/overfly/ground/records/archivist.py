@@ -23,6 +23,8 @@ Only one segment is in the records at a time. If too few sites can take it, seal
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.notes import Finding, Hold
 from overfly.ground.network.roll import Roll
@@ -33,7 +35,6 @@ from overfly.ground.records.schema import (
     LIVE,
     SEGMENT,
     STORY,
-    Head,
     decode_record,
     encode,
     head_of,
@@ -120,12 +121,15 @@ class Archivist:
         for entry, story, live in zip(entries, found[::2], found[1::2], strict=True):
             if story is None or live is not None or size > SEGMENT_BYTES:
                 break
-            jobs.append(Filed(entry.revision, decode_record(entry.value), story.value))
+            jobs.append(Filed(head_of(head).cursor(entry.revision), decode_record(entry.value), story.value))
             size += len(story.value)
         if not jobs:
             raise Unavailable("the oldest job is still being wound up, or another site has sealed it")
         segment = Segment(head_of(head).count + 1, tuple(jobs))
-        put = {HEAD: encode(Head(segment.number)), SEGMENT + str(segment.number): segment.sealed()}
+        put = {
+            HEAD: encode(replace(head_of(head), count=segment.number)),
+            SEGMENT + str(segment.number): segment.sealed(),
+        }
         delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, STORY)]
         revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)
         if revision is None:

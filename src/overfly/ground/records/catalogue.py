@@ -2,8 +2,8 @@
 
 - Before any answer the mirror reads all that has changed, in one linearizable call that began after the
   question was asked. So a list is as fresh as a status. When nobody asks, nothing is read.
-- A change's *cursor* is the revision of its write. Revisions rise over the whole store and are the same at every
-  site, so a watcher can go on at any of them, and never sees a job move backward.
+- A change's *cursor* follows from the revision of its write. Revisions rise over the whole store and are the same
+  at every site, so a watcher can go on at any of them, and never sees a job move backward.
 - No answer looks at more than a bounded number of jobs, since it shares a loop with ground control.
 """
 
@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of
+from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, Head, decode_record, head_of
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.job import UNDER_WAY, JobRecord
@@ -31,7 +31,8 @@ class Catalogue:
         """Of each job in the records, in the order of their cursors."""
         self._places: list[tuple[str, str]] = []
         """Their places and keys, in order."""
-        self._cursor = 0
+        self._head = Head()
+        self._revision = self._cursor = 0
         self._segments = 0
         """How many the archive had at that cursor."""
         self._reading = False
@@ -85,14 +86,14 @@ class Catalogue:
         while (refreshed := self._next) is not None:
             self._next = None
             try:
-                entries = await self._records.changed(JOBS_AND_HEAD, self._cursor)
+                entries = await self._records.changed(JOBS_AND_HEAD, self._revision)
                 head = next((entry for entry in entries if entry.key == HEAD), None)
-                segments = head_of(head).count if head else self._segments
-                await self._archive.catch_up(segments)
+                self._head = head_of(head) if head else self._head
+                await self._archive.catch_up(self._head.count)
             except Unavailable as error:
                 refreshed.fail(error)
             else:
-                self._forget_archived(segments)
+                self._forget_archived(self._head.count)
                 self._take(entries)
                 refreshed.resolve(None)
         self._reading = False
@@ -106,9 +107,9 @@ class Catalogue:
 
     def _take(self, entries: list[Entry]) -> None:
         for entry in sorted(entries, key=lambda entry: entry.revision):
-            self._cursor = entry.revision
+            self._revision, self._cursor = entry.revision, self._head.cursor(entry.revision)
             if entry.key != HEAD:
                 record = decode_record(entry.value)
                 if self._latest.pop(record.key, None) is None:
                     insort(self._places, (place_of(record), record.key))
-                self._latest[record.key] = Change(entry.revision, record)
+                self._latest[record.key] = Change(self._cursor, record)

@@ -59,6 +59,11 @@ class Live(Struct, frozen=True):
 
 class Head(Struct, frozen=True):
     count: int = 0
+    cursor_base: int = 0
+    """Revisions start again in a restored fleet. This keeps its cursors above those of the fleet that was lost."""
+
+    def cursor(self, revision: int) -> int:
+        return self.cursor_base + revision
 
 
 class Deposed(Exception):

@@ -12,6 +12,7 @@ import msgspec
 from fastapi import FastAPI
 from fastapi_offline import FastAPIOffline
 
+from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.job import Complaint, Job, JobRecord, Quote
 from overfly.model.listing import Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
@@ -37,7 +38,7 @@ _CALLS = {
     "get /v1/jobs": _Call(Page, (200, 403, 422)),
     "get /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404)),
     "delete /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404, 409)),
-    "get /v1/jobs/{key}/story": _Call(Story, (200, 403, 404)),
+    "get /v1/jobs/{key}/story": _Call(Story, (200, 403, 404, 409)),
     "get /v1/jobs/{key}/product": _Call("image/tiff", (*_ABOUT_A_PRODUCT, 206, 416)),
     "get /v1/jobs/{key}/stac": _Call("application/geo+json", _ABOUT_A_PRODUCT),
     "get /v1/jobs/{key}/quicklook": _Call("image/png", _ABOUT_A_PRODUCT),
@@ -49,6 +50,8 @@ _CALLS = {
     "get /v1/outages": _Call(PlannedOutages, (200, 403)),
     "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
     "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),
+    "get /v1/backup": _Call(Snapshot, (200, 403)),
+    "get /v1/backup/segments/{number}": _Call(list[SavedJob], (200, 403, 404, 422)),
     "get /v1/fleet": _Call("application/json", (200,)),
     "get /v1/fleet/clock": _Call(dict[str, float], (200,)),
     "get /v1/fleet/overview": _Call(Overview, (200, 403)),

@@ -39,6 +39,8 @@ class Cluster(Struct, frozen=True):
     starts: datetime
     """When mission time is 0."""
     hosts: tuple[Host, ...]
+    restored: datetime | None = None
+    """When `overfly restore` last made it anew. A host does not start on a folder that was in use before that."""
 
     def mission_s(self, unix_s: float) -> float:
         """Below 0 before the start."""
@@ -68,12 +70,10 @@ def read_cluster(path: Path) -> Cluster:
         ) from None
     except ValueError as error:
         raise InputError(f"{path}: not TOML ({error}); mend that line") from None
-    fields.allow(("speed", "starts", "host"))
-    starts = fields.raw("starts")
-    if not isinstance(starts, datetime) or starts.tzinfo is None:
-        raise fields.wrong("starts", "a time with its zone, such as 2027-01-04T12:00:00Z")
+    fields.allow(("speed", "starts", "restored", "host"))
+    starts, restored = _time(fields, "starts"), _time(fields, "restored") if fields.has("restored") else None
     tables = fields.tables("host", Host.__struct_fields__, _MOST_HOSTS)
-    return Cluster(fields.positive("speed"), starts, tuple(map(_host, tables)))
+    return Cluster(fields.positive("speed"), starts, tuple(map(_host, tables)), restored)
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -82,6 +82,8 @@ def cluster_text(cluster: Cluster) -> str:
         f"speed = {cluster.speed!r}",
         f"starts = {cluster.starts.isoformat()}",
     ]
+    if cluster.restored is not None:
+        lines.append(f"restored = {cluster.restored.isoformat()}")
     for host in cluster.hosts:
         lines += ["", "[[host]]", f"name = {json.dumps(host.name)}", f"address = {json.dumps(host.address)}"]
         lines += [f"first_port = {host.first_port}", "nodes = ["]
@@ -106,6 +108,13 @@ def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
         for port in ports.values():
             if port > _LAST_PORT or taken.setdefault((layout.hosts[node], port), node) != node:
                 raise InputError(f"{place}: {node} cannot have port {port}; change its host's `first_port`")
+
+
+def _time(fields: Fields, name: str) -> datetime:
+    time = fields.raw(name)
+    if not isinstance(time, datetime) or time.tzinfo is None:
+        raise fields.wrong(name, "a time with its zone, such as 2027-01-04T12:00:00Z")
+    return time
 
 
 def _host(fields: Fields) -> Host:

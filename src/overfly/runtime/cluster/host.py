@@ -13,6 +13,7 @@ import contextlib
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
@@ -62,6 +63,8 @@ class Status(Struct, frozen=True):
     busy: list[str]
     """The nodes that still have something of a job, satellites that are down aside."""
     crashes: int
+    restored: datetime | None = None
+    """As in the cluster file."""
 
 
 def host(kit_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -72,8 +75,7 @@ def host(kit_folder: Path, data: Path, options: HostOptions, on_ready: Callable[
         raise InputError(f"--node: {node!r} is not on {own.name}; {suggestion(node, own.nodes)}")
     names = [node for node in kit.fleet.names if node in (options.nodes or own.nodes)]
     faults = read_faults(options.faults_path, kit.fleet)
-    record = data / RECORD
-    folders = Folders(data / "disks", record / "events", record / "logs", record, options.sync_events)
+    folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
         claim(data, held)
         start_s = max(_left_at_s(data / STATUS, kit), kit.cluster.mission_s(time.time()))
@@ -82,6 +84,11 @@ def host(kit_folder: Path, data: Path, options: HostOptions, on_ready: Callable[
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         duties = _Duties(kit, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(duties.run(injector, options.keep_mb, on_ready))
+
+
+def host_folders(data: Path, *, sync_events: bool = False) -> Folders:
+    record = data / RECORD
+    return Folders(data / "disks", record / "events", record / "logs", record, sync_events)
 
 
 async def follow_wall_clock(clock: MissionClock, cluster: Cluster) -> None:
@@ -106,6 +113,11 @@ def _left_at_s(path: Path, kit: Kit) -> float:
         status = msgspec.json.decode(path.read_bytes(), type=Status)
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: is damaged ({error}); delete it") from None
+    if status.restored != kit.cluster.restored:
+        raise InputError(
+            f"{path.parent}: this folder and the kit are from different sides of a restore, and its nodes may hold "
+            "data of jobs that the fleet has forgotten; use the newest kit, and move the folder aside"
+        )
     if status.fleet_sha256 != fleet_digest(kit.fleet) and set(status.busy) & set(kit.fleet.sites):
         raise InputError(
             f"{kit.folder}: the fleet has changed, but jobs were under way when this host stopped; "
@@ -147,7 +159,8 @@ class _Duties:
         counted = [name for name in names if name not in down or name in self._kit.fleet.sites]
         busy = [name for name in counted if vitals[name, Vital.JOBS]]
         now_s = supervisor.clock.now()
-        return Status(now_s, self._fleet_sha256, len(names), down, serving, busy, supervisor.crashes)
+        crashes, restored = supervisor.crashes, self._kit.cluster.restored
+        return Status(now_s, self._fleet_sha256, len(names), down, serving, busy, crashes, restored)
 
     async def _log_usage(self) -> None:
         """Each line has the processor time since the one before, so they add up across restarts."""

@@ -11,6 +11,7 @@ other, and a retired node's key opens nothing.
 
 import shutil
 import tempfile
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Self
 
@@ -84,6 +85,12 @@ def update(folder: Path, fleet_path: Path | None) -> Kit:
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts))
     return _issue(folder, fleet_path, cluster, Kit(folder, cluster, old).token)
+
+
+def renew_for_restore(folder: Path) -> Kit:
+    """Issue all kits again, with new keys and a new token, so that nothing of the lost fleet can take part."""
+    cluster = replace(Kit.open(folder).cluster, restored=datetime.now(UTC))
+    return _issue(folder, folder / FLEET, cluster, new_token())
 
 
 def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Kit:

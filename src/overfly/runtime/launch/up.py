@@ -22,8 +22,9 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.host.janitor import tidy_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
-from overfly.runtime.layout import Deployment, Folders, Layout
+from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
 from overfly.runtime.node.disk import write_durably
+from overfly.runtime.security.tokens import new_token
 from overfly.runtime.vitals import Vital, Vitals
 
 _STATE = "state.json"
@@ -46,7 +47,7 @@ def up(
     """Until SIGINT or SIGTERM."""
     fleet = load_fleet(fleet_path)
     data = data.absolute()
-    folders = Folders(data / "disks", data / "events", data / "logs", data)
+    folders = _folders(data)
     with ExitStack() as held:
         claim(data, held)
         state = _earlier_state(data, fleet, fleet_path)
@@ -62,6 +63,22 @@ def up(
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         until_signalled(_stay_up(supervisor, data, speed, on_ready, founding=state is None))
+
+
+def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
+    """Make an empty folder that of a fleet that stopped at this mission time, with a new token and no disks yet."""
+    fleet = load_fleet(fleet_path)
+    copy_fleet(fleet_path, data)
+    with ExitStack() as held:
+        state = _State(fleet_digest(fleet), lay_out_locally(fleet, held), new_token())
+    write_durably(data / _RESUME, repr(from_s).encode())
+    write_durably(data / _STATE, msgspec.json.encode(state))
+    _folders(data).work.mkdir()
+    return _folders(data)
+
+
+def _folders(data: Path) -> Folders:
+    return Folders(data / "disks", data / "events", data / "logs", data)
 
 
 async def _stay_up(

@@ -13,12 +13,15 @@ from typing import Any
 import uvloop
 
 from overfly.ground.control.booking import BACKLOG_S, workers_wanted
+from overfly.ground.records.restored import commit_initial_records
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
+from overfly.model.future import spawn
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.runtime.api import answer_relayed, make_api
+from overfly.runtime.api.backups import backup_routes
 from overfly.runtime.api.operators import operator_routes
 from overfly.runtime.bridge import awaited
 from overfly.runtime.clock import hold_sigcont
@@ -111,17 +114,24 @@ class NodeProcess:
         metrics = Metrics(core)
         host.listeners.append(metrics.note)
         await self._start(host, core)
-        tokens = Tokens(host.records, self._deployment.token)
-        api = make_api(core.desk, tokens, *operator_routes(core, self._contacts, metrics))
-        self._api = await answer_relayed(api, relay, host.crash)
         borrower = Borrower(pool, host.network.hotline, core.roll.hears, host.log)
         short = workers_wanted(self._fleet) - self._deployment.planner_workers
         await asyncio.gather(
             self._beat(host, core),
+            self._open_api(host, core, metrics, relay),
             self._watch_backlog(core),
             metrics.watch_lag(),
             borrower.run(lenders(self._deployment, self._name), short),
         )
+
+    async def _open_api(
+        self, host: SiteProcessHost, core: SiteCore, metrics: Metrics, relay: socket.socket
+    ) -> None:
+        await awaited(spawn(commit_initial_records(host)))
+        tokens = Tokens(host.records, self._deployment.token)
+        routes = operator_routes(core, self._contacts, metrics)
+        api = make_api(core.desk, tokens, backup_routes(core, tokens), *routes)
+        self._api = await answer_relayed(api, relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         await self._start(host, core)

@@ -13,10 +13,11 @@ import math
 import re
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from msgspec import msgpack
 
+from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
 from overfly.model.principal import FOUNDER, Principal, QuotaChange
@@ -32,6 +33,11 @@ _decode = msgpack.Decoder(_Table).decode
 
 def new_token() -> str:
     return secrets.token_hex(24)
+
+
+def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
+    """The records with which a restored fleet knows these tokens."""
+    return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
 class Tokens:
@@ -57,6 +63,11 @@ class Tokens:
     async def holders(self) -> list[Principal]:
         await self._read()
         return sorted(self._table.values(), key=lambda holder: holder.name)
+
+    async def hashes(self) -> tuple[TokenHash, ...]:
+        """For a backup."""
+        await self._read()
+        return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
 
     async def add(self, holder: Principal) -> str:
         """The new token, which cannot be had again."""

@@ -1,0 +1,63 @@
+"""What the lost fleet's event logs, if any survived, say happened after the backup."""
+
+import math
+import zlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from overfly.model.errors import InputError
+
+_GZIP_MAGIC = b"\x1f\x8b"
+_GZIP_STREAM = 16 + zlib.MAX_WBITS
+
+
+class JobEvent(Struct, frozen=True):
+    t: float
+    event: str
+    job: str
+    priority: str = "routine"
+    owner: str = ""
+    sha256: str = ""
+
+
+class Aftermath(Struct):
+    admitted: dict[str, JobEvent] = {}
+    """By key: the `admitted` event, or failing that another that shows the key to be in use."""
+    delivered: dict[str, str] = {}
+    """By key: the product's checksum."""
+    last_s: float = -math.inf
+
+
+def read_aftermath(folders: Sequence[Path]) -> Aftermath:
+    """Read every event log under these folders. Lines that are damaged or cut off are skipped."""
+    found = Aftermath()
+    for folder in folders:
+        logs = [path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name == "events"]
+        if not logs:
+            raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
+        for event in (event for log in logs for event in _job_events(log)):
+            found.last_s = max(found.last_s, event.t)
+            if event.event == "admitted" or event.job not in found.admitted:
+                found.admitted[event.job] = event
+            if event.event == "delivered":
+                found.delivered[event.job] = event.sha256
+    return found
+
+
+def _job_events(log: Path) -> Iterator[JobEvent]:
+    data = log.read_bytes()
+    try:
+        text = zlib.decompressobj(_GZIP_STREAM).decompress(data) if data.startswith(_GZIP_MAGIC) else data
+    except zlib.error as error:
+        raise InputError(f"{log}: is damaged ({error}); move it out of the folder") from None
+    for line in text.splitlines():
+        if b'"admitted"' in line or b'"booked"' in line or b'"delivered"' in line:
+            try:
+                event = msgspec.json.decode(line, type=JobEvent)
+            except (msgspec.DecodeError, UnicodeDecodeError):
+                continue
+            if event.event in ("admitted", "booked", "delivered"):
+                yield event

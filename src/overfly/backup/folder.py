@@ -1,0 +1,191 @@
+"""A backup on disk: how it is written, and how it is verified and read.
+
+    manifest.json              when and of which fleet it was taken, and the SHA-256 of every other file
+    manifest.sha256            the manifest's own checksum, as `sha256sum` writes it
+    archive/NUMBER.jsonl.gz    one segment of the archive, a job to a line
+    jobs.jsonl.gz              the jobs that were not archived yet
+    outages.json, tokens.json  the planned outages, and the hash and holder of each token
+    products/SHA256.tif        the product of every delivered job
+
+It holds the API's own JSON, and nothing of how etcd or SQLite store it. Only its owner can read it.
+"""
+
+import gzip
+import hashlib
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from datetime import datetime
+from itertools import chain
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from msgspec import Struct
+
+from overfly.model.backup import SavedJob, TokenHash
+from overfly.model.errors import InputError, OverflyError
+from overfly.model.job import Delivery
+from overfly.model.outage import PlannedOutage
+from overfly.runtime.node.disk import sync_folder, write_durably
+
+FORMAT = 1
+MANIFEST = "manifest.json"
+MANIFEST_CHECKSUM = "manifest.sha256"
+JOBS = "jobs.jsonl.gz"
+OUTAGES = "outages.json"
+TOKENS = "tokens.json"
+ARCHIVE = "archive"
+PRODUCTS = "products"
+MOST_NAMED = 20
+
+
+class DamagedBackup(OverflyError):
+    def __init__(self, folder: Path, faults: list[str]) -> None:
+        more = [f"and {len(faults) - MOST_NAMED} more"] if len(faults) > MOST_NAMED else []
+        super().__init__(
+            f"{folder}: this backup is damaged or incomplete: {'; '.join(faults[:MOST_NAMED] + more)}. "
+            "Copy those files again, or use another backup."
+        )
+
+
+class Manifest(Struct, frozen=True):
+    format: int
+    fleet: str
+    epoch: datetime
+    taken: datetime
+    mission_s: float
+    """The moment that the backup shows."""
+    segments: int
+    statuses: dict[str, int]
+    """How many jobs have each."""
+    without_product: tuple[str, ...]
+    """The delivered jobs whose product was left out at the operator's request."""
+    files: dict[str, str]
+
+
+def segment_name(number: int) -> str:
+    return f"{ARCHIVE}/{number:08d}.jsonl.gz"
+
+
+def product_name(delivery: Delivery) -> str:
+    return f"{PRODUCTS}/{delivery.sha256}.tif"
+
+
+def encode_jobs(jobs: Iterable[SavedJob]) -> bytes:
+    return gzip.compress(msgspec.json.Encoder().encode_lines(list(jobs)), compresslevel=5, mtime=0)
+
+
+def sha256_of(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def write_manifest(folder: Path, manifest: Manifest) -> None:
+    text = msgspec.json.format(msgspec.json.encode(manifest)) + b"\n"
+    write_durably(folder / MANIFEST, text)
+    write_durably(folder / MANIFEST_CHECKSUM, _checksum_line(text))
+
+
+@contextmanager
+def new_private_folder(folder: Path) -> Iterator[Path]:
+    """Give a draft folder that only this user can enter. It takes the folder's name only if the block succeeds."""
+    folder = folder.resolve()
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise InputError(f"{folder}: is not empty, and nothing is ever overwritten; name a new folder")
+    if os.path.ismount(folder):
+        raise InputError(f"{folder}: is a mount point; name a new folder inside it")
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    draft = Path(tempfile.mkdtemp(prefix=f"{folder.name}.unfinished-", dir=folder.parent))
+    try:
+        yield draft
+        for inner, _, _ in os.walk(draft):
+            sync_folder(Path(inner))
+        draft.rename(folder)
+        sync_folder(folder.parent)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
+
+
+class Backup(Struct, frozen=True):
+    folder: Path
+    manifest: Manifest
+
+    @classmethod
+    def verified(cls, folder: Path) -> Self:
+        """Read every byte of the backup. Raises `DamagedBackup`, naming the files, unless it is whole."""
+        backup = cls(folder, _read_manifest(folder))
+        faults = [fault for name in backup.manifest.files if (fault := backup._fault_in(name))]
+        if faults := faults or list(backup._missing_products()):
+            raise DamagedBackup(folder, faults)
+        return backup
+
+    def segments(self) -> Iterator[list[SavedJob]]:
+        return (self._jobs_in(segment_name(number)) for number in range(1, self.manifest.segments + 1))
+
+    def recent_jobs(self) -> list[SavedJob]:
+        """Those that were not archived yet, in the order of their cursors."""
+        return self._jobs_in(JOBS)
+
+    def outages(self) -> list[PlannedOutage]:
+        return msgspec.json.decode(self._read(OUTAGES), type=list[PlannedOutage])
+
+    def tokens(self) -> list[TokenHash]:
+        return msgspec.json.decode(self._read(TOKENS), type=list[TokenHash])
+
+    def product(self, delivery: Delivery) -> Path | None:
+        name = product_name(delivery)
+        return self.folder / name if name in self.manifest.files else None
+
+    def _read(self, name: str) -> bytes:
+        data = (self.folder / name).read_bytes() if name in self.manifest.files else b""
+        if hashlib.sha256(data).hexdigest() != self.manifest.files.get(name):
+            raise DamagedBackup(self.folder, [f"{name} does not match the manifest"])
+        return data
+
+    def _jobs_in(self, name: str) -> list[SavedJob]:
+        return msgspec.json.Decoder(SavedJob).decode_lines(gzip.decompress(self._read(name)))
+
+    def _fault_in(self, name: str) -> str | None:
+        try:
+            is_intact = sha256_of(self.folder / name) == self.manifest.files[name]
+        except OSError as error:
+            return _unreadable(name, error)
+        return None if is_intact else f"{name} does not match its checksum"
+
+    def _missing_products(self) -> Iterator[str]:
+        for jobs in chain([self.recent_jobs()], self.segments()):
+            for record in (job.story.record for job in jobs):
+                if record.delivery is not None and record.key not in self.manifest.without_product:
+                    name = product_name(record.delivery)
+                    if self.manifest.files.get(name) != record.delivery.sha256:
+                        yield f"{name}, the product of {record.key!r}, is not in the manifest"
+
+
+class _Versioned(Struct):
+    format: int
+
+
+def _read_manifest(folder: Path) -> Manifest:
+    if not folder.is_dir():
+        raise InputError(f"{folder}: is not a folder; name one that `overfly backup` wrote")
+    try:
+        text, checksum = (folder / MANIFEST).read_bytes(), (folder / MANIFEST_CHECKSUM).read_bytes()
+    except OSError as error:
+        raise DamagedBackup(folder, [_unreadable(Path(error.filename).name, error)]) from None
+    if checksum != _checksum_line(text):
+        raise DamagedBackup(folder, [f"{MANIFEST} and {MANIFEST_CHECKSUM} do not match"])
+    if (found := msgspec.json.decode(text, type=_Versioned).format) != FORMAT:
+        raise InputError(f"{folder}: has format {found}; use the version of Overfly that wrote it")
+    return msgspec.json.decode(text, type=Manifest)
+
+
+def _checksum_line(manifest: bytes) -> bytes:
+    return f"{hashlib.sha256(manifest).hexdigest()}  {MANIFEST}\n".encode()
+
+
+def _unreadable(name: str, error: OSError) -> str:
+    is_missing = isinstance(error, FileNotFoundError)
+    return f"{name} is missing" if is_missing else f"{name} cannot be read ({error.strerror})"

@@ -1,0 +1,220 @@
+"""Makes a new fleet's folders from a backup.
+
+Nobody knows what the lost fleet did after the backup, so a restore assumes the worst:
+
+- **Any job that was under way may have been delivered and fetched.** Running it again would give other bytes, so
+  it is marked as failed, and its key stays taken. So is every later job that the surviving event logs name.
+- **Any token may have been revoked.** None is restored unless the operator names it, and the founding token is new.
+  This also keeps a client from submitting a forgotten key again before the operator has told it what happened.
+- **Any node may hold orders or data of jobs that the backup does not know.** Every node starts on an empty disk,
+  with new keys.
+- **Any cursor may have been handed out.** New cursors start from the wall clock in microseconds, which is above
+  them all, since no fleet makes a million writes a second. Terms start again, but no node remembers an old one.
+
+So every restored job has ended, and all of them go straight into the archive.
+"""
+
+import time
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import chain, groupby
+from pathlib import Path
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from overfly.backup.aftermath import Aftermath, JobEvent
+from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, product_name
+from overfly.ground.control.outages import key_of
+from overfly.ground.delivery.vault import put_product
+from overfly.ground.network.roll import depots_in_order
+from overfly.ground.records.archive import Filed, Segment, shelve
+from overfly.ground.records.archivist import SEGMENT_JOBS
+from overfly.ground.records.restored import leave_initial_records
+from overfly.ground.records.schema import HEAD, Head, encode, pack
+from overfly.model.backup import SavedJob, TokenHash
+from overfly.model.endpoints import ENDPOINTS
+from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import load_fleet
+from overfly.model.job import Job, JobRecord
+from overfly.model.ports import Disk
+from overfly.model.story import Story
+from overfly.runtime.cluster import kits
+from overfly.runtime.cluster.host import host_folders
+from overfly.runtime.launch.up import prepare_restored
+from overfly.runtime.node.disk import SqliteDisk
+from overfly.runtime.security.tokens import initial_records
+
+
+class Restored(Struct, frozen=True):
+    """What a restore did."""
+
+    mission_s: float
+    """The restored fleet's clock starts here or later."""
+    products: int
+    under_way: tuple[str, ...]
+    """Jobs that were under way in the backup. They are now failed."""
+    admitted_later: tuple[str, ...]
+    """Jobs that only the event logs knew of. They are now failed."""
+    tokens_kept: tuple[str, ...]
+    tokens_dropped: tuple[str, ...]
+    hosts: tuple[str, ...] = ()
+    """In a cluster, those that have a folder to be copied to them."""
+
+
+def restore_fleet(
+    backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], aftermath: Aftermath
+) -> Restored:
+    """Write a folder for `overfly up`."""
+    fleet = load_fleet(fleet_path)
+    _check_fleet(backup, fleet, fleet_path)
+    now_s = max(backup.manifest.mission_s, aftermath.last_s)
+    with new_private_folder(data) as draft:
+        folders = prepare_restored(fleet_path, draft, now_s)
+        sites = {site: folders.node(site) for site in fleet.sites}
+        return _fill(backup, fleet, sites, now_s, keep_tokens, aftermath)
+
+
+def restore_cluster(
+    backup: Backup, kits_folder: Path, data: Path, keep_tokens: Collection[str], aftermath: Aftermath
+) -> Restored:
+    """Write a folder under `data` for each host of a control site, and issue all kits again."""
+    kit = kits.Kit.open(kits_folder)
+    if not (kits_folder / ENDPOINTS).exists():
+        raise InputError(
+            f"--kits: {kits_folder} is a host's kit; name the folder that `overfly cluster init` wrote"
+        )
+    _check_fleet(backup, kit.fleet, kits_folder)
+    now_s = kit.cluster.mission_s(time.time())
+    if now_s < backup.manifest.mission_s:
+        raise InputError(
+            f"{kits_folder / kits.CLUSTER}: mission time would go back from {backup.manifest.mission_s:.0f} s to "
+            f"{now_s:.0f} s; check this machine's clock, and give `speed` and `starts` their earlier values"
+        )
+    hosts = {node: host.name for host in kit.cluster.hosts for node in host.nodes if node in kit.fleet.sites}
+    with new_private_folder(data) as draft:
+        sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
+        restored = _fill(backup, kit.fleet, sites, now_s, keep_tokens, aftermath)
+        kits.renew_for_restore(kits_folder)
+    return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
+
+
+def _check_fleet(backup: Backup, fleet: Fleet, place: Path) -> None:
+    """Satellites and stations may differ, since no plan is restored. Every time in the backup needs the epoch."""
+    manifest = backup.manifest
+    if fleet.epoch != manifest.epoch:
+        raise InputError(
+            f"{place}: has the epoch {fleet.epoch.isoformat()}, but the backup is of {manifest.fleet!r} with the "
+            f"epoch {manifest.epoch.isoformat()}; give that fleet"
+        )
+
+
+def _fill(
+    backup: Backup,
+    fleet: Fleet,
+    folders: Mapping[str, Path],
+    now_s: float,
+    keep_tokens: Collection[str],
+    aftermath: Aftermath,
+) -> Restored:
+    """Give every control site the archive, the initial records, and its share of the products."""
+    kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
+    recent = backup.recent_jobs()
+    under_way = [job.story for job in recent if not job.story.record.ended]
+    unknown = dict(aftermath.admitted)
+    sites = _Sites(backup, fleet, {site: SqliteDisk(folder) for site, folder in folders.items()})
+    for jobs in chain(backup.segments(), _in_segments([job for job in recent if job.story.record.ended])):
+        sites.archive(jobs)
+        for job in jobs:
+            unknown.pop(job.story.record.key, None)
+    for story in under_way:
+        unknown.pop(story.record.key, None)
+
+    given_up = [*under_way, *map(_story_from_log, unknown.values())]
+    first_cursor = max(time.time_ns() // 1000, sites.last_cursor + 1)
+    failed = [SavedJob(first_cursor + i, _fail(story, now_s, aftermath)) for i, story in enumerate(given_up)]
+    for jobs in _in_segments(failed):
+        sites.archive(jobs)
+
+    head = Head(sites.segments, cursor_base=first_cursor + len(failed))
+    outages = {key_of(outage): msgpack.encode(outage) for outage in backup.outages()}
+    sites.finish({HEAD: encode(head), **outages, **initial_records(kept)})
+    return Restored(
+        now_s,
+        sites.products,
+        tuple(story.record.key for story in under_way),
+        tuple(unknown),
+        tuple(token.holder.name for token in kept),
+        tuple(token.holder.name for token in dropped),
+    )
+
+
+def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list[TokenHash], list[TokenHash]]:
+    names = [token.holder.name for token in tokens]
+    for name in keep:
+        if name not in names:
+            hint = suggestion(name, names) if names else "it has no tokens at all"
+            raise InputError(f"--keep-token: the backup has no token of {name!r}; {hint}")
+    return [t for t in tokens if t.holder.name in keep], [t for t in tokens if t.holder.name not in keep]
+
+
+def _story_from_log(event: JobEvent) -> Story:
+    """The log does not have the job's steps. No submission has an empty fingerprint, so the key stays taken."""
+    at_s = event.t
+    record = JobRecord(
+        event.job, "accepted", "", event.priority, at_s, at_s, at_s, owner=event.owner, submitted_s=at_s
+    )
+    return Story(record, Job(event.job, ()), (), (), ())
+
+
+def _fail(story: Story, now_s: float, aftermath: Aftermath) -> Story:
+    sha256 = aftermath.delivered.get(story.record.key)
+    since = f"It was delivered later, with SHA-256 {sha256}" if sha256 else "It may have been delivered later"
+    reason = (
+        f"the fleet was restored from a backup that was taken before this job ended. {since}, and a product that "
+        "you fetched then is still good. It will not run again; submit it under a new key"
+    )
+    return replace(story, record=replace(story.record, status="failed", reason=reason, ended_s=now_s))
+
+
+def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
+    """Jobs with one cursor stay together, since the stream of changes moves on a segment at a time."""
+    segment: list[SavedJob] = []
+    for _, together in groupby(jobs, lambda job: job.cursor):
+        segment += together
+        if len(segment) >= SEGMENT_JOBS:
+            yield segment
+            segment = []
+    if segment:
+        yield segment
+
+
+class _Sites:
+    """The control sites' new disks."""
+
+    def __init__(self, backup: Backup, fleet: Fleet, disks: Mapping[str, Disk]) -> None:
+        self._backup, self._fleet, self._disks = backup, fleet, disks
+        self.segments = self.products = self.last_cursor = 0
+
+    def archive(self, jobs: list[SavedJob]) -> None:
+        for job in jobs:
+            self._put_product(job.story.record)
+        self.segments, self.last_cursor = self.segments + 1, jobs[-1].cursor
+        filed = tuple(Filed(job.cursor, job.story.record, pack(job.story)) for job in jobs)
+        for disk in self._disks.values():
+            shelve(disk, Segment(self.segments, filed))
+
+    def finish(self, records: Mapping[str, bytes]) -> None:
+        for disk in self._disks.values():
+            leave_initial_records(disk, records)
+
+    def _put_product(self, record: JobRecord) -> None:
+        if record.delivery is None or (path := self._backup.product(record.delivery)) is None:
+            return
+        for site in depots_in_order(record.key, self._fleet.sites, self._fleet.sites)[:2]:
+            with path.open("rb") as file:
+                if not put_product(self._disks[site], record.key, record.delivery, file.read):
+                    name = product_name(record.delivery)
+                    raise DamagedBackup(self._backup.folder, [f"{name} changed while it was being restored"])
+        self.products += 1

@@ -1,0 +1,135 @@
+"""Takes a backup of a running fleet, through the operator's API.
+
+A backup shows one moment: that of a snapshot, which is one linearizable read of the job records. All else that
+it needs is named by the snapshot and never changes, so it can be copied afterwards while the fleet serves: the
+archive's segments, the stories of ended jobs, and the products.
+
+Copying takes time, and more jobs are delivered meanwhile. So a new snapshot is taken and what is new is copied,
+until a round finds no new product. The backup is then of the moment when it finished, not of when it began.
+"""
+
+import hashlib
+import os
+import shutil
+from collections import Counter
+from collections.abc import Collection
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from overfly.backup import folder as files
+from overfly.backup.folder import Backup, Manifest, encode_jobs, product_name, segment_name, sha256_of
+from overfly.client import Client
+from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.errors import InputError, NoAnswer
+from overfly.model.job import Delivery, JobRecord
+from overfly.model.story import Story
+from overfly.runtime.node.disk import write_durably
+
+MOST_ROUNDS = 5
+"""A busy fleet always has a new product. Each round is far shorter than the one before."""
+
+
+def take_backup(
+    client: Client, folder: Path, *, reuse: Path | None = None, without_product: Collection[str] = ()
+) -> Backup:
+    """Write a new backup, and verify it. Products that are intact in the earlier backup `reuse` are not fetched."""
+    if reuse is not None and not (reuse / files.PRODUCTS).is_dir():
+        raise InputError(f"--reuse: {reuse} is not a backup; name a folder that `overfly backup` wrote")
+    with files.new_private_folder(folder) as draft:
+        copier = _Copier(client, draft, reuse, without_product)
+        for _ in range(MOST_ROUNDS):
+            snapshot, taken, products = client.snapshot(), datetime.now(UTC), copier.products
+            jobs = copier.copy(snapshot)
+            if copier.products == products:
+                break
+        copier.finish(snapshot, jobs, taken)
+        manifest = Backup.verified(draft).manifest
+    return Backup(folder, manifest)
+
+
+class _Copier:
+    def __init__(
+        self, client: Client, folder: Path, reuse: Path | None, without_product: Collection[str]
+    ) -> None:
+        self._client, self._folder, self._reuse = client, folder, reuse
+        self._without_product = dict.fromkeys(without_product, False)
+        """For each of these keys, whether it has been met as a delivered job."""
+        self._checksums: dict[str, str] = {}
+        self._archived: Counter[str] = Counter()
+        self._stories: dict[str, Story] = {}
+        self.products = 0
+        for name in (files.ARCHIVE, files.PRODUCTS):
+            (folder / name).mkdir(0o700)
+
+    def copy(self, snapshot: Snapshot) -> list[SavedJob]:
+        """Copy the segments and products that are not here yet, and give the jobs that are not archived."""
+        for number in range(1, snapshot.segments + 1):
+            if segment_name(number) not in self._checksums:
+                segment = self._client.segment(number)
+                self._write(segment_name(number), encode_jobs(segment))
+                for job in segment:
+                    self._archived[job.story.record.status] += 1
+                    self._copy_product(job.story.record)
+        for change in snapshot.jobs:
+            self._copy_product(change.job)
+        return [SavedJob(change.cursor, self._story(change.job)) for change in snapshot.jobs]
+
+    def finish(self, snapshot: Snapshot, jobs: list[SavedJob], taken: datetime) -> None:
+        self._write(files.JOBS, encode_jobs(jobs))
+        self._write(files.OUTAGES, msgspec.json.encode(snapshot.outages))
+        self._write(files.TOKENS, msgspec.json.encode(snapshot.tokens))
+        manifest = Manifest(
+            files.FORMAT,
+            snapshot.fleet,
+            snapshot.epoch,
+            taken,
+            snapshot.now_s,
+            snapshot.segments,
+            dict(self._archived + Counter(job.story.record.status for job in jobs)),
+            tuple(key for key, is_delivered in self._without_product.items() if is_delivered),
+            self._checksums,
+        )
+        files.write_manifest(self._folder, manifest)
+
+    def _story(self, record: JobRecord) -> Story:
+        """The job may have moved on since the snapshot, so its story is given the snapshot's record."""
+        known = self._stories.get(record.key)
+        if known is None or (record.ended and not known.record.ended):
+            known = self._stories[record.key] = self._client.story(record.key)
+        return replace(known, record=record)
+
+    def _copy_product(self, record: JobRecord) -> None:
+        delivery = record.delivery
+        if delivery is None or (name := product_name(delivery)) in self._checksums:
+            return
+        if record.key in self._without_product:
+            self._without_product[record.key] = True
+            return
+        path = self._folder / name
+        if not self._take_from_earlier(delivery, path):
+            try:
+                self._client.fetch_product(record.key, path)
+            except NoAnswer as error:
+                raise NoAnswer(
+                    f"no backup was made, because the product of {record.key!r} cannot be had: {error} "
+                    "If it is lost, name an earlier backup that has it with --reuse, or give --without-product."
+                ) from None
+        path.chmod(0o600)
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+        self._checksums[name] = delivery.sha256
+        self.products += 1
+
+    def _take_from_earlier(self, delivery: Delivery, path: Path) -> bool:
+        """It is copied and not linked, so that damage to one backup cannot reach the other."""
+        if self._reuse is None or not (earlier := self._reuse / product_name(delivery)).is_file():
+            return False
+        shutil.copyfile(earlier, path)
+        return sha256_of(path) == delivery.sha256
+
+    def _write(self, name: str, data: bytes) -> None:
+        write_durably(self._folder / name, data)
+        self._checksums[name] = hashlib.sha256(data).hexdigest()

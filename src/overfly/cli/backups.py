@@ -1,0 +1,177 @@
+"""Commands that back a running fleet up, and make a new fleet from a backup."""
+
+import textwrap
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from overfly.cli.jobs import Data, Token, Urls, connect
+from overfly.cli.options import AsJson
+from overfly.model.errors import InputError
+
+if TYPE_CHECKING:
+    from overfly.backup.folder import Backup
+    from overfly.backup.restore import Restored
+
+MOST_NAMED = 10
+
+
+def backup(
+    folder: Annotated[Path, typer.Argument(help="A new folder for the backup.")],
+    reuse: Annotated[
+        Path | None, typer.Option(help="An earlier backup. Its products are not fetched again.")
+    ] = None,
+    without_product: Annotated[
+        list[str] | None, typer.Option(metavar="KEY", help="Leave out this job's lost product. Repeat it.")
+    ] = None,
+    data: Data = None,
+    urls: Urls = None,
+    token: Token = None,
+    as_json: AsJson = False,
+) -> None:
+    """Back up every job, product, token and planned outage while the fleet serves, and verify the backup."""
+    from overfly.backup.take import take_backup
+
+    with connect(data, urls, token) as client:
+        taken = take_backup(client, folder, reuse=reuse, without_product=without_product or ())
+    _show_verified(taken, as_json)
+
+
+def restore(
+    folder: Annotated[Path, typer.Argument(help="The backup.")],
+    data: Annotated[Path | None, typer.Option(help="A new folder for the restored fleet.")] = None,
+    fleet: Annotated[Path | None, typer.Option(help="The fleet file, to restore for `overfly up`.")] = None,
+    kits: Annotated[
+        Path | None, typer.Option(help="The operator's kit, to restore a cluster. All kits are issued again.")
+    ] = None,
+    events: Annotated[
+        list[Path] | None,
+        typer.Option(
+            help="A lost --data folder, whose event logs name the jobs since the backup. Repeat it."
+        ),
+    ] = None,
+    keep_token: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="Restore this token, which you know was not revoked. Repeat it."),
+    ] = None,
+    verify: Annotated[bool, typer.Option("--verify", help="Only verify the backup. Write nothing.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Make a new fleet from a backup, and say what that cannot undo. A damaged backup is refused."""
+    from overfly.backup.aftermath import read_aftermath
+    from overfly.backup.folder import Backup
+    from overfly.backup.restore import restore_cluster, restore_fleet
+    from overfly.cli.display import print_json
+
+    if verify:
+        return _show_verified(Backup.verified(folder), as_json)
+    if data is None or (fleet is None) == (kits is None):
+        raise InputError(
+            "give --data a new folder, and either --fleet (for `overfly up`) or --kits (for a cluster); "
+            "or give --verify to check the backup only"
+        )
+    source, aftermath = Backup.verified(folder), read_aftermath(events or ())
+    if kits is not None:
+        restored = restore_cluster(source, kits, data, keep_token or (), aftermath)
+    else:
+        assert fleet is not None
+        restored = restore_fleet(source, fleet, data, keep_token or (), aftermath)
+    if as_json:
+        return print_json(restored)
+    _print_section("Restored:", [*_contents(source), *_what_was_done(restored)])
+    _print_section("\nWhat a restore cannot undo:", _what_is_lost(restored, had_logs=bool(events)))
+    _print_section("\nNext:", _next_steps(restored, data, fleet, kits))
+
+
+def _show_verified(verified: "Backup", as_json: bool) -> None:
+    from msgspec.structs import asdict
+
+    from overfly.cli.display import print_json
+
+    if as_json:
+        return print_json(asdict(verified.manifest) | {"files": len(verified.manifest.files)})
+    heading = f"{verified.folder} is verified: every file is there and matches its checksum."
+    _print_section(heading, _contents(verified))
+
+
+def _contents(source: "Backup") -> Iterator[str]:
+    manifest = source.manifest
+    yield (
+        f"The backup shows {manifest.fleet} at {manifest.taken:%Y-%m-%d %H:%M:%S} UTC, "
+        f"which was mission time {manifest.mission_s:.0f} s."
+    )
+    statuses = ", ".join(f"{count} {status}" for status, count in sorted(manifest.statuses.items()))
+    yield f"Jobs in it: {statuses or 'none'}."
+    if manifest.without_product:
+        yield f"These delivered jobs have no product in it, as was asked: {_named(manifest.without_product)}."
+    else:
+        yield "Every delivered job has its product in it."
+
+
+def _what_was_done(restored: "Restored") -> Iterator[str]:
+    if restored.under_way:
+        yield (
+            "Jobs that were under way are now failed, and will not run again, because a client may have fetched "
+            f"their product since: {_named(restored.under_way)}."
+        )
+    if restored.admitted_later:
+        yield (
+            "Jobs that the event logs show were admitted after the backup are now failed, and their keys stay "
+            f"taken: {_named(restored.admitted_later)}."
+        )
+    yield "The founding token is new, and the old one no longer works."
+    if restored.tokens_dropped:
+        yield (
+            "These tokens were not restored, because they may have been revoked since: "
+            f"{_named(restored.tokens_dropped)}. `overfly token add NAME` makes a new one that owns the same jobs."
+        )
+    if restored.tokens_kept:
+        yield f"These tokens work again, even if they were revoked since: {_named(restored.tokens_kept)}."
+
+
+def _what_is_lost(restored: "Restored", *, had_logs: bool) -> Iterator[str]:
+    yield (
+        "Products that were delivered after the backup are gone, except for the copies that clients fetched. "
+        "A client that saw such a job delivered or cancelled will not see that status again."
+    )
+    unknown = " and is missing from those logs" if had_logs else ""
+    hint = (
+        ""
+        if had_logs
+        else " If any event logs survived, restore again with --events to keep such keys taken."
+    )
+    yield (
+        f"A job that was admitted after the backup{unknown} is forgotten. Its key answers 404, and submitting it "
+        "again makes a new job with a different product. Tell your clients to use new keys when you give them "
+        f"their tokens.{hint}"
+    )
+    yield "Tokens that were added, and outages that were announced or called off, after the backup are forgotten."
+    yield "All that satellites and stations held is given up: every node starts on an empty disk."
+    if not restored.hosts:
+        yield (
+            f"The mission clock goes on from {restored.mission_s:.0f} s. If the lost fleet ran beyond that, "
+            "those mission times will pass again."
+        )
+
+
+def _next_steps(restored: "Restored", data: Path, fleet: Path | None, kits: Path | None) -> Iterator[str]:
+    if kits is None:
+        yield "Make sure that the lost fleet is stopped, and never start it again."
+        yield f"Run `overfly up --fleet {fleet} --data {data}`. Its endpoints.json has the new token."
+        return
+    yield "Stop every host, also those of satellites, and move its --data folder aside."
+    yield f"Copy every host its new kit from {kits / 'hosts'}. The new token is in {kits / 'endpoints.json'}."
+    yield f"Copy {data / 'HOST'} to be the --data folder of each of these hosts: {', '.join(restored.hosts)}."
+    yield "Start all hosts."
+
+
+def _named(names: Sequence[str]) -> str:
+    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
+    return ", ".join(map(repr, names[:MOST_NAMED])) + more
+
+
+def _print_section(heading: str, sentences: Iterable[str]) -> None:
+    wrapper = textwrap.TextWrapper(110, "- ", "  ", break_long_words=False, break_on_hyphens=False)
+    print("\n".join([heading, *map(wrapper.fill, sentences)]))

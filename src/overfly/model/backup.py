@@ -1,0 +1,36 @@
+"""What a control site hands to `overfly backup`."""
+
+from datetime import datetime
+
+from msgspec import Struct
+
+from overfly.model.listing import Change
+from overfly.model.outage import PlannedOutage
+from overfly.model.principal import Principal
+from overfly.model.story import Story
+
+
+class TokenHash(Struct, frozen=True):
+    """All that the fleet keeps of a token."""
+
+    sha256: str
+    holder: Principal
+
+
+class Snapshot(Struct, frozen=True):
+    """The job records at one moment. Every job ever admitted is either in `jobs` or in the archive."""
+
+    fleet: str
+    epoch: datetime
+    now_s: float
+    segments: int
+    """How many segments the archive had. They never change, so they can be fetched later."""
+    jobs: tuple[Change, ...]
+    outages: tuple[PlannedOutage, ...]
+    tokens: tuple[TokenHash, ...]
+
+
+class SavedJob(Struct, frozen=True):
+    cursor: int
+    """Of the job's latest change."""
+    story: Story

@@ -1,0 +1,148 @@
+"""Taking, verifying and restoring a backup, with a stand-in for the API that lets a test choose what happens when."""
+
+import hashlib
+import shutil
+from collections.abc import Callable
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.backup.aftermath import Aftermath, read_aftermath
+from overfly.backup.folder import Backup, DamagedBackup, write_manifest
+from overfly.backup.restore import restore_fleet
+from overfly.backup.take import take_backup
+from overfly.client import Client
+from overfly.model.backup import SavedJob, Snapshot, TokenHash
+from overfly.model.errors import InputError, NoAnswer
+from overfly.model.job import Delivery, Job, JobRecord, Parts, Step
+from overfly.model.listing import Change
+from overfly.model.ports import PARTS
+from overfly.model.principal import Principal
+from overfly.model.story import Story
+from overfly.runtime.node.disk import SqliteDisk
+from tests.fleets import SMALL, small
+
+STEPS = (Step("cap", "capture", size_mb=1), Step("out", "downlink", ("cap",)))
+
+
+def product_of(key: str) -> bytes:
+    return f"the product of {key}".encode()
+
+
+class Api(Client):
+    """A fleet with one archived job, one that is delivered, and one that is under way."""
+
+    def __init__(self) -> None:
+        self.records: dict[str, JobRecord] = {}
+        self.lost: set[str] = set()
+        self.while_fetching: Callable[[], None] = lambda: None
+        self.deliver("archived")
+        self.deliver("recent")
+        self.records["under way"] = JobRecord("under way", "processing", "print", "routine", 0, 9, 5)
+
+    def deliver(self, key: str, parts: Parts | None = None) -> None:
+        delivery = Delivery("cap", {"cap": 1}, hashlib.sha256(product_of(key)).hexdigest(), 1, parts)
+        self.records[key] = JobRecord(key, "delivered", "print", "routine", 0, 9, 5, 5, delivery=delivery)
+
+    def snapshot(self) -> Snapshot:
+        jobs = tuple(Change(cursor, record) for cursor, record in enumerate(self.records.values()))[1:]
+        tokens = (TokenHash("00" * 32, Principal("ada", "analyst")),)
+        return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens)
+
+    def segment(self, number: int) -> list[SavedJob]:
+        return [SavedJob(number, self.story("archived"))]
+
+    def story(self, key: str) -> Story:
+        return Story(self.records[key], Job(key, STEPS), (), (), ())
+
+    def fetch_product(self, key: str, path: Path) -> Path:
+        if key in self.lost:
+            raise NoAnswer("this product is lost")
+        self.while_fetching()
+        path.write_bytes(product_of(key))
+        return path
+
+
+def products_in(backup: Backup) -> dict[str, bytes | None]:
+    records = [job.story.record for jobs in (backup.recent_jobs(), *backup.segments()) for job in jobs]
+    paths = {record.key: backup.product(record.delivery) for record in records if record.delivery}
+    return {key: path.read_bytes() if path else None for key, path in paths.items()}
+
+
+def test_a_product_that_is_delivered_while_the_backup_runs_is_in_it(tmp_path: Path) -> None:
+    api = Api()
+    api.while_fetching = lambda: api.deliver("under way")
+    backup = take_backup(api, tmp_path / "backup")
+    assert products_in(backup) == {key: product_of(key) for key in ("archived", "recent", "under way")}
+
+
+def test_a_backup_ends_and_is_whole_though_deliveries_never_stop(tmp_path: Path) -> None:
+    api = Api()
+    api.while_fetching = lambda: api.deliver(f"job-{len(api.records)}")
+    products = products_in(take_backup(api, tmp_path / "backup"))
+    assert len(products) > 2 and products == {key: product_of(key) for key in products}
+
+
+@pytest.mark.parametrize("damage", ["flip", "cut", "delete"])
+def test_damage_to_any_file_is_refused_by_name(tmp_path: Path, damage: str) -> None:
+    whole = take_backup(Api(), tmp_path / "whole").folder
+    names = [path.relative_to(whole) for path in whole.rglob("*") if path.is_file()]
+    assert len(names) == 8
+    for number, name in enumerate(names):
+        copy, data = shutil.copytree(whole, tmp_path / str(number)), (whole / name).read_bytes()
+        if damage == "delete":
+            (copy / name).unlink()
+        else:
+            (copy / name).write_bytes(data[:-1] if damage == "cut" else bytes([data[0] ^ 1]) + data[1:])
+        with pytest.raises(DamagedBackup, match=str(name)):
+            Backup.verified(copy)
+
+
+def test_a_manifest_that_omits_a_product_is_refused(tmp_path: Path) -> None:
+    backup = take_backup(Api(), tmp_path / "backup")
+    sha256 = hashlib.sha256(product_of("archived")).hexdigest()
+    files = {name: checksum for name, checksum in backup.manifest.files.items() if checksum != sha256}
+    write_manifest(backup.folder, replace(backup.manifest, files=files))
+    with pytest.raises(DamagedBackup, match="the product of 'archived'"):
+        Backup.verified(backup.folder)
+
+
+def test_a_lost_product_stops_a_backup_unless_an_earlier_one_has_it_or_it_is_left_out(tmp_path: Path) -> None:
+    api = Api()
+    earlier = take_backup(api, tmp_path / "earlier").folder
+    api.lost.add("recent")
+    with pytest.raises(NoAnswer, match="'recent' cannot be had"):
+        take_backup(api, tmp_path / "stopped")
+    assert list(tmp_path.iterdir()) == [earlier]
+
+    (earlier / "products" / f"{hashlib.sha256(product_of('archived')).hexdigest()}.tif").write_text("damaged")
+    mended = take_backup(api, tmp_path / "mended", reuse=earlier)
+    assert products_in(mended) == {key: product_of(key) for key in ("archived", "recent")}
+    without = take_backup(api, tmp_path / "without", without_product=["recent"])
+    assert without.manifest.without_product == ("recent",) and products_in(without)["recent"] is None
+
+
+def test_a_restore_puts_a_bulky_product_at_two_sites_in_its_parts(tmp_path: Path) -> None:
+    api, product = Api(), product_of("recent")
+    api.deliver("recent", Parts(3, len(product)))
+    restored = restore_fleet(take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), Aftermath())
+    assert (restored.under_way, restored.tokens_dropped) == (("under way",), ("ada",))
+    disks = [SqliteDisk(tmp_path / "data/disks/nodes" / site) for site in small().sites]
+    copies = [[disk.get(PARTS, f"{index}/recent") for index in range(3)] for disk in disks]
+    assert copies.count([product[:7], product[7:14], product[14:]]) == 2
+
+
+def test_a_restore_with_bad_input_says_what_is_wrong_and_writes_nothing(tmp_path: Path) -> None:
+    backup, data = take_backup(Api(), tmp_path / "backup"), tmp_path / "data"
+    with pytest.raises(InputError, match="no token of 'adda'"):
+        restore_fleet(backup, SMALL, data, ["adda"], Aftermath())
+    other = replace(backup, manifest=replace(backup.manifest, epoch=small().epoch + timedelta(days=1)))
+    with pytest.raises(InputError, match="epoch"):
+        restore_fleet(other, SMALL, data, (), Aftermath())
+    with pytest.raises(InputError, match="is not empty"):
+        restore_fleet(backup, SMALL, backup.folder, (), Aftermath())
+    with pytest.raises(InputError, match="no event logs"):
+        read_aftermath([backup.folder])
+    assert list(tmp_path.iterdir()) == [Backup.verified(backup.folder).folder]

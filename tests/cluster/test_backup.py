@@ -1,0 +1,238 @@
+"""A fleet is backed up under load, goes on, is lost, and is restored: all with the real commands."""
+
+import hashlib
+import json
+import shutil
+import stat
+import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from itertools import count, islice
+from pathlib import Path
+from threading import Event
+
+import pytest
+
+from overfly.backup.folder import Backup
+from overfly.client import Client
+from overfly.model.errors import InputError, NotFound, Refused
+from overfly.model.job import JobRecord
+from overfly.model.listing import Query
+from overfly.model.outage import PlannedOutage
+from overfly.model.principal import Principal
+from overfly.model.story import Story
+from overfly.traffic.generate import make_workload
+from tests.cluster.fleets import (
+    PATIENCE_WALL_S,
+    events,
+    eventually,
+    family,
+    overfly,
+    survivors,
+    three_site_fleet,
+)
+from tests.fleets import EXAMPLES
+
+JOB = json.loads((EXAMPLES / "job.json").read_text()) | {"deadline_s": 30_000}
+OUTAGE = PlannedOutage("a-001", 1e7, 600)
+SPEED = 300
+
+
+def run(*arguments: object, code: int = 0) -> str:
+    command = [sys.executable, "-m", "overfly", *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_WALL_S, check=False)
+    assert done.returncode == code and "Traceback" not in done.stderr, done.stderr
+    return " ".join((done.stdout + done.stderr).split())
+
+
+@contextmanager
+def up(fleet: Path, data: Path) -> Iterator[Client]:
+    """It ends with a kill."""
+    with overfly("up", "--fleet", fleet, "--data", data, "--speed", SPEED) as launcher:
+        eventually((data / "endpoints.json").exists, launcher)
+        with connect(data) as client:
+            yield client
+        processes = family(launcher)
+    eventually(lambda: not survivors(processes))
+    (data / "endpoints.json").unlink()
+
+
+def connect(data: Path, token: str | None = None) -> Client:
+    return Client.from_folder(data, token=token, patience_s=PATIENCE_WALL_S)
+
+
+def deliver(client: Client, key: str) -> bytes:
+    client.submit(JOB | {"key": key})
+    assert client.wait(key, poll_s=0.1).status == "delivered"
+    return client.product(key)
+
+
+def delivered(client: Client) -> set[str]:
+    return {job.key for job in client.jobs(Query(frozenset(["delivered"])))}
+
+
+def keep_busy(data: Path, stop: Event) -> None:
+    jobs = make_workload(1, 50, 1, max_tiles=1, max_lat_deg=60, deadline_s=30_000)
+    with connect(data) as client:
+        for number in count():
+            job = jobs[number % len(jobs)].job
+            assert isinstance(job, dict)
+            with suppress(Refused):
+                client.submit(job | {"key": f"load-{number}"})
+            if stop.wait(0.2):
+                return
+
+
+@dataclass
+class Loss:
+    """What the clients of the lost fleet saw."""
+
+    folder: Path
+    fleet: Path
+    tokens: dict[str, str] = field(default_factory=dict)
+    delivered_before_backup: set[str] = field(default_factory=set)
+    products: dict[str, bytes] = field(default_factory=dict)
+    records: dict[str, JobRecord] = field(default_factory=dict)
+    stories: dict[str, Story] = field(default_factory=dict)
+    cursor: int = 0
+
+    @property
+    def backup(self) -> Path:
+        return self.folder / "backup"
+
+    def in_backup(self) -> dict[str, JobRecord]:
+        backup = Backup.verified(self.backup)
+        jobs = [*backup.recent_jobs(), *(job for segment in backup.segments() for job in segment)]
+        records = {job.story.record.key: job.story.record for job in jobs}
+        assert len(records) == len(jobs)
+        return records
+
+
+@pytest.fixture(scope="module")
+def loss(tmp_path_factory: pytest.TempPathFactory) -> Loss:
+    folder = tmp_path_factory.mktemp("loss")
+    loss, data = Loss(folder, three_site_fleet(folder, "archive_after_h = 0.1")), folder / "lost"
+    with up(loss.fleet, data) as client, ThreadPoolExecutor() as pool:
+        loss.tokens = {name: client.add_token(Principal(name, "analyst")) for name in ("ada", "eve")}
+        loss.tokens["founder"] = json.loads((data / "endpoints.json").read_text())["token"]
+        client.add_outage(OUTAGE)
+        stop = Event()
+        load = pool.submit(keep_busy, data, stop)
+        try:
+            with connect(data, loss.tokens["ada"]) as ada:
+                deliver(ada, "ada's")
+            eventually(lambda: events(data, "archived"))
+            loss.delivered_before_backup = delivered(client)
+            run("backup", loss.backup, "--data", data)
+        finally:
+            stop.set()
+        load.result()
+
+        assert "operator" in run(
+            "backup", folder / "no", "--data", data, "--token", loss.tokens["ada"], code=2
+        )
+        client.revoke_token("eve")
+        deliver(client, "after the backup")
+        under_way = {key for key, record in loss.in_backup().items() if not record.ended}
+        eventually(lambda: under_way & delivered(client))
+        loss.products = {key: client.product(key) for key in delivered(client)}
+        loss.stories = {key: client.story(key) for key in loss.products}
+        loss.records = {job.key: job for job in client.jobs()}
+        loss.cursor = client.page().cursor
+    shutil.rmtree(data / "disks")
+    return loss
+
+
+@dataclass
+class Restored:
+    data: Path
+    said: str
+    client: Client
+
+
+@pytest.fixture(scope="module")
+def restored(loss: Loss) -> Iterator[Restored]:
+    data, events = loss.folder / "restored", loss.folder / "lost"
+    options = ("--fleet", loss.fleet, "--data", data, "--events", events, "--keep-token", "ada")
+    said = run("restore", loss.backup, *options)
+    with up(loss.fleet, data) as client:
+        yield Restored(data, said, client)
+
+
+def test_every_job_that_the_backup_calls_delivered_comes_back_whole(loss: Loss, restored: Restored) -> None:
+    backup = Backup.verified(loss.backup)
+    saved = {key: record for key, record in loss.in_backup().items() if record.status == "delivered"}
+    assert backup.manifest.segments and loss.delivered_before_backup <= saved.keys()
+    assert delivered(restored.client) - {"new"} == saved.keys()
+    for key in saved:
+        assert restored.client.status(key) == loss.records[key]
+        assert restored.client.product(key) == loss.products[key]
+        assert restored.client.story(key) == loss.stories[key]
+    assert restored.client.outages().outages == (OUTAGE,)
+
+
+def test_a_token_comes_back_only_if_the_operator_names_it(loss: Loss, restored: Restored) -> None:
+    for name in ("eve", "founder"):
+        with connect(restored.data, loss.tokens[name]) as client, pytest.raises(InputError, match="token"):
+            client.page()
+    with connect(restored.data, loss.tokens["ada"]) as ada:
+        assert [job.key for job in ada.jobs()] == ["ada's"]
+    assert "may have been revoked since: 'eve'" in restored.said
+
+
+def test_a_product_that_was_fetched_after_the_backup_is_never_made_again(
+    loss: Loss, restored: Restored
+) -> None:
+    client, saved = restored.client, loss.in_backup()
+    since = {key: data for key, data in loss.products.items() if key not in saved or not saved[key].ended}
+    assert since.keys() & saved.keys() and "after the backup" in since
+    for key, product in since.items():
+        job = client.status(key)
+        assert job.status == "failed" and hashlib.sha256(product).hexdigest() in (job.reason or "")
+        with pytest.raises(NotFound, match="has no product"):
+            client.product(key)
+    assert not list(client.jobs(Query(frozenset(["accepted", "capturing", "processing", "downlinking"]))))
+    with pytest.raises(Refused, match="is taken"):
+        client.submit(JOB | {"key": "after the backup"})
+    with pytest.raises(Refused, match="no story"):
+        client.story("after the backup")
+    assert "What a restore cannot undo" in restored.said
+
+
+def test_time_and_cursors_go_on_and_the_fleet_works_and_is_backed_up_again(
+    loss: Loss, restored: Restored
+) -> None:
+    client = restored.client
+    failed = {
+        job.key for job in client.jobs(Query(frozenset(["failed"]))) if "restored" in (job.reason or "")
+    }
+    product = deliver(client, "new")
+    assert client.status("new").submitted_s >= max(job.ended_s or 0 for job in loss.records.values())
+    eventually(lambda: events(restored.data, "archived"))
+    changes = list(islice(client.changes(loss.cursor), len(failed) + 1))
+    assert {change.job.key for change in changes} == {*failed, "new"} and changes[
+        -1
+    ].job.status == "delivered"
+
+    run("backup", loss.folder / "again", "--data", restored.data, "--reuse", loss.backup)
+    again, delivery = Backup.verified(loss.folder / "again"), client.status("new").delivery
+    assert delivery and (path := again.product(delivery)) and path.read_bytes() == product
+    assert sum(again.manifest.statuses.values()) == len(loss.records) + 1
+
+
+def test_only_its_owner_can_read_a_backup_or_a_restored_folder(loss: Loss, restored: Restored) -> None:
+    for path in (loss.backup, *loss.backup.rglob("*"), restored.data):
+        assert not path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO), path
+
+
+def test_the_commands_name_a_damaged_file_and_write_nothing(loss: Loss, tmp_path: Path) -> None:
+    copy = shutil.copytree(loss.backup, tmp_path / "copy")
+    assert "is verified" in run("restore", copy, "--verify")
+    product = next((copy / "products").iterdir())
+    product.write_bytes(product.read_bytes()[:-1])
+    assert product.name in run("restore", copy, "--verify", code=1)
+    assert product.name in run("restore", copy, "--fleet", loss.fleet, "--data", tmp_path / "new", code=1)
+    assert list(tmp_path.iterdir()) == [copy]

@@ -38,4 +38,4 @@ def capture(
 
 
 def step(op: str, *inputs: bytes, size_mb: float = 3000, product: bool = False) -> bytes:
-    return IMAGER.compute(op, inputs, size_mb, product=product)
+    return Imager(fleet_with(op), stand_ins=()).compute(op, inputs, size_mb, product=product)

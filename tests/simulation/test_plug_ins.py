@@ -1,4 +1,4 @@
-"""An operation of the user's own that raises."""
+"""An operation of the user's own that raises, or takes longer than its step may."""
 
 from importlib.metadata import EntryPoint, EntryPoints
 from pathlib import Path
@@ -6,8 +6,12 @@ from pathlib import Path
 import pytest
 
 from overfly.imaging import imager, registry
+from overfly.imaging.operations import Operation, mosaic
 from overfly.imaging.registry import BUILT_IN, GROUP
 from overfly.model.errors import OverflyError
+from overfly.model.future import Future
+from overfly.model.ports import PlugInCall
+from overfly.traffic.faults import Kind
 from tests.simulation.stage import Stage, chain, job
 
 
@@ -50,3 +54,73 @@ def test_only_a_plug_in_may_fail_a_job_without_a_fault(
         monkeypatch.setitem(BUILT_IN, "change", broken)
     (problem,) = play(tmp_path)[1]
     assert problem.startswith("promise-5") and "job a: failed" in problem
+
+
+class SlowPlugIns:
+    """As on a real host: each answer comes long after its step's time is up."""
+
+    def __init__(self, stage: Stage, overrun_s: float) -> None:
+        self._world, self._overrun_s = stage.world, overrun_s
+        self.runs = self.cancels = 0
+        for machine in stage.world.machines.values():
+            machine.plug_ins = self
+
+    def run(self, call: PlugInCall, due_s: float) -> Future[bytes]:
+        self.runs += 1
+        return self._world.plug_ins.run(call, due_s + self._overrun_s)
+
+    def cancel(self, output: Future[bytes]) -> None:
+        self.cancels += 1
+        self._world.plug_ins.cancel(output)
+
+
+def beside_a_slow_plug_in(
+    folder: Path, monkeypatch: pytest.MonkeyPatch, operation: Operation, overrun_s: float
+) -> tuple[Stage, SlowPlugIns]:
+    """Job a has the plug-in. The others are of the same place, so that some follow it on the same processor."""
+    monkeypatch.delitem(BUILT_IN, "change", raising=False)
+    monkeypatch.setattr(
+        registry, "installed_plug_ins", lambda: EntryPoints([EntryPoint("change", "", GROUP)])
+    )
+    monkeypatch.setattr(imager, "find_operation", lambda _: operation)
+    own = job("a", ("cap", "capture"), ("own", "change", "cap"), ("ortho", "orthorectify", "own"))
+    stage = Stage(folder, own, *map(chain, "bcde"), gap_s=1)
+    return stage, SlowPlugIns(stage, overrun_s)
+
+
+@pytest.mark.parametrize("overrun_s", [300, 3600])
+@pytest.mark.parametrize(("operation", "ending"), [(mosaic, "delivered"), (lambda *_: 1 / 0, "failed")])
+def test_a_plug_in_that_overruns_runs_once_and_holds_up_no_other_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, operation: Operation, ending: str, overrun_s: float
+) -> None:
+    calm, _ = beside_a_slow_plug_in(tmp_path / "calm", monkeypatch, mosaic, 0)
+    calm.keeps_every_promise()
+    stage, plug_ins = beside_a_slow_plug_in(tmp_path / "slow", monkeypatch, operation, overrun_s)
+    assert [problem for problem in stage.judge().problems if not problem.startswith("calm:")] == []
+    assert (stage.record("a").status, plug_ins.runs) == (ending, 1)
+    (overrun,) = stage.all("failure", kind="overrun", jobs=["a"])
+    steps, planned = ([e for e in s.all("computed") if e["job"] != "a"] for s in (stage, calm))
+    assert any(e["node"] == overrun["node"] and 0 <= e["start"] - overrun["t"] < overrun_s for e in steps)
+    assert steps == planned
+    assert {event["job"] for event in stage.all("replanned")} <= {"a"}
+
+
+def test_a_cancelled_job_stops_its_plug_in(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stage, plug_ins = beside_a_slow_plug_in(tmp_path, monkeypatch, mosaic, 3 * 3600)
+    stage.until("failure", kind="overrun")
+    stage.ask(stage.leader(), "cancel", "a")
+    stage.run(4 * 3600)
+    assert (plug_ins.cancels, stage.all("computed", job="a")) == (1, [])
+
+
+@pytest.mark.parametrize("kind", ["reboot", "pause"])
+def test_a_fault_during_a_plug_ins_step_does_not_fail_its_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: Kind
+) -> None:
+    stage, _ = beside_a_slow_plug_in(tmp_path, monkeypatch, mosaic, 0)
+    node = stage.until("captured", job="a")["node"]
+    stage.run(20)
+    assert not stage.all("computed", job="a")
+    stage.strike(kind, node, for_s=300)
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"

@@ -19,6 +19,7 @@ from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
+from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 
@@ -142,23 +143,29 @@ def _wrong_lineage(story: Story, job: Job, accepted: Delivered) -> str | None:
 
 
 def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: list[_Recipe]) -> list[str]:
+    """The SHA-256 of each product, or in its place the reason why it cannot be made again."""
     imager = Imager(fleet, stand_ins)
     digests = []
-    for job, sizes_mb, shots, _ in recipes:
-        if job.product in shots and fleet.settings.is_bulky(sizes_mb[job.product]):
-            digest = hashlib.sha256()
-            for chunk in imager.film(shots[job.product], sizes_mb[job.product], product=True).chunks:
-                digest.update(chunk)
-            digests.append(digest.hexdigest())
-            continue
-        made: dict[str, bytes] = {}
-        for step in job.steps[:-1]:
-            size_mb, product = sizes_mb[step.id], step.id == job.product
-            if step.id in shots:
-                made[step.id] = imager.capture(shots[step.id], size_mb, product=product)
-            else:
-                made[step.id] = imager.compute(
-                    step.op, [made[s] for s in step.inputs], size_mb, product=product
-                )
-        digests.append(hashlib.sha256(made[job.product]).hexdigest())
+    for recipe in recipes:
+        try:
+            digests.append(_digest(fleet, imager, recipe))
+        except OverflyError as error:
+            digests.append(f"no product: {error}")
     return digests
+
+
+def _digest(fleet: Fleet, imager: Imager, recipe: _Recipe) -> str:
+    job, sizes_mb, shots, _ = recipe
+    if job.product in shots and fleet.settings.is_bulky(sizes_mb[job.product]):
+        digest = hashlib.sha256()
+        for chunk in imager.film(shots[job.product], sizes_mb[job.product], product=True).chunks:
+            digest.update(chunk)
+        return digest.hexdigest()
+    made: dict[str, bytes] = {}
+    for step in job.steps[:-1]:
+        size_mb, product = sizes_mb[step.id], step.id == job.product
+        if step.id in shots:
+            made[step.id] = imager.capture(shots[step.id], size_mb, product=product)
+        else:
+            made[step.id] = imager.compute(step.op, [made[s] for s in step.inputs], size_mb, product=product)
+    return hashlib.sha256(made[job.product]).hexdigest()

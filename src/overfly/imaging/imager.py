@@ -5,11 +5,13 @@ another order, give different bytes.
 
 A plan needs only an operation's cost, so a workload can be played before its algorithms are written. An operation
 that is not installed then has a *stand-in*: a mosaic of its inputs, under the lineage of its own name.
+
+Built-in operations run in the caller's process. A plug-in's code, its import included, only ever runs in a child.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import cache, partial
 
-import numpy as np
 from msgspec.structs import replace
 
 from overfly.imaging.camera import Earth, photograph
@@ -17,12 +19,39 @@ from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
 from overfly.imaging.film import Film, expose
 from overfly.imaging.grid import grid_over
-from overfly.imaging.operations import Context, mosaic, orthorectify
+from overfly.imaging.operations import Context, Operation, mosaic, orthorectify
+from overfly.imaging.plug_ins import checked, limits_of
 from overfly.imaging.raster import BANDS, Raster, Shot
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.terrain import Terrain
-from overfly.model.errors import OverflyError
+from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
+from overfly.model.future import Future
+from overfly.model.ports import PlugInCall
+from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
+
+
+class PlugInProcess(LimitedProcess):
+    """A child process that runs a plug-in's code. Whatever goes wrong in it is an OverflyError that names it."""
+
+    def __init__(self, op: str, work: Callable[[], bytes], limits: Limits) -> None:
+        super().__init__(work, limits)
+        self._op = op
+
+    def result(self) -> bytes:
+        try:
+            return super().result()
+        except Misbehaved as error:
+            raise OverflyError(f"the plug-in for {self._op} {error}") from None
+
+    def settle(self, output: Future[bytes]) -> None:
+        """Wait for the result, or the error, and give it to the future."""
+        try:
+            data = self.result()
+        except OverflyError as error:
+            output.fail(error)
+        else:
+            output.resolve(data)
 
 
 class Imager:
@@ -33,6 +62,7 @@ class Imager:
         self._stand_ins = not_installed(fleet.ops) if stand_ins is None else stand_ins
         self._pixels_per_mb = 1e6 / fleet.settings.byte_scale / BANDS
         self._settings = fleet.settings
+        self._ops = fleet.ops
         self._earth = _earth_of(fleet)
 
     def capture(self, shot: Shot, size_mb: float, *, product: bool) -> bytes:
@@ -47,11 +77,28 @@ class Imager:
 
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
         """`inputs` are outputs of this class that are not products, in the order of the step's."""
+        if self.is_plug_in(op):
+            return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
+        return self._apply(mosaic if op in self._stand_ins else BUILT_IN[op], op, inputs, size_mb, product)
+
+    def is_plug_in(self, op: str) -> bool:
+        return op not in BUILT_IN and op not in self._stand_ins
+
+    def start_plug_in(self, call: PlugInCall) -> PlugInProcess:
+        """Begin to compute a plug-in's step, for a caller that cannot wait for it."""
+        warm_up()  # Or each child would compile the kernels again, within the plug-in's time.
+        operation = partial(_run_plug_in, call.op)
+        work = partial(self._apply, operation, call.op, call.inputs, call.size_mb, call.product)
+        real_bytes = sum(map(len, call.inputs)) + self._context(call.size_mb).pixels * BANDS
+        return PlugInProcess(call.op, work, limits_of(self._ops[call.op], real_bytes))
+
+    def _apply(
+        self, operation: Operation, op: str, inputs: Sequence[bytes], size_mb: float, product: bool
+    ) -> bytes:
         rasters, context = [decode(data) for data in inputs], self._context(size_mb)
-        own = mosaic if op in self._stand_ins else BUILT_IN.get(op)
-        result = own(rasters, context) if own else _run_plug_in(op, rasters, context)
         shots = tuple(dict.fromkeys([shot for raster in rasters for shot in raster.shots]))
-        return _output(replace(result, shots=shots), lineage_of(op, inputs), context, product)
+        result = replace(operation(rasters, context), shots=shots)
+        return _output(result, lineage_of(op, inputs), context, product)
 
     def _context(self, size_mb: float) -> Context:
         return Context(round(size_mb * self._pixels_per_mb), self._earth)
@@ -60,12 +107,22 @@ class Imager:
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
     """Raise InputError now, and not in orbit, if an operation or the imagery of the fleet is not there."""
     excused = not_installed(fleet.ops) if stand_ins else []
-    for name in fleet.ops:
-        if name not in excused:
-            find_operation(name)
+    for name, cost in fleet.ops.items():
+        if name in BUILT_IN or name in excused:
+            continue
+        try:
+            LimitedProcess(partial(_import_plug_in, name), limits_of(cost, 0)).result()
+        except OverflyError as error:
+            raise InputError(str(error)) from None
+        except Misbehaved as error:
+            raise InputError(
+                f"fleet file, [op] {name}: its plug-in cannot be loaded: its import {error}. "
+                "Mend or reinstall that package, or raise its limits."
+            ) from None
     _earth_of(fleet)
 
 
+@cache
 def warm_up() -> None:
     """Compile or load the kernels and make their tables. Forked processes then share them."""
     context = Context(0, Terrain())
@@ -97,19 +154,15 @@ def _output(raster: Raster, lineage: bytes, context: Context, product: bool) -> 
     return write_cog(raster, lineage)
 
 
+def _import_plug_in(op: str) -> bytes:
+    find_operation(op)
+    return b""
+
+
 def _run_plug_in(op: str, inputs: Sequence[Raster], context: Context) -> Raster:
     operation = find_operation(op)
     try:
         result: object = operation(inputs, context)
     except Exception as error:
         raise OverflyError(f"the plug-in for {op} failed: {error!r}") from error
-    if not isinstance(result, Raster):
-        raise OverflyError(f"the plug-in for {op} must return a Raster, not {type(result).__name__}")
-    pixels, shape = np.ascontiguousarray(result.pixels), (result.grid.height, result.grid.width, BANDS)
-    if pixels.dtype != np.uint8 or pixels.shape != shape:
-        raise OverflyError(
-            f"the plug-in for {op} must return uint8 pixels of shape {shape}, to fit their grid, "
-            f"not {pixels.dtype} of shape {pixels.shape}"
-        )
-    # A band at 0 would read as "no data" in a pixel that has some.
-    return replace(result, pixels=np.maximum(pixels, pixels.any(axis=2, keepdims=True)))
+    return checked(op, result, context.pixels)

@@ -17,7 +17,10 @@ BUILT_IN: dict[str, Operation] = {op.__name__: op for op in (cloud_mask, orthore
 
 @cache
 def find_operation(name: str) -> Operation:
-    """A plug-in cannot take a built-in's name: installing a package must not alter existing products."""
+    """A plug-in cannot take a built-in's name: installing a package must not alter existing products.
+
+    This imports the plug-in, so it is called only in the child process that `imager.py` starts for one.
+    """
     if name in BUILT_IN:
         return BUILT_IN[name]
     installed = installed_plug_ins()

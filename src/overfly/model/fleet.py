@@ -66,6 +66,9 @@ class GroundLink(Struct, frozen=True):
 class OpCost(Struct, frozen=True):
     mb_per_s: float
     output_ratio: float
+    time_limit_s: float | None = None
+    memory_limit_mb: float | None = None
+    """What one step of a plug-in may use on the host. `imaging/plug_ins.py` has the defaults."""
 
 
 _BULKY_REAL_MB = 16

@@ -219,7 +219,8 @@ def _ops(table: Fields) -> dict[str, OpCost]:
         if name in (CAPTURE, DOWNLINK):
             raise table.error(f"`{name}` is built in and has no cost to set; remove it")
         cost = table.table(name, OpCost.__struct_fields__)
-        ops[name] = OpCost(cost.positive("mb_per_s"), cost.positive("output_ratio"))
+        limits = {key: cost.positive(key) for key in ("time_limit_s", "memory_limit_mb") if cost.has(key)}
+        ops[name] = OpCost(cost.positive("mb_per_s"), cost.positive("output_ratio"), **limits)
     return ops
 
 

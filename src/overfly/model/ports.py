@@ -170,6 +170,34 @@ class Planners(Protocol):
         """Repairs go first, then urgent jobs. Fails with `Unavailable` if the worker dies."""
 
 
+class PlugInCall(Struct, frozen=True):
+    """One step of an operation that is not built in."""
+
+    op: str
+    inputs: Sequence[bytes]
+    size_mb: float
+    """The modelled size of the output."""
+    product: bool
+
+
+class PlugIns(Protocol):
+    """Runs plug-ins apart from the satellite, within their limits. Calls do not wait for each other."""
+
+    def run(self, call: PlugInCall, due_s: float) -> Future[bytes]:
+        """Give the step's output: by `due_s` on virtual time, and as soon as it is there on a real host.
+
+        Fails with `OverflyError` if the plug-in does, and never because the host is slow.
+        """
+
+    def cancel(self, output: Future[bytes]) -> None:
+        """Stop a call whose output is no longer wanted. Its future may fail at once."""
+
+
+class SatelliteHost(Host, Protocol):
+    @property
+    def plug_ins(self) -> PlugIns: ...
+
+
 class StationHost(Host, Protocol):
     def tell(self, station: str, note: bytes) -> None:
         """Send over the terrestrial network, to itself as well. It may be lost, but never blocks."""

@@ -28,7 +28,7 @@ from overfly.model.messages import (
     StepError,
 )
 from overfly.model.plan import Hop, Output, Shipment, Task, piece_count
-from overfly.model.ports import Host
+from overfly.model.ports import SatelliteHost
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.payload import Camera, Processor, Yield
@@ -51,7 +51,7 @@ GATHER_NEWS_S = 2
 
 
 class SatelliteCore(Agent):
-    def __init__(self, host: Host, fleet: Fleet, contacts: ContactPlan) -> None:
+    def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self._contacts = contacts
         self._seals = Seals(host, on_ground=False)
@@ -326,9 +326,7 @@ class SatelliteCore(Agent):
         assignment.mentioned_s = self.host.now()
         soon_s = self.host.now() + ON_TIME_S
         runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
-        for running in (self._camera.running, self._processor.running):
-            if running is not None and running.task.output.job == job:
-                runs.append(Run(running.task.output, running.end_s))
+        runs += self._camera.runs(job) + self._processor.runs(job)
         return Report(
             job,
             revision=assignment.order.revision if assignment.order else 0,

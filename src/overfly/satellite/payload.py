@@ -16,7 +16,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Task, piece_count
-from overfly.model.ports import Host, breathe_then
+from overfly.model.ports import Host, PlugInCall, SatelliteHost, breathe_then
 from overfly.orbits.sky import Sky
 from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
@@ -36,7 +36,7 @@ class Owner(Protocol):
         """This attempt will never run."""
 
     def failed(self, task: Task, why: str) -> None:
-        """Its plug-in has raised, or has returned rubbish."""
+        """Its plug-in has raised, crashed, broken a limit, or returned what is no raster."""
 
     def behind(self, job: str) -> None: ...
 
@@ -94,6 +94,9 @@ class Camera:
     def overdue(self, task: Task) -> None:
         self._owner.drop(task, "missed_look")
 
+    def abandon(self, execution: Execution) -> None:
+        """A spool sees for itself that its capture is no longer wanted."""
+
     def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
         task, target = execution.task, execution.task.target
         assert target is not None
@@ -115,7 +118,7 @@ class Camera:
 
 
 class Processor:
-    def __init__(self, host: Host, fleet: Fleet, store: Store, imager: Imager, owner: Owner) -> None:
+    def __init__(self, host: SatelliteHost, fleet: Fleet, store: Store, imager: Imager, owner: Owner) -> None:
         self._host = host
         self._ops = fleet.ops
         self._store = store
@@ -139,9 +142,15 @@ class Processor:
         if len(inputs) < len(task.inputs):
             return None
         product = self._owner.is_product(task)
-        result = _begun(
-            self._host, partial(self._imager.compute, task.op, inputs, task.size_mb, product=product)
-        )
+        result: Callable[[], bytes]
+        if self._imager.is_plug_in(task.op):
+            call = PlugInCall(task.op, inputs, task.size_mb, product)
+            execution.plug_in = self._host.plug_ins.run(call, execution.end_s)
+            result = execution.plug_in.result
+        else:
+            result = _begun(
+                self._host, partial(self._imager.compute, task.op, inputs, task.size_mb, product=product)
+            )
 
         def finish() -> None:
             try:
@@ -158,3 +167,7 @@ class Processor:
 
     def overdue(self, task: Task) -> None:
         self._owner.behind(task.output.job)
+
+    def abandon(self, execution: Execution) -> None:
+        if execution.plug_in is not None:
+            self._host.plug_ins.cancel(execution.plug_in)

@@ -5,12 +5,16 @@ missed its slot, or whose slot a repair has put off, runs as soon as there is a 
 turns out to be booked, so a job in trouble takes nothing from a job that is not.
 
 Time for which the satellite was frozen is no work: it puts the end of a task off, and marks it as stalled.
+
+A plug-in runs apart from the satellite, and may need longer than its task's time. The task then leaves the unit to
+the next one all the same, and ends when the plug-in does.
 """
 
 from collections.abc import Callable
 from typing import Protocol
 
-from overfly.model.messages import ON_TIME_S
+from overfly.model.future import Future
+from overfly.model.messages import ON_TIME_S, Run
 from overfly.model.plan import Output, Task
 from overfly.model.ports import Host
 
@@ -22,6 +26,8 @@ class Execution:
         self._duration_s = duration_s
         self.task = task
         self.start_s = host.now()
+        self.plug_in: Future[bytes] | None = None
+        """The output, if a plug-in makes it."""
 
     @property
     def end_s(self) -> float:
@@ -40,6 +46,9 @@ class Work(Protocol):
 
     def overdue(self, task: Task) -> None: ...
 
+    def abandon(self, execution: Execution) -> None:
+        """Stop whatever `prepare` has started."""
+
 
 def _is_in_slot(task: Task, time_s: float) -> bool:
     return task.start_s <= time_s <= task.start_s + ON_TIME_S
@@ -51,15 +60,17 @@ class Unit:
         self._work = work
         self.pending: dict[Output, Task] = {}
         self.running: Execution | None = None
+        self.overrunning: dict[Output, Execution] = {}
+        """Executions that have had their time, and wait for their plug-in."""
         self._put_off: set[Output] = set()
         """Tasks that a repair has given a later slot. Their inputs may yet come sooner, by a detour."""
 
     def assign(self, job: str, tasks: list[Task]) -> None:
         """Make these the job's tasks here, in place of any others."""
         wanted = {task.output: task for task in tasks}
-        running = self.running.task.output if self.running else None
-        if running and running.job == job and wanted.pop(running, None) is None:
-            self.running = None
+        for execution in self._under_way(job):
+            if wanted.pop(execution.task.output, None) is None:
+                self._abandon(execution)
         for output in [o for o in self.pending if o.job == job and o not in wanted]:
             del self.pending[output]
         for task in wanted.values():
@@ -73,16 +84,28 @@ class Unit:
     def interrupt(self) -> None:
         """Stop the running task. It has made nothing, so it may start again."""
         if self.running is not None:
-            task, self.running = self.running.task, None
+            task = self.running.task
+            self._abandon(self.running)
             self._schedule(task)
 
     def is_idle_for(self, job: str) -> bool:
-        running = (self.running.task.output,) if self.running else ()
-        return all(output.job != job for output in (*running, *self.pending))
+        return not self._under_way(job) and all(output.job != job for output in self.pending)
+
+    def runs(self, job: str) -> list[Run]:
+        """The job's executions that are under way, and when each should end.
+
+        One that overruns is expected to need as long again, so that the ground need not plan its job anew too often.
+        """
+        now_s = self._host.now()
+        return [
+            Run(e.task.output, e.end_s if e is self.running else now_s + max(ON_TIME_S, now_s - e.end_s))
+            for e in self._under_way(job)
+        ]
 
     def late_jobs(self) -> set[str]:
         now_s = self._host.now()
-        return {task.output.job for task in self.pending.values() if now_s > task.start_s + ON_TIME_S}
+        late = {task.output.job for task in self.pending.values() if now_s > task.start_s + ON_TIME_S}
+        return late | {output.job for output, e in self.overrunning.items() if now_s > e.end_s + ON_TIME_S}
 
     def advance(self) -> None:
         if self.running is not None or not self.pending:
@@ -100,6 +123,16 @@ class Unit:
                 if now_s < task.start_s:
                     self._work.overdue(task)
                 return
+
+    def _under_way(self, job: str) -> list[Execution]:
+        return [e for e in (self.running, *self.overrunning.values()) if e and e.task.output.job == job]
+
+    def _abandon(self, execution: Execution) -> None:
+        if self.running is execution:
+            self.running = None
+        else:
+            del self.overrunning[execution.task.output]
+        self._work.abandon(execution)
 
     def _schedule(self, task: Task) -> None:
         def when_due() -> None:
@@ -142,9 +175,31 @@ class Unit:
                 return
             if execution.end_s > end_s:
                 self._await_end(execution, finish)
+                return
+            self.running = None
+            if execution.plug_in is None or execution.plug_in.done:
+                finish()
             else:
-                self.running = None
+                self._await_plug_in(execution, execution.plug_in, finish)
+            self.advance()
+
+        self._host.at(end_s, elapsed)
+
+    def _await_plug_in(
+        self, execution: Execution, plug_in: Future[bytes], finish: Callable[[], None]
+    ) -> None:
+        output = execution.task.output
+
+        def ended() -> None:
+            if self.overrunning.get(output) is execution:
+                del self.overrunning[output]
+                if self._host.now() > execution.end_s + ON_TIME_S:
+                    self._work.overdue(execution.task)
                 finish()
                 self.advance()
 
-        self._host.at(end_s, elapsed)
+        self._host.log(
+            "failure", kind="overrun", about=[self._host.name], jobs=[output.job], step=output.step
+        )
+        self.overrunning[output] = execution
+        plug_in.when_done(ended)

@@ -5,7 +5,7 @@ from functools import partial
 
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
-from overfly.model.ports import Planners, Records
+from overfly.model.ports import Planners, PlugIns, Records
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 from overfly.traffic.events import EventLog
@@ -15,6 +15,7 @@ class Machine:
     core: Agent
     records: Records
     planners: Planners
+    plug_ins: PlugIns
     letter_key: bytes | None = None
 
     def __init__(

@@ -17,6 +17,7 @@ from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Luck, Noise
 from overfly.simulation.planners import TimedPlanners
+from overfly.simulation.plug_ins import PunctualPlugIns
 from overfly.simulation.records import Cluster, SiteRecords
 from overfly.simulation.replicas import InlineReplicas, Replicas
 from overfly.simulation.terrestrial import SLOWEST_S, Terrestrial
@@ -39,6 +40,7 @@ class World:
         self.machines: dict[str, Machine] = {}
         self.plan_ms: list[float] = []
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
+        self.plug_ins = PunctualPlugIns(fleet, self.timeline)
         self.air = Air(fleet, contacts, self.timeline, self.machines, self.luck)
         self.terrestrial = Terrestrial(self.timeline, self.machines, self.luck)
         self.cluster = Cluster(fleet.sites, self.timeline, self.machines, self.terrestrial)
@@ -91,6 +93,7 @@ class World:
         elif self.fleet.is_station(name):
             machine.core = StationCore(machine, self.fleet, self.contacts)
         else:
+            machine.plug_ins = self.plug_ins
             machine.core = SatelliteCore(machine, self.fleet, self.contacts)
         return machine
 

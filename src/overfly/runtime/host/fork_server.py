@@ -19,8 +19,9 @@ from msgspec.structs import replace
 
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
+from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.forks import ALMANAC, Born, Gone, adopt_orphans, die_with, fork, signal_group
+from overfly.runtime.forks import ALMANAC, Born, Gone, signal_group
 from overfly.runtime.host import kernels
 from overfly.runtime.host.almanac import FIRST_AHEAD_S, keep_almanac
 from overfly.runtime.layout import Deployment

@@ -29,7 +29,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning.planner import Planner
-from overfly.runtime.forks import fork
+from overfly.processes.forks import fork
 from overfly.runtime.frames import frame, read_frame, wait_for_frame
 from overfly.runtime.security.identity import Streams
 

@@ -14,6 +14,7 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.notable import NOTABLE, NotableLog
+from overfly.runtime.node.plug_ins import ForkedPlugIns
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.radio import Radio
@@ -81,6 +82,12 @@ class ProcessHost:
             self.log("failure", kind="crash", about=[self.name], jobs=[], error=repr(error))
         finally:
             os._exit(1)
+
+
+class SatelliteProcessHost(ProcessHost):
+    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
+        super().__init__(deployment, name, contacts)
+        self.plug_ins = ForkedPlugIns(deployment.fleet)
 
 
 class StationProcessHost(ProcessHost):

@@ -20,19 +20,26 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
+from overfly.processes.forks import fork
 from overfly.runtime.api import answer_relayed, make_api
 from overfly.runtime.api.backups import backup_routes
 from overfly.runtime.api.operators import operator_routes
 from overfly.runtime.bridge import awaited
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.links import make_socket_folder
-from overfly.runtime.forks import fork, go_first
+from overfly.runtime.forks import go_first
 from overfly.runtime.layout import Deployment
 from overfly.runtime.metrics import Metrics
 from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
-from overfly.runtime.node.ports import ProcessHost, SiteProcessHost, StationProcessHost, crash_on_loop_errors
+from overfly.runtime.node.ports import (
+    ProcessHost,
+    SatelliteProcessHost,
+    SiteProcessHost,
+    StationProcessHost,
+    crash_on_loop_errors,
+)
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
 from overfly.runtime.security.tokens import Tokens
 from overfly.runtime.vitals import Vital, Vitals
@@ -63,7 +70,7 @@ class NodeProcess:
             uvloop.run(self._as_satellite())
 
     async def _as_satellite(self) -> None:
-        host = ProcessHost(self._deployment, self._name, self._contacts)
+        host = SatelliteProcessHost(self._deployment, self._name, self._contacts)
         await _or_crash(host, self._live(host, SatelliteCore(host, self._fleet, self._contacts)))
 
     async def _as_station(self) -> None:

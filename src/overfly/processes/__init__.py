@@ -1,0 +1,1 @@
+"""Child processes: ones that end with their parent, and ones that run within limits of time and memory."""

@@ -1,0 +1,47 @@
+"""Child processes that cannot outlive their parent, even if it is killed or they are stopped. Linux only."""
+
+import ctypes
+import os
+import signal
+import sys
+import traceback
+from collections.abc import Callable
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
+_PR_SET_CHILD_SUBREAPER = 36
+_libc = ctypes.CDLL(None)
+
+
+def die_with(parent: int) -> None:
+    _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Grandchildren whose parent dies become this process's children, for it to wait for."""
+    _libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def outlive_parent() -> None:
+    """Undo `die_with`, for a child that sees its parent's end for itself and has to clean up after it."""
+    _libc.prctl(_PR_SET_PDEATHSIG, 0, 0, 0, 0)
+
+
+def fork(title: str, main: Callable[[], None]) -> int:
+    """Run `main` in a child that shows in `top` under this title, and give its process id."""
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    code = 1
+    try:
+        die_with(parent)
+        _libc.prctl(_PR_SET_NAME, title.encode(), 0, 0, 0)
+        main()
+        code = 0
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        sys.stderr.flush()
+        os._exit(code)

@@ -1,0 +1,265 @@
+"""Runs a function that cannot be trusted to end well in a process of its own, within limits of time and memory.
+
+    caller --forks--> monitor --forks--> worker --may start--> other programs
+
+The worker runs the function. The monitor measures the worker and all that it has started, and ends them all before
+it ends itself. All stay in the caller's process group, so they are paused and killed with a satellite.
+
+This guards against mistakes and not against malice: the worker has the caller's user, files and network.
+"""
+
+import contextlib
+import ctypes
+import faulthandler
+import gc
+import mmap
+import os
+import resource
+import select
+import signal
+import socket
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+import psutil
+
+from overfly.model.errors import OverflyError
+from overfly.processes.forks import adopt_orphans, fork, outlive_parent
+
+MOST_PROCESSES = 32
+"""The worker and the programs that it runs, at any one time."""
+
+_TICK_WALL_S = 0.1
+_NICENESS = 5
+_HELD_UP = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
+"""A thread in one of these states gets on as fast as the host lets it."""
+_RETURNED, _RAISED, _MISBEHAVED = b"[returned]", b"[raised]", b"[misbehaved]"
+"""The file that holds the outcome begins with one of these."""
+
+
+class Limits(NamedTuple):
+    time_limit_s: float
+    """Real seconds of computing, or of sleeping. A pause, and a wait for a processor or a disk, do not count."""
+    memory_limit_mb: float
+    """Resident memory, beyond what the caller had."""
+
+
+class Misbehaved(Exception):
+    """The function broke a limit or ended its process. The message is a phrase that begins with a verb."""
+
+
+class LimitedProcess:
+    """One call of `work`, which starts at once. Raises OSError if the host cannot fork just now."""
+
+    def __init__(self, work: Callable[[], bytes], limits: Limits) -> None:
+        with contextlib.ExitStack() as opened:
+            self._outcome = os.memfd_create("outcome")
+            opened.callback(os.close, self._outcome)
+            self._line, theirs = socket.socketpair()
+            opened.enter_context(self._line)
+            with theirs:
+                self._pid = fork("overfly monitor", lambda: _monitor(work, limits, theirs, self._outcome))
+            self._opened = opened.pop_all()
+
+    def fileno(self) -> int:
+        """Readable once `result` would not wait."""
+        return self._line.fileno()
+
+    def cancel(self) -> None:
+        """Have it end soon. `result` must still be called."""
+        with contextlib.suppress(OSError):
+            self._line.shutdown(socket.SHUT_WR)
+
+    def result(self) -> bytes:
+        """Wait for what `work` returns. Raises the message of its OverflyError, or Misbehaved. Call it once."""
+        with self._opened:
+            os.waitpid(self._pid, 0)
+            if (data := _read(self._outcome, _RETURNED)) is not None:
+                return data
+            if (data := _read(self._outcome, _RAISED)) is not None:
+                raise OverflyError(data.decode(errors="replace"))
+            data = _read(self._outcome, _MISBEHAVED) or b"lost the process that monitors it"
+            raise Misbehaved(data.decode(errors="replace"))
+
+
+def _write(outcome: int, tag: bytes, data: bytes) -> None:
+    """The tag goes last, so a writer that is killed leaves no outcome, and never half of one."""
+    os.ftruncate(outcome, 0)
+    with open(outcome, "wb", closefd=False) as file:
+        file.seek(len(tag))
+        file.write(data)
+    os.pwrite(outcome, tag, 0)
+
+
+def _has(outcome: int, *tags: bytes) -> bool:
+    return any(os.pread(outcome, len(tag), 0) == tag for tag in tags)
+
+
+def _read(outcome: int, tag: bytes) -> bytes | None:
+    if not _has(outcome, tag):
+        return None
+    with open(outcome, "rb", closefd=False) as file:
+        file.seek(len(tag))
+        return file.read()
+
+
+# The monitor
+
+
+def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, outcome: int) -> None:
+    """It ends when the caller's end of the line closes, which also happens if the caller is killed."""
+    outlive_parent()
+    adopt_orphans()
+    _detach(keep=(line.fileno(), outcome))
+    for is_last_try in (False, True):
+        watch = _Watch(limits, line)
+        try:
+            code = watch.until_end(_fork_worker(work, line, outcome))
+        except Misbehaved as error:
+            _end_descendants()
+            _write(outcome, _MISBEHAVED, str(error).encode())
+            return
+        _end_descendants()
+        if _has(outcome, _RETURNED, _RAISED, _MISBEHAVED):
+            return
+        # A host that is short of memory kills a worker that has done no wrong.
+        if code != -signal.SIGKILL or is_last_try:
+            how = f"crashed ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
+            _write(outcome, _MISBEHAVED, how.encode())
+            return
+
+
+def _detach(keep: tuple[int, ...]) -> None:
+    """Let go of the caller's sockets, files, signal handlers and shared memory, which a fork has brought along."""
+    gc.freeze()
+    faulthandler.disable()
+    signal.set_wakeup_fd(-1)
+    signal.pthread_sigmask(signal.SIG_SETMASK, (signal.SIGCHLD, signal.SIGINT, signal.SIGTERM, signal.SIGHUP))
+    for number in signal.valid_signals():
+        if callable(signal.getsignal(number)):
+            signal.signal(number, signal.SIG_DFL)
+    # Replaced and not closed: an inherited object would otherwise use whichever file got its number next.
+    inherited = [int(path.name) for path in Path("/proc/self/fd").iterdir()]
+    nothing = os.open(os.devnull, os.O_RDWR)
+    for descriptor in set(inherited) - {1, 2, nothing, *keep}:
+        os.dup2(nothing, descriptor, inheritable=descriptor == 0)
+    os.dup2(2, 1)
+    sys.stdout = sys.stderr = open(2, "w", buffering=1, closefd=False)  # noqa: SIM115
+    # The mission clock and SQLite's index are such mappings, and a stray write would reach every node.
+    for mapping in Path("/proc/self/maps").read_bytes().splitlines():
+        span, access = mapping.split()[:2]
+        if access == b"rw-s":
+            start, end = (int(address, 16) for address in span.split(b"-"))
+            ctypes.CDLL(None).mprotect(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.PROT_READ)
+
+
+def _fork_worker(work: Callable[[], bytes], line: socket.socket, outcome: int) -> int:
+    while True:
+        try:
+            return fork("overfly plug-in", lambda: _work(work, line, outcome))
+        except OSError:
+            _stop_if_cancelled(line, wait_wall_s=1)
+
+
+def _stop_if_cancelled(line: socket.socket, wait_wall_s: float = 0) -> None:
+    poll = select.poll()
+    poll.register(line, select.POLLIN)
+    if poll.poll(1000 * wait_wall_s):
+        raise Misbehaved("was cancelled")
+
+
+class _Watch:
+    """Holds one worker, and all that descends from it, to the limits."""
+
+    def __init__(self, limits: Limits, line: socket.socket) -> None:
+        self._limits = limits
+        self._line = line
+        self._monitor = psutil.Process()
+        self._inherited_bytes = self._monitor.memory_info().rss
+        self._earlier_cpu_s = sum(os.times()[2:4])
+        self._asleep_s = 0.0
+
+    def until_end(self, worker: int) -> int:
+        """Give the worker's exit code, or raise Misbehaved."""
+        while True:
+            began_s = time.monotonic()
+            signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
+            _stop_if_cancelled(self._line)
+            while (ended := os.wait4(-1, os.WNOHANG))[0]:
+                pid, status, usage = ended
+                if pid == worker:
+                    self._check_memory(1024 * usage.ru_maxrss - self._inherited_bytes)
+                    return os.waitstatus_to_exitcode(status)
+            # A tick that lasts longer than it should has been paused or held up, with the worker.
+            self._measure(worker, min(time.monotonic() - began_s, _TICK_WALL_S))
+
+    def _measure(self, worker: int, tick_s: float) -> None:
+        processes = self._monitor.children(recursive=True)
+        if len(processes) > MOST_PROCESSES:
+            raise Misbehaved(f"ran more than {MOST_PROCESSES} processes at once")
+        cpu_s, used_bytes, is_asleep = sum(os.times()[2:4]) - self._earlier_cpu_s, 0, True
+        for process in processes:
+            with contextlib.suppress(psutil.Error, ProcessLookupError):
+                if os.getpgid(process.pid) != os.getpgrp():
+                    raise Misbehaved("moved a process out of its process group")
+                cpu_s += sum(process.cpu_times()[:4])
+                is_asleep &= all(psutil.Process(t.id).status() not in _HELD_UP for t in process.threads())
+                if process.pid == worker:
+                    used_bytes += process.memory_info().rss - self._inherited_bytes
+                elif process.name() != "overfly plug-in":  # Until its exec, it shows the worker's memory.
+                    used_bytes += process.memory_info().rss
+        self._check_memory(used_bytes)
+        self._asleep_s += tick_s if is_asleep else 0
+        if cpu_s + self._asleep_s > self._limits.time_limit_s:
+            raise Misbehaved(f"did not finish within {self._limits.time_limit_s:g} s (its `time_limit_s`)")
+
+    def _check_memory(self, used_bytes: int) -> None:
+        if used_bytes > 1e6 * self._limits.memory_limit_mb:
+            raise Misbehaved(f"used more than {self._limits.memory_limit_mb:g} MB (its `memory_limit_mb`)")
+
+
+def _end_descendants() -> None:
+    """Orphans become the monitor's children, so none is left once it has no child."""
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            if not os.waitpid(-1, os.WNOHANG)[0]:
+                for process in psutil.Process().children(recursive=True):
+                    with contextlib.suppress(psutil.Error):
+                        process.kill()
+                signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
+
+
+# The worker
+
+
+def _work(work: Callable[[], bytes], line: socket.socket, outcome: int) -> NoReturn:
+    worker = os.getpid()
+
+    def end(tag: bytes, data: bytes) -> NoReturn:
+        if os.getpid() == worker:  # Compiled code can fork unseen, and then both copies come here.
+            _write(outcome, tag, data)
+        os._exit(0)
+
+    def forbid_fork(event: str, _: object) -> None:
+        if event in ("os.fork", "os.forkpty"):
+            end(_MISBEHAVED, b"forked its process; use threads or `subprocess` instead")
+
+    line.close()
+    signal.pthread_sigmask(signal.SIG_SETMASK, ())
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    os.nice(_NICENESS)
+    with contextlib.suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text(
+            "1000"
+        )  # If the host runs out, this goes before any node.
+    sys.addaudithook(forbid_fork)
+    try:
+        data = work()
+    except OverflyError as error:
+        end(_RAISED, str(error).encode(errors="replace"))
+    except BaseException as error:
+        end(_MISBEHAVED, f"failed: {error!r}".encode(errors="replace"))
+    end(_RETURNED, data)

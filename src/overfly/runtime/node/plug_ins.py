@@ -1,0 +1,43 @@
+"""The `PlugIns` port on a real process: each step runs in a child process, while the node's loop goes on."""
+
+import asyncio
+
+from overfly.imaging.imager import Imager, PlugInProcess
+from overfly.model.errors import OverflyError
+from overfly.model.fleet import Fleet
+from overfly.model.future import Future
+from overfly.model.ports import PlugInCall
+
+RETRY_WALL_S = 1.0
+
+
+class ForkedPlugIns:
+    def __init__(self, fleet: Fleet) -> None:
+        self._imager = Imager(fleet)
+        self._running: dict[Future[bytes], PlugInProcess] = {}
+
+    def run(self, call: PlugInCall, due_s: float) -> Future[bytes]:
+        output: Future[bytes] = Future()
+        asyncio.get_running_loop().call_soon(self._start, call, output)
+        return output
+
+    def cancel(self, output: Future[bytes]) -> None:
+        output.fail(OverflyError("the step was cancelled"))
+        if output in self._running:
+            self._running[output].cancel()
+
+    def _start(self, call: PlugInCall, output: Future[bytes]) -> None:
+        if output.done:
+            return
+        loop = asyncio.get_running_loop()
+        try:
+            self._running[output] = process = self._imager.start_plug_in(call)
+        except OSError:  # The host is out of memory or processes, which is no fault of the plug-in's.
+            loop.call_later(RETRY_WALL_S, self._start, call, output)
+        else:
+            loop.add_reader(process.fileno(), self._collect, output)
+
+    def _collect(self, output: Future[bytes]) -> None:
+        process = self._running.pop(output)
+        asyncio.get_running_loop().remove_reader(process.fileno())
+        process.settle(output)

@@ -1,0 +1,42 @@
+"""The `PlugIns` port on virtual time.
+
+A plug-in runs in a child process while the simulation goes on. When its step's time is up, virtual time stands
+still until that process has ended. So a plug-in is never late here, and a run does not depend on the host's speed.
+"""
+
+import os
+from functools import partial
+
+from overfly.imaging.imager import Imager, PlugInProcess
+from overfly.model.fleet import Fleet
+from overfly.model.future import Future
+from overfly.model.ports import PlugInCall
+from overfly.simulation.timeline import Timeline
+
+MOST_AT_ONCE = 8
+"""Each may use its whole limit of memory."""
+
+
+class PunctualPlugIns:
+    def __init__(self, fleet: Fleet, timeline: Timeline) -> None:
+        self._imager = Imager(fleet)
+        self._timeline = timeline
+        self._most = min(MOST_AT_ONCE, os.cpu_count() or 1)
+        self._running: dict[Future[bytes], PlugInProcess] = {}
+
+    def run(self, call: PlugInCall, due_s: float) -> Future[bytes]:
+        if len(self._running) >= self._most:
+            self._collect(next(iter(self._running)))
+        output: Future[bytes] = Future()
+        self._running[output] = self._imager.start_plug_in(call)
+        self._timeline.at(due_s, partial(self._collect, output))
+        return output
+
+    def cancel(self, output: Future[bytes]) -> None:
+        if output in self._running:
+            self._running[output].cancel()
+            self._collect(output)
+
+    def _collect(self, output: Future[bytes]) -> None:
+        if output in self._running:
+            self._running.pop(output).settle(output)

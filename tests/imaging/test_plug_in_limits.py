@@ -1,0 +1,132 @@
+"""A plug-in's step in its child process: every way in which it can end, and what it leaves behind."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from overfly.imaging.imager import Imager, check_ops
+from overfly.imaging.registry import installed_plug_ins
+from overfly.model.errors import InputError, OverflyError
+from overfly.model.fleet import Fleet, OpCost
+from tests.cluster.fleets import eventually, survivors
+from tests.imaging.scenes import FARMLAND, capture, fleet_with
+from tests.plug_ins import FAILURES, install
+
+
+@pytest.fixture
+def op(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    monkeypatch.setenv("PYTHONPATH", install(tmp_path, [request.param]))
+    monkeypatch.syspath_prepend(tmp_path)
+    installed_plug_ins.cache_clear()
+    yield request.param
+    installed_plug_ins.cache_clear()
+
+
+def limited(op: str, memory_limit_mb: float = 200, time_limit_s: float = 2) -> Fleet:
+    return replace(fleet_with(), ops={op: OpCost(40, 0.5, time_limit_s, memory_limit_mb)})
+
+
+def compute(op: str, place: tuple[float, float] = FARMLAND, **limits: float) -> bytes:
+    return Imager(limited(op, **limits)).compute(op, [capture(*place)], 1500, product=False)
+
+
+@pytest.mark.parametrize(
+    ("op", "reason"),
+    [
+        *FAILURES.items(),
+        ("stops", "did not finish within 2 s"),
+        ("quits", "failed: SystemExit(3)"),
+        ("kills_itself", "crashed (Killed)"),
+        ("returns_a_point", "must return an area that covers some ground"),
+        ("returns_no_grid", "must return a Raster with a Grid"),
+        ("returns_too_much", "as its `output_ratio` says"),
+        ("swarms", "ran more than 32 processes"),
+        ("escapes", "moved a process out of its process group"),
+        ("import_hangs", "did not finish within 2 s"),
+        ("import_crashes", "crashed (Aborted)"),
+    ],
+    indirect=["op"],
+)
+def test_a_plug_in_that_goes_wrong_is_named_and_leaves_no_process(
+    op: str, reason: str, tmp_path: Path
+) -> None:
+    before = psutil.Process().children(recursive=True)
+    with pytest.raises(OverflyError, match=f"^the plug-in for {op} ") as raised:
+        compute(op)
+    assert reason in str(raised.value)
+    assert set(psutil.Process().children(recursive=True)) <= set(before)
+    if (tmp_path / "program").exists():
+        assert not psutil.pid_exists(int((tmp_path / "program").read_text()))
+
+
+@pytest.mark.parametrize("op", ["peaks"], indirect=True)
+def test_the_limit_on_memory_holds_for_a_short_peak_too(op: str) -> None:
+    assert compute(op, memory_limit_mb=300)
+    with pytest.raises(OverflyError, match="used more than 100 MB"):
+        compute(op, memory_limit_mb=100)
+
+
+@pytest.mark.parametrize("op", ["works"], indirect=True)
+@pytest.mark.parametrize("place", [(90, 0), (-90, 180), (0, -180), (0, 179.99)])
+def test_a_sound_result_is_accepted_anywhere_on_earth(op: str, place: tuple[float, float]) -> None:
+    assert compute(op, place=place)
+
+
+@pytest.mark.parametrize("op", ["leaves_a_program"], indirect=True)
+def test_what_a_plug_in_leaves_running_ends_with_its_step(op: str, tmp_path: Path) -> None:
+    assert compute(op)
+    assert not psutil.pid_exists(int((tmp_path / "program").read_text()))
+
+
+@pytest.mark.parametrize("op", ["killed_once"], indirect=True)
+def test_a_kill_by_the_host_is_not_held_against_the_plug_in(op: str) -> None:
+    assert compute(op)
+
+
+@pytest.mark.parametrize("op", ["import_hangs", "import_crashes"], indirect=True)
+def test_an_import_that_hangs_or_crashes_is_found_before_the_run(op: str) -> None:
+    with pytest.raises(InputError, match=rf"\[op\] {op}: its plug-in cannot be loaded: its import"):
+        check_ops(limited(op))
+
+
+def caller_of(
+    op: str, folder: Path, time_limit_s: float
+) -> tuple["subprocess.Popen[bytes]", list[psutil.Process]]:
+    """A process in a group of its own, as a satellite is, once its plug-in is under way; and its descendants."""
+    code = (
+        f"from tests.imaging.test_plug_in_limits import compute; compute({op!r}, time_limit_s={time_limit_s})"
+    )
+    caller = subprocess.Popen([sys.executable, "-c", code], cwd=Path(__file__).parents[2], process_group=0)
+    eventually(lambda: any(folder.glob("waiting-*")) or caller.poll() is not None)
+    return caller, psutil.Process(caller.pid).children(recursive=True)
+
+
+@pytest.mark.parametrize("op", ["waits"], indirect=True)
+def test_a_pause_stops_the_plug_in_and_does_not_count_against_its_time(op: str, tmp_path: Path) -> None:
+    caller, children = caller_of(op, tmp_path, time_limit_s=4)
+    os.killpg(caller.pid, signal.SIGSTOP)
+    try:
+        eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in children))
+        time.sleep(5)
+    finally:
+        os.killpg(caller.pid, signal.SIGCONT)
+    time.sleep(0.3)  # for the monitor to look at it again
+    (tmp_path / "go").touch()
+    assert (len(children), caller.wait()) == (2, 0)
+
+
+@pytest.mark.parametrize("op", ["waits"], indirect=True)
+def test_a_caller_that_is_killed_takes_its_plug_in_with_it(op: str, tmp_path: Path) -> None:
+    caller, children = caller_of(op, tmp_path, time_limit_s=1000)
+    caller.kill()
+    caller.wait()
+    assert len(children) == 2
+    eventually(lambda: not survivors(children))

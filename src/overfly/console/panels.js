@@ -18,6 +18,7 @@ const KINDS = {
   plug_in_failed: ["Plug-in failed", "bad"],
   product_out_of_reach: ["Product out of reach", "warn"],
   product_lost: ["Product lost", "bad"],
+  damaged: ["Disk damaged", "bad"],
   archive_lost: ["Archive lost", "bad"],
   late: ["Delivered late", "bad"],
   maybe_late: ["May be late", "dim"],

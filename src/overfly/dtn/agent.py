@@ -12,7 +12,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Detour, Silence
 from overfly.model.plan import Output
-from overfly.model.ports import Host
+from overfly.model.ports import DAMAGE, Host
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Router
 
@@ -26,7 +26,7 @@ class Agent(ABC):
         self.boot_s = host.now()
         self.router = Router(fleet, contacts)
         self.links = Links(host, self.router)
-        self.store = Store(host, self.corrupted)
+        self.store = Store(host, self._lost_piece)
         self.custody = Custody(host, fleet, self.links, self.store, self)
         my_address = GROUND if fleet.is_station(host.name) else host.name
         self.post = Post(host, self.links, my_address, self.read_letter)
@@ -34,6 +34,17 @@ class Agent(ABC):
     def start(self) -> None:
         self.host.log("started")
         self.store.load()
+        if (reason := self.host.disk.label(DAMAGE, DAMAGE)) is not None:
+            self.report_damage(reason.decode())
+            self.host.disk.delete(DAMAGE, DAMAGE)
+
+    def report_damage(self, reason: str) -> None:
+        """Raise the alarm. Satellites and stations also pass it on to ground control, for the operators to see."""
+        self.host.log("failure", kind="damaged", about=[self.host.name], jobs=[], reason=reason)
+
+    def _lost_piece(self, held: Held) -> None:
+        self.report_damage("A piece did not match its checksum, and was given up.")
+        self.corrupted(held)
 
     def jobs(self) -> list[str]:
         """The jobs that this node is working on."""

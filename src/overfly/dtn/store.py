@@ -71,9 +71,13 @@ class Store:
         self.used_mb = 0.0
 
     def load(self) -> None:
-        found = [_decode(label) for _, label in self._disk.labels(PIECES)]
-        for held in found:
-            self._index(held)
+        found = []
+        for held in [_decode(label) for _, label in self._disk.labels(PIECES)]:
+            if held.piece.index in self.pieces(held.piece.output):
+                self._disk.delete(PIECES, held.key)  # A salvage has brought back an earlier copy.
+            else:
+                self._index(held)
+                found.append(held)
             self._serial = max(self._serial, int(held.key))
         self._log("kept", found)
 

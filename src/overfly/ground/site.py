@@ -63,7 +63,7 @@ class SiteCore(StationCore):
 
     def __init__(self, host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self.archive = Archive(host, fleet, self.roll, self.calls)
+        self.archive = Archive(host, fleet, self.roll, self.calls, self.report_damage)
         self.registry = Registry(host, self.archive)
         catalogue = Catalogue(host.records, self.archive)
         self.desk = Desk(host, fleet, self.roll, self.calls, self.vault, self.registry, catalogue)

@@ -19,6 +19,7 @@ from overfly.ground.network.notes import (
     Downlinked,
     Ended,
     Fetch,
+    Finding,
     Forward,
     Heartbeat,
     Keep,
@@ -53,7 +54,7 @@ class StationCore(Agent):
         super().__init__(host, fleet, contacts)
         self.roll = Roll(host, fleet)
         self.calls = Calls(host, self.tell)
-        self.vault = Vault(host, fleet, self.store, self.roll, self.calls)
+        self.vault = Vault(host, fleet, self.store, self.roll, self.calls, self.report_damage)
         self._bulky = BulkyTransfer(host, self.store, self.calls, self.vault.has)
         self.linked_s = -math.inf
         self._unsent: deque[Note] = deque(maxlen=MOST_UNSENT)
@@ -151,6 +152,10 @@ class StationCore(Agent):
 
     def corrupted(self, held: Held) -> None:
         self._mentioned_s.pop(held.piece.output.job, None)
+
+    def report_damage(self, reason: str) -> None:
+        super().report_damage(reason)
+        self._tell_leader(Finding(self.host.name, "damaged", [self.host.name], [], self.host.now()))
 
     def _tell_leader(self, note: Note) -> None:
         if (leader := self.roll.leader) is not None:

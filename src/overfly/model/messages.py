@@ -105,7 +105,7 @@ class Silence(Struct, frozen=True, array_like=True):
     """The end of the window, if it had been up. Such a one stays dead, even if both its ends are well."""
 
 
-class Bulletin(Struct, frozen=True, array_like=True):
+class Bulletin(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A letter to the ground."""
 
     node: str
@@ -114,6 +114,8 @@ class Bulletin(Struct, frozen=True, array_like=True):
     at_s: float
     reports: tuple[Report, ...]
     silences: tuple[Silence, ...]
+    damaged: bool = False
+    """Whether it has found damage on its disk since its last letter."""
 
 
 encode = msgpack.Encoder().encode

@@ -52,7 +52,12 @@ def breathe_then(clock: Clock, callback: Callable[[], None]) -> None:
 
 
 class Disk(Protocol):
-    """Labelled blobs on named shelves. Reads see earlier writes; a crash keeps only what was synced."""
+    """Labelled blobs on named shelves. Reads see earlier writes; a crash keeps only what was synced.
+
+    Keys and labels are as they were written, and none is left out: a driver that finds otherwise restarts the node.
+    It then has lost any number of its blobs, and finds a note on the shelf `DAMAGE`. A blob's data may be wrong or
+    cut off at any time, so whoever stores data stores a checksum of it.
+    """
 
     def put(self, shelf: str, key: str, label: bytes, data: bytes) -> None: ...
 
@@ -80,6 +85,8 @@ PRODUCTS = "products"
 SPOOLS = "spools"
 PARTS = "parts"
 """And two more if it is bulky: for a capture that is being made, and for the bytes of a product."""
+DAMAGE = "damage"
+"""After a salvage this shelf has one blob, under the same word as its key. Its label says what was wrong."""
 
 
 class Host(NodeClock, Protocol):

@@ -18,7 +18,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.orbits.blocks import BlockPlanner
 from overfly.orbits.recent import Recent
-from overfly.orbits.table import ContactTable, join, map_table, senders, write_table
+from overfly.orbits.table import ContactTable, is_intact, join, map_table, senders, write_table
 from overfly.orbits.tuning import Tuning
 
 __all__ = ["FARTHEST_S", "ContactPlan", "ContactTable", "Outlook"]
@@ -64,6 +64,12 @@ class ContactPlan:
             for path in self._folder.glob("*_*"):
                 if int(path.stem.partition("_")[2]) < kept:
                     path.unlink(missing_ok=True)
+
+    def discard_damaged(self) -> None:
+        """Remove the cached files that fail their checksums, before any is mapped. They are made again."""
+        for path in self._folder.glob("*.table") if self._folder else ():
+            if not is_intact(path):
+                path.unlink()
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         """The node's contacts that overlap the span, sorted by start."""

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -76,11 +77,20 @@ def write_table(table: ContactTable, path: Path) -> None:
     draft = path.with_suffix(f".{os.getpid()}")
     head = np.array([len(table.first), len(table.peer), table.longest_s], np.float64)
     with draft.open("wb") as file:
+        crc = 0
         for column in (head, table.start_s, table.end_s, table.mbps, table.first, table.peer, table.lane):
             file.write(column.data)
+            crc = zlib.crc32(column.data, crc)
+        file.write(crc.to_bytes(4))
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
+
+
+def is_intact(path: Path) -> bool:
+    """Whether a table's file matches the checksum at its end. This reads all of it."""
+    data = memoryview(path.read_bytes())
+    return len(data) > 4 and zlib.crc32(data[:-4]).to_bytes(4) == data[-4:]
 
 
 def map_table(path: Path) -> ContactTable:

@@ -63,6 +63,7 @@ class SatelliteCore(Agent):
         self._news: dict[str, None] = {}
         self._silences: list[Silence] = []
         self._writing = False
+        self._damaged = False
         self._spooling: set[Output] = set()
 
     def start(self) -> None:
@@ -301,6 +302,11 @@ class SatelliteCore(Agent):
         self._silences.append(silence)
         self._write_soon()
 
+    def report_damage(self, reason: str) -> None:
+        super().report_damage(reason)
+        self._damaged = True
+        self._write_soon()
+
     def behind(self, job: str) -> None:
         self._assignment(job).troubled = True
         self._tell(job)
@@ -317,8 +323,10 @@ class SatelliteCore(Agent):
     def _write(self) -> None:
         overdue = self._overdue()
         reports = tuple(self._report(job, overdue=job in overdue) for job in self._news)
-        bulletin = Bulletin(self.host.name, self.boot_s, self.host.now(), reports, tuple(self._silences))
-        self._writing, self._news, self._silences = False, {}, []
+        bulletin = Bulletin(
+            self.host.name, self.boot_s, self.host.now(), reports, tuple(self._silences), self._damaged
+        )
+        self._writing, self._news, self._silences, self._damaged = False, {}, [], False
         self.post.send(GROUND, self._seals.seal(self.host.name, bulletin))
 
     def _report(self, job: str, *, overdue: bool) -> Report:

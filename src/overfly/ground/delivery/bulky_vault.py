@@ -66,13 +66,20 @@ class BulkyVault:
         if data is not None and google_crc32c.value(data).to_bytes(4) == crc:
             return data
         log_span(self._host, "released", output_of(key, delivery), 0.0, delivery.size_mb, why="corrupt")
+        self.discard(key, delivery)
+        self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
+        self._on_loss()
+        return None
+
+    def has_all_parts(self, key: str, delivery: Delivery) -> bool:
+        """A salvage may have kept a product's entry, and not all of its parts."""
+        return all(self._disk.label(PARTS, f"{part}/{key}") is not None for part in range(_count(delivery)))
+
+    def discard(self, key: str, delivery: Delivery) -> None:
         self._disk.delete(PRODUCTS, key)
         for part in range(_count(delivery)):
             self._disk.delete(PARTS, f"{part}/{key}")
         self._sound_s.pop(key, None)
-        self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
-        self._on_loss()
-        return None
 
     async def fetch(self, key: str, delivery: Delivery, index: int) -> tuple[str, bytes] | None:
         """One part from another site, and that site's name."""

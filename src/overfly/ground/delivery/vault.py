@@ -57,7 +57,16 @@ def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], 
 
 
 class Vault:
-    def __init__(self, host: Host, fleet: Fleet, store: Store, roll: Roll, calls: Calls) -> None:
+    def __init__(
+        self,
+        host: Host,
+        fleet: Fleet,
+        store: Store,
+        roll: Roll,
+        calls: Calls,
+        on_damage: Callable[[str], None],
+    ) -> None:
+        self._on_damage = on_damage
         self._host = host
         self._fleet = fleet
         self._store = store
@@ -67,8 +76,15 @@ class Vault:
         self.has_lost_one = False
 
     def load(self) -> None:
+        incomplete = []
         for key, label in self._host.disk.labels(PRODUCTS):
-            self._log("kept", key, _decode(label))
+            delivery = _decode(label)
+            if delivery.parts is None or self._bulky.has_all_parts(key, delivery):
+                self._log("kept", key, delivery)
+            else:
+                incomplete.append((key, delivery))
+        for key, delivery in incomplete:
+            self._bulky.discard(key, delivery)
         for key in list(self._store.jobs):
             self.absorb(key)
 
@@ -104,6 +120,7 @@ class Vault:
 
     def _lost_one(self) -> None:
         self.has_lost_one = True
+        self._on_damage("A product did not match its checksum. It will be copied again from another site.")
 
     async def fetch(self, key: str, delivery: Delivery, part: int = 0) -> tuple[str, bytes] | None:
         """The product from another site, and that site's name."""

@@ -2,6 +2,9 @@
 
 The archive is a row of numbered *segments*, each of which never changes. A site holds the first `count` of them,
 with no gap, so one number says all that it has. `archivist.py` makes them, and argues why that is safe.
+
+A salvage may take any segment, or any row of the indexes. So after one the count starts again from 0, and catching
+up rebuilds the indexes from the segments that are still here. Until then the site cannot say that a key is unknown.
 """
 
 import hashlib
@@ -18,11 +21,12 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
-from overfly.model.ports import Disk, SiteHost
+from overfly.model.ports import DAMAGE, Disk, SiteHost, breathe
 
 LEND_WALL_S = 2.0
 
 _SEGMENTS = "segments"
+_COUNT = "count of segments"
 _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
 _DIGEST_BYTES = 32
@@ -68,14 +72,19 @@ _decode_spine = msgpack.Decoder(_Spine).decode
 
 
 class Archive:
-    def __init__(self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls) -> None:
+    def __init__(
+        self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls, on_damage: Callable[[str], None]
+    ) -> None:
+        self._on_damage = on_damage
         self._host = host
         self._disk = host.disk
         self._sites = fleet.sites
         self._roll = roll
         self._calls = calls
         self._fetching: Future[None] | None = None
-        self.count = sum(1 for _ in host.disk.labels(_SEGMENTS))
+        if host.disk.label(DAMAGE, DAMAGE) is not None:
+            host.disk.delete(_COUNT, _COUNT)
+        self.count = int(host.disk.label(_COUNT, _COUNT) or 0)
 
     async def catch_up(self, count: int) -> None:
         """Return once the first `count` segments are durable here. Raises `Unavailable` if one cannot be had."""
@@ -85,14 +94,23 @@ class Archive:
                 continue
             fetching = self._fetching = Future()
             try:
-                shelve(self._disk, await self._fetch(self.count + 1))
-                self.count += 1
+                await self._take_next()
             except Unavailable as error:
                 self._fetching = None
                 fetching.fail(error)
                 raise
             self._fetching = None
             fetching.resolve(None)
+
+    async def _take_next(self) -> None:
+        number = self.count + 1
+        if (segment := _opened(self.lend(number), number)) is not None:
+            await breathe(self._host)
+        else:
+            segment = await self._fetch(number)
+        self._disk.put(_COUNT, _COUNT, str(number).encode(), b"")
+        shelve(self._disk, segment)
+        self.count = number
 
     def record(self, key: str) -> JobRecord | None:
         return record_in(self._disk.label, key)
@@ -109,6 +127,9 @@ class Archive:
         if segment is None:
             segment = await self._fetch(number)
             shelve(self._disk, segment)
+            self._on_damage(
+                f"Segment {number} of the archive did not match its checksum, and was copied again."
+            )
         return segment
 
     def lend(self, number: int) -> bytes | None:

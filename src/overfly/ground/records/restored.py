@@ -24,13 +24,13 @@ _SHELF, _KEY = "restored", "initial records"
 
 def leave_initial_records(disk: Disk, records: Mapping[str, bytes]) -> None:
     assert HEAD in records
-    disk.put(_SHELF, _KEY, b"", msgpack.encode(records))
+    disk.put(_SHELF, _KEY, msgpack.encode(records), b"")  # As a label, which the disk checks.
     disk.sync()
 
 
 async def commit_initial_records(host: SiteHost) -> None:
     """Return once the store has the records that a restore left on this disk, or at once if there are none."""
-    if (encoded := host.disk.get(_SHELF, _KEY)) is None:
+    if (encoded := host.disk.label(_SHELF, _KEY)) is None:
         return
     records = msgpack.decode(encoded, type=dict[str, bytes])
     while (head := await _try_to_commit(host, records)) is None:

@@ -24,6 +24,7 @@ from overfly.model.fields import suggestion
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.cluster.kits import Kit
+from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.janitor import tidy_for_ever
 from overfly.runtime.host.supervisor import Supervisor
@@ -31,7 +32,6 @@ from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import fleet_digest
 from overfly.runtime.layout import Deployment, Folders
-from overfly.runtime.node.disk import write_durably
 from overfly.runtime.vitals import Vital
 from overfly.traffic.events import EventLog
 from overfly.traffic.faults import read_faults
@@ -107,6 +107,7 @@ def _deploy(kit: Kit, folders: Folders, names: Sequence[str]) -> Deployment:
 
 def _left_at_s(path: Path, kit: Kit) -> float:
     """The mission time of the last status, if the host may carry on from it."""
+    mend_from_spare(path)
     if not path.exists():
         return 0.0
     try:
@@ -148,7 +149,7 @@ class _Duties:
                 while True:
                     await asyncio.sleep(_STATUS_WALL_S)
                     status = msgspec.json.encode(self._status()) + b"\n"
-                    await asyncio.to_thread(write_durably, self._data / STATUS, status)
+                    await asyncio.to_thread(write_with_spare, self._data / STATUS, status)
 
     def _status(self) -> Status:
         supervisor, vitals = self._supervisor, self._supervisor.vitals

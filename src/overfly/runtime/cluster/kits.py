@@ -25,7 +25,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
-from overfly.runtime.node.disk import write_durably
+from overfly.runtime.durable import write_durably
 from overfly.runtime.security.tokens import new_token
 from overfly.runtime.security.trust import AUTHORITY, issue_credentials
 

@@ -34,6 +34,7 @@ class ForkServer:
         self._line = line
         # The contact plan follows from the fleet file alone, whatever the speed.
         self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
+        self._contacts.discard_damaged()
         fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).speed)
         self._deployment = replace(deployment, fleet=fleet)
         self._planner = Planner(fleet, self._contacts)

@@ -1,6 +1,7 @@
 """Starts and keeps the nodes of one host, and that host's clock.
 
 - A node that dies unbidden is started again, more slowly each time that it does not last.
+- A fleet that has run before starts without a node that cannot. That node is reported, and tried again for ever.
 - The clock stands until every node is ready, and is slowed while the host cannot keep up.
 - Nothing that the supervisor started is left when it closes, or when its process is killed.
 """
@@ -19,6 +20,7 @@ from overfly.model.errors import OverflyError
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.forks import ALMANAC, Born, Gone, signal_group
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.notable import NOTABLE, NotableLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.vitals import Vital, Vitals
@@ -26,6 +28,8 @@ from overfly.runtime.vitals import Vital, Vitals
 READY_WALL_S = 180
 FIRST_RESTART_WALL_S = 0.05
 LAST_RESTART_WALL_S = 10.0
+STARTS_AWAITED = 4
+"""A node that has ended this often before it was ready is not waited for any longer."""
 
 _FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
@@ -40,6 +44,7 @@ class _Child:
         self.gone = asyncio.Event()
         self.born_wall_s = 0.0
         self.restart_wall_s = FIRST_RESTART_WALL_S
+        self.false_starts = 0
 
 
 class Supervisor:
@@ -66,6 +71,7 @@ class Supervisor:
     @contextlib.asynccontextmanager
     async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
         """Inside, every node is ready and the clock still stands. Tasks of the group end with the fleet."""
+        self._founding = founding
         self._open_fork_server()
         try:
             async with asyncio.TaskGroup() as self._tasks:
@@ -107,6 +113,17 @@ class Supervisor:
     def crashes(self) -> int:
         """Processes that died unbidden."""
         return self._crashes + int(sum(self.vitals.of_all(Vital.WORKER_CRASHES)))
+
+    def cannot_start(self, name: str) -> bool:
+        """Whether the fleet has given up waiting for it to be ready."""
+        return self._children[name].false_starts >= STARTS_AWAITED
+
+    def alarm(self, kind: str, about: list[str], reason: str) -> None:
+        """Tell the operator of a failure that no node can report."""
+        print(reason, file=sys.stderr, flush=True)
+        if (record := self.deployment.folders.record) is not None:
+            fields = {"kind": kind, "about": about, "jobs": [], "reason": reason}
+            NotableLog(record / NOTABLE, "_supervisor", self.clock.now).note("failure", fields)
 
     def pid(self, name: str) -> int | None:
         """Of the node and of its process group, while it lives."""
@@ -182,11 +199,19 @@ class Supervisor:
             child.pid = None
             child.gone.set()
             if child.wanted and not self._launched:
-                raise self._failure(news.name, "ended while starting")
+                self._note_false_start(news.name)
             if child.wanted:
                 self._crashes += 1
                 self._tasks.create_task(self._restart(news.name))
         raise self._failure(_FORK_SERVER, "ended")
+
+    def _note_false_start(self, name: str) -> None:
+        self._children[name].false_starts += 1
+        failure = self._failure(name, "ended while starting")
+        if self._founding or all(map(self.cannot_start, self.names)):
+            raise failure
+        if self._children[name].false_starts == STARTS_AWAITED:
+            self.alarm("cannot_start", [name], f"{failure}. The fleet starts without it.")
 
     async def _fork(self, name: str, founding: bool) -> None:
         async with self._forking:
@@ -204,7 +229,9 @@ class Supervisor:
     async def _await_ready(self) -> None:
         give_up = time.monotonic() + READY_WALL_S
         for name in self.names:
-            while self._children[name].wanted and not self.vitals[name, Vital.READY]:
+            while self._children[name].wanted and not (
+                self.vitals[name, Vital.READY] or self.cannot_start(name)
+            ):
                 if time.monotonic() > give_up:
                     raise self._failure(name, f"was not ready within {READY_WALL_S} s")
                 await asyncio.sleep(0.02)

@@ -3,11 +3,13 @@
 - Mission time never goes back. The folder always holds a time a little ahead of the clock, and the next start
   is from there.
 - The fleet is founded once. If a first start is cut short nothing was promised yet, and the next founds anew.
+- The few files that a start needs have spares, so damage to any one of them does not keep the fleet down.
 """
 
 import asyncio
 import hashlib
 import shutil
+import statistics
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -19,18 +21,21 @@ from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
 from overfly.runtime.host.janitor import tidy_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
-from overfly.runtime.node.disk import write_durably
 from overfly.runtime.security.tokens import new_token
+from overfly.runtime.security.trust import AUTHORITY, AUTHORITY_KEY
 from overfly.runtime.vitals import Vital, Vitals
 
 _STATE = "state.json"
 _RESUME = "resume_s"
 _RENEW_WALL_S = 0.5
 _LEAD_WALL_S = 1.5
+_LONGEST_UNWATCHED_S = 365 * 86400
+"""Nodes that seem to have run on for longer without their launcher are showing garbage."""
 
 
 class _State(Struct, frozen=True):
@@ -50,6 +55,9 @@ def up(
     folders = _folders(data)
     with ExitStack() as held:
         claim(data, held)
+        authority = [folders.credentials / name for name in (AUTHORITY, AUTHORITY_KEY) if tls]
+        mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
+        mend_from_spare(data / _RESUME)  # This one is written so often that a kill can leave the two apart.
         state = _earlier_state(data, fleet, fleet_path)
         (data / ENDPOINTS).unlink(missing_ok=True)
         held.callback((data / ENDPOINTS).unlink, missing_ok=True)
@@ -62,6 +70,12 @@ def up(
             start_s = _resume_s(data, folders, fleet)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
+        for path in filter(Path.exists, authority):
+            write_with_spare(path, path.read_bytes())
+        for path in mended:
+            supervisor.alarm(
+                "damaged", [], f"{path} or its spare was damaged, and was mended from the other."
+            )
         until_signalled(_stay_up(supervisor, data, speed, on_ready, founding=state is None))
 
 
@@ -71,8 +85,8 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
         state = _State(fleet_digest(fleet), lay_out_locally(fleet, held), new_token())
-    write_durably(data / _RESUME, repr(from_s).encode())
-    write_durably(data / _STATE, msgspec.json.encode(state))
+    write_with_spare(data / _RESUME, repr(from_s).encode())
+    write_with_spare(data / _STATE, msgspec.json.encode(state))
     _folders(data).work.mkdir()
     return _folders(data)
 
@@ -87,21 +101,22 @@ async def _stay_up(
     deployment, clock = supervisor.deployment, supervisor.clock
 
     def resume_from(time_s: float) -> None:
-        write_durably(data / _RESUME, repr(time_s).encode())
+        write_with_spare(data / _RESUME, repr(time_s).encode())
 
     resume_from(clock.now())
     try:
         async with supervisor.started(founding=founding) as tasks:
             tasks.create_task(tidy_for_ever(deployment.folders))
             state = _State(fleet_digest(deployment.fleet), deployment.layout, deployment.token)
-            write_durably(data / _STATE, msgspec.json.encode(state))
+            write_with_spare(data / _STATE, msgspec.json.encode(state))
             resume_from(clock.now() + _LEAD_WALL_S * speed)
             supervisor.run_clock()
             announced = False
             while True:
                 await asyncio.sleep(_RENEW_WALL_S)
                 resume_from(clock.now() + _LEAD_WALL_S * speed)
-                if not announced and all(supervisor.vitals[s, Vital.SERVING] for s in deployment.fleet.sites):
+                sites = [site for site in deployment.fleet.sites if not supervisor.cannot_start(site)]
+                if not announced and sites and all(supervisor.vitals[site, Vital.SERVING] for site in sites):
                     on_ready(write_endpoints(deployment, data))
                     announced = True
     finally:
@@ -118,6 +133,11 @@ def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
 
 def _earlier_state(data: Path, fleet: Fleet, fleet_path: Path) -> _State | None:
     if not (data / _STATE).exists():
+        # If time has passed here, founding the fleet anew would erase its jobs.
+        if read_if_there(data / _RESUME) not in (None, b"0", b"0.0"):
+            raise InputError(
+                f"{data / _STATE}: is missing, and so is its spare; restore it, or name a new folder"
+            )
         return None
     try:
         state = msgspec.json.decode((data / _STATE).read_bytes(), type=_State)
@@ -138,13 +158,21 @@ def _clear(data: Path, folders: Folders) -> None:
             if not (data / _RESUME).exists():
                 raise InputError(f"{folder}: was not made by `overfly up`; give --data a new or empty folder")
             shutil.rmtree(folder)
-    write_durably(data / _RESUME, b"0")
+    write_with_spare(data / _RESUME, b"0")
 
 
 def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
     # The nodes run on while their launcher is stopped, so they may have seen a later time than it wrote.
-    seen_s = max(Vitals(folders.vitals, fleet).of_all(Vital.BEFORE_S))
-    return max(float((data / _RESUME).read_text()), seen_s)
+    # Every node that was up shows a time ahead of the clock. The median is one of those, whatever bytes are wrong.
+    shown_s = [time_s for time_s in Vitals(folders.vitals, fleet).of_all(Vital.BEFORE_S) if time_s > 0]
+    seen_s = statistics.median_low(shown_s) if len(shown_s) > 2 else 0.0
+    try:
+        written_s = float((data / _RESUME).read_bytes())
+    except (FileNotFoundError, ValueError):
+        raise InputError(
+            f"{data / _RESUME}: is damaged, and so is its spare; restore it, or name a new folder"
+        ) from None
+    return max(written_s, seen_s if seen_s < written_s + _LONGEST_UNWATCHED_S else 0.0)
 
 
 def fleet_digest(fleet: Fleet) -> str:

@@ -3,155 +3,341 @@
 - Writes gather in one transaction, and `sync` commits it with one fdatasync of the log.
 - A blob's file is durable before the row that names it, and is removed only after the row is. Files that no
   row names are what a crash left, and go when the disk is next opened.
+- No row is believed without its checksum, and no absence without the rows around it (`model/inventory.py`). A disk
+  that finds damage while it is open gives no answer at all: its node stops. Opening a damaged disk salvages it.
+  So damage comes down to a restart with some rows gone, and nodes are built to catch up after that.
 - The database is not locked exclusively, so it can be looked at, and damaged, from outside while its node
   runs. `Onlooker`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
+import errno
 import os
 import random
 import secrets
 import shutil
 import sqlite3
 import threading
-from collections.abc import Iterator, Sequence
-from contextlib import closing
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
+from itertools import islice
 from pathlib import Path
+from typing import NoReturn
+
+from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
+from overfly.runtime.durable import read_if_there, sync_folder, write_durably
+from overfly.runtime.node.database import (
+    BLOBS,
+    COMMITS,
+    DAMAGE_FOUND,
+    DATABASE,
+    ERRORS,
+    ROW,
+    TABLES,
+    WAL,
+    WAL_INDEX,
+    connect,
+    is_damage,
+    tables_of,
+    visit,
+)
+from overfly.runtime.node.salvage import add_checksums, salvage
+
+__all__ = [
+    "LARGE_BYTES",
+    "Onlooker",
+    "SqliteDisk",
+    "copy_synced",
+    "corrupt",
+    "holds",
+    "sync_folder",
+    "write_durably",
+]
 
 LARGE_BYTES = 256 * 1024
 """Above this, writing a blob twice (log, then database) costs more than a file's two extra syncs."""
 
 _FILES_AT_ONCE = 16
 """More are removed on a thread: freeing a gigabyte can take the file system over a second."""
-_DATABASE = "disk.sqlite"
-_FILES = "blobs"
-# A commit writes half a dozen pages however little it holds, so they are small.
-_SETUP = """
-PRAGMA page_size = 1024;
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-PRAGMA secure_delete = OFF;
-PRAGMA wal_autocheckpoint = 1024;
-CREATE TABLE IF NOT EXISTS blobs (
+_SCRUB_RANGES = 32
+"""In one step of a scrub, which then takes about two milliseconds."""
+_ONE = "FROM blobs WHERE shelf = ? AND key = ?"
+_TABLE_WITHOUT_CHECKSUMS = """CREATE TABLE blobs (
     shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,
     PRIMARY KEY (shelf, key)
-);
-"""
-_ONE = "FROM blobs WHERE shelf = ? AND key = ?"
+)"""
 
 
-def sync_folder(folder: Path) -> None:
-    """Make the names in a folder durable."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def write_durably(path: Path, data: bytes) -> None:
-    """After a crash the file is whole: old or new. Only its owner can read it."""
-    draft = path.with_name(path.name + ".new")
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    sync_folder(path.parent)
+def _raise(finding: str) -> NoReturn:
+    raise Damaged(finding)
 
 
 class SqliteDisk:
-    def __init__(self, folder: Path) -> None:
-        self._files = folder / _FILES
+    def __init__(self, folder: Path, stop: Callable[[str], NoReturn] = _raise) -> None:
+        """Open the disk, and salvage it first if it is damaged. `stop` is told of damage that is found later."""
+        self._folder, self._files, self._stop = folder, folder / BLOBS, stop
         self._files.mkdir(parents=True, exist_ok=True)
         sync_folder(folder.parent)
-        self._db = sqlite3.connect(folder / _DATABASE, isolation_level="IMMEDIATE", timeout=30)
-        self._db.executescript(_SETUP)
+        try:
+            self._inventory, self._commits, named = _take_stock(folder)
+        except (Damaged, *ERRORS) as error:
+            salvage(folder, _note_damage(folder, error))
+            self._inventory, self._commits, named = _take_stock(folder)
+        with self._guarded():
+            self._db = connect(folder / DATABASE)
+        self._counter = os.open(folder / COMMITS, os.O_WRONLY | os.O_CREAT, 0o600)
+        self._count_commits()
         self._unnamed: list[str] = []
-        named = {file for (file,) in self._db.execute("SELECT file FROM blobs WHERE file IS NOT NULL")}
-        for path in self._files.iterdir():
-            if path.name not in named:
-                path.unlink()
+        self._unlink([path.name for path in self._files.iterdir() if path.name not in named])
+        self._inodes = self._inodes_now()
+        self._to_scrub: Iterator[tuple[str, str]] = iter(())
+        self._checkpointed = 0
+        """The count of commits when the log was last emptied by a scrub."""
 
     def put(self, shelf: str, key: str, label: bytes, data: bytes) -> None:
-        self._give_up_file(shelf, key)
         file = None
         if len(data) > LARGE_BYTES:
             file = secrets.token_hex(16)
             write_durably(self._files / file, data)
-        row = (shelf, key, file, label, None if file else data)
-        self._db.execute("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?)", row)
+        row = Row.of(shelf, key, label, file)
+        with self._guarded():
+            self._give_up(shelf, key)
+            self._db.execute(
+                "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, None if file else data)
+            )
+            self._enter(row)
 
     def relabel(self, shelf: str, key: str, label: bytes) -> None:
-        self._db.execute("UPDATE blobs SET label = ? WHERE shelf = ? AND key = ?", (label, shelf, key))
+        self._rewrite(shelf, key, shelf, key, label)
 
     def move(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
         self.delete(to_shelf, to_key)
-        query = "UPDATE blobs SET shelf = ?, key = ?, label = ? WHERE shelf = ? AND key = ?"
-        self._db.execute(query, (to_shelf, to_key, label, shelf, key))
+        self._rewrite(shelf, key, to_shelf, to_key, label)
 
     def get(self, shelf: str, key: str) -> bytes | None:
-        row = self._db.execute(f"SELECT file, data {_ONE}", (shelf, key)).fetchone()
-        if row is None:
-            return None
-        file, data = row
-        return (self._files / str(file)).read_bytes() if file else bytes(data)
+        with self._guarded():
+            if (row := self._find(shelf, key)) is None:
+                return None
+            if row.file is None:
+                found = self._db.execute(f"SELECT CAST(data AS BLOB) {_ONE}", (shelf, key)).fetchone()
+                return found[0] if found and found[0] else b""
+        try:
+            return (self._files / row.file).read_bytes()
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.EIO):
+                raise
+            return b""
 
     def label(self, shelf: str, key: str) -> bytes | None:
-        row = self._db.execute(f"SELECT label {_ONE}", (shelf, key)).fetchone()
-        return row[0] if row else None
+        with self._guarded():
+            row = self._find(shelf, key)
+        return row.label if row else None
 
     def delete(self, shelf: str, key: str) -> None:
-        self._give_up_file(shelf, key)
-        self._db.execute(f"DELETE {_ONE}", (shelf, key))
+        with self._guarded():
+            if self._give_up(shelf, key):
+                self._db.execute(f"DELETE {_ONE}", (shelf, key))
 
     def labels(self, shelf: str, after: str = "") -> Iterator[tuple[str, bytes]]:
-        # In pages, because a cursor that is left half read would keep the log from being reused.
-        query = "SELECT key, label FROM blobs WHERE shelf = ? AND key > ? ORDER BY key LIMIT 128"
-        while page := self._db.execute(query, (shelf, after)).fetchall():
-            yield from page
-            after = page[-1][0]
+        # A range at a time. A cursor that is left half read would keep the log from being reused.
+        start: str | None = after
+        while start is not None:
+            keys, low = self._inventory.range_of(shelf, start), start
+            start = keys.end
+            with self._guarded():
+                rows = self._read(self._db, shelf, keys)
+            yield from ((row.key, row.label) for row in rows if row.key > after and row.key >= low)
 
     def sync(self) -> None:
-        self._db.commit()
+        if self._db.in_transaction:
+            self._commit()
         if len(self._unnamed) > _FILES_AT_ONCE:
             threading.Thread(target=self._unlink, args=[self._unnamed], daemon=True).start()
         else:
             self._unlink(self._unnamed)
         self._unnamed = []
 
+    def scrub(self) -> None:
+        """Check the next few hundred rows, so that damage is found while other nodes still have good copies.
+
+        They are read as a restart would read them: by the files' names, and past this connection's cache.
+        """
+        self.sync()
+        with self._guarded():
+            if self._inodes_now() != self._inodes:
+                raise Damaged("one of its files is missing")
+            if self._checkpointed != self._commits:
+                # One bad byte in the log would cost all later commits. The commit makes SQLite begin it anew.
+                self._db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+                self._commit()
+                self._checkpointed = self._commits
+            with closing(visit(self._folder, timeout_s=30)) as db:
+                if _totals_of(db) != (self._commits, self._inventory.total):
+                    raise Damaged("its latest writes are missing")
+                if not (step := list(islice(self._to_scrub, _SCRUB_RANGES))):
+                    self._to_scrub = self._inventory.starts()
+                    step = list(islice(self._to_scrub, _SCRUB_RANGES))
+                for shelf, start in step:
+                    self._read(db, shelf, self._inventory.range_of(shelf, start))
+
+    def close(self) -> None:
+        """What was not synced is lost, as it is when a node is killed."""
+        self._db.close()
+        os.close(self._counter)
+
+    @contextmanager
+    def _guarded(self) -> Iterator[None]:
+        try:
+            yield
+        except (Damaged, *ERRORS) as error:
+            self._stop(_note_damage(self._folder, error))
+
+    def _find(self, shelf: str, key: str) -> Row | None:
+        """None only if there really is no such row."""
+        row = _row_at(self._db, shelf, key)
+        if row is None:
+            neighbours = self._read(self._db, shelf, self._inventory.range_of(shelf, key))
+            if any(neighbour.key == key for neighbour in neighbours):
+                raise Damaged("its index has lost a row")
+        return row
+
+    def _read(self, db: sqlite3.Connection, shelf: str, keys: KeyRange) -> list[Row]:
+        below, ends = ("", ()) if keys.end is None else ("AND key < ?", (keys.end,))
+        query = f"SELECT {ROW} FROM blobs WHERE shelf = ? AND key >= ? {below} ORDER BY key LIMIT ?"
+        rows = list(map(Row._make, db.execute(query, (shelf, keys.start, *ends, keys.rows + 1))))
+        self._inventory.confirm(shelf, keys, rows)
+        return rows
+
+    def _enter(self, row: Row) -> None:
+        if self._inventory.add(row):
+            self._read(self._db, row.shelf, self._inventory.range_of(row.shelf, row.key))
+
+    def _give_up(self, shelf: str, key: str) -> bool:
+        """Whether there was a row. One that damage hides stays in the inventory, and is missed by the next read."""
+        if (row := _row_at(self._db, shelf, key)) is not None:
+            self._inventory.remove(row)
+            if row.file is not None:
+                self._unnamed.append(row.file)
+        return row is not None
+
+    def _rewrite(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
+        query = "UPDATE blobs SET shelf = ?, key = ?, label = ?, file = ?, checksum = ? WHERE shelf = ? AND key = ?"
+        with self._guarded():
+            if (old := self._find(shelf, key)) is not None:
+                new = Row.of(to_shelf, to_key, label, old.file)
+                self._db.execute(query, (*new, shelf, key))
+                self._inventory.remove(old)
+                self._enter(new)
+
+    def _commit(self) -> None:
+        self._commits += 1
+        with self._guarded():
+            totals = (self._commits, str(self._inventory.total))
+            self._db.execute("UPDATE totals SET commits = ?, checksum = ?", totals)
+            self._db.commit()
+        self._count_commits()
+
+    def _count_commits(self) -> None:
+        """After the commit and without a sync, so this count may lag behind the database's but is never ahead."""
+        os.pwrite(self._counter, 2 * self._commits.to_bytes(8), 0)
+
+    def _inodes_now(self) -> list[int]:
+        inodes = []
+        for name in (DATABASE, WAL, WAL_INDEX, BLOBS, COMMITS):
+            with suppress(FileNotFoundError):
+                inodes.append((self._folder / name).stat().st_ino)
+        return inodes
+
     def _unlink(self, files: list[str]) -> None:
         for file in files:
             (self._files / file).unlink(missing_ok=True)
 
-    def _give_up_file(self, shelf: str, key: str) -> None:
-        row = self._db.execute(f"SELECT file {_ONE}", (shelf, key)).fetchone()
-        if row and row[0]:
-            self._unnamed.append(row[0])
+
+def _take_stock(folder: Path) -> tuple[Inventory, int, set[str]]:
+    """Check every row. Gives the inventory, the count of commits, and the files that rows name."""
+    if (finding := read_if_there(folder / DAMAGE_FOUND)) is not None:
+        raise Damaged(finding.decode(errors="replace") or "it failed a check")
+    counter = read_if_there(folder / COMMITS) or b""
+    if counter[:8] != counter[8:]:
+        raise Damaged("its count of commits is garbled")
+    files = {path.name for path in (folder / BLOBS).iterdir()}
+    if not (folder / DATABASE).exists() or not (folder / DATABASE).stat().st_size:
+        if files or any(counter):
+            raise Damaged("its database is missing")
+        return Inventory((), 0), 0, set()
+    named: set[str | None] = {None}
+
+    def noting_file(fields: sqlite3.Row) -> Row:
+        named.add((row := Row._make(fields)).file)
+        return row
+
+    with closing(visit(folder, timeout_s=30)) as db:
+        tables = tables_of(db)
+        if tables != (_TABLE_WITHOUT_CHECKSUMS,):
+            commits, total = _totals_of(db) if tables or files else (0, 0)
+            if commits < int.from_bytes(counter[:8]):
+                raise Damaged("its latest writes are missing")
+            rows = db.execute(f"SELECT {ROW} FROM blobs ORDER BY shelf, key") if tables else ()
+            inventory = Inventory(map(noting_file, rows), total)
+            if named - files != {None}:
+                raise Damaged("the file of a blob is missing")
+            return inventory, commits, files & named
+    add_checksums(folder)
+    return _take_stock(folder)
+
+
+def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:
+    """The count of commits, and the sum of all checksums."""
+    if tables_of(db) == TABLES:
+        match db.execute("SELECT commits, checksum FROM totals").fetchmany(2):
+            case [(int(commits), str(total))] if 0 <= commits < 1 << 62 and total.isdecimal():
+                return commits, int(total)
+    raise Damaged("its tables are garbled")
+
+
+def _row_at(db: sqlite3.Connection, shelf: str, key: str) -> Row | None:
+    if (fields := db.execute(f"SELECT {ROW} {_ONE}", (shelf, key)).fetchone()) is None:
+        return None
+    row = Row._make(fields)
+    if row[:2] != (shelf, key) or not row.is_intact():
+        raise Damaged("a row does not match its checksum")
+    return row
+
+
+def _note_damage(folder: Path, error: Exception) -> str:
+    """Make sure that the disk is salvaged before it is used again. An error that is not damage is raised again."""
+    if not (isinstance(error, Damaged) or is_damage(error)):
+        raise error
+    finding = str(error) if isinstance(error, Damaged) else f"SQLite cannot use its database ({error})"
+    finding = finding[:200].encode("ascii", "replace").decode()
+    with suppress(OSError):  # Then the next start has to find it for itself.
+        write_durably(folder / DAMAGE_FOUND, finding.encode())
+    return finding
 
 
 class Onlooker:
-    """Reads the synced labels of a disk that another process has open."""
+    """Reads the synced labels of a disk that another process has open. It cannot be sure that one is absent."""
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._db: sqlite3.Connection | None = None
 
     def label(self, shelf: str, key: str) -> bytes | None:
-        """None also if the disk is not there yet, or its node is in the way."""
+        """None also if the disk is not there yet, is damaged, or its node is in the way."""
         try:
-            self._db = self._db or _visit(self._folder)
-            row = self._db.execute(f"SELECT label {_ONE}", (shelf, key)).fetchone()
-        except sqlite3.OperationalError:
+            self._db = self._db or visit(self._folder)
+            row = _row_at(self._db, shelf, key)
+        except (Damaged, *ERRORS):
+            self._db = None  # The node will put a new database in its place.
             return None
-        return row[0] if row else None
+        return row.label if row else None
 
 
 def holds(folder: Path, shelf: str) -> bool:
     """Whether the disk in `folder` has anything synced on that shelf. If its node is in the way, it may."""
-    if not (folder / _DATABASE).exists():
+    if not (folder / DATABASE).exists():
         return False
     try:
-        with closing(_visit(folder)) as db:
+        with closing(visit(folder, "rw")) as db:
             return db.execute("SELECT 1 FROM blobs WHERE shelf = ?", (shelf,)).fetchone() is not None
     except sqlite3.OperationalError as error:
         return error.sqlite_errorcode != sqlite3.SQLITE_ERROR  # Killed before it had made its table.
@@ -161,14 +347,14 @@ def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool
     """Flip bytes in one blob on these shelves. False if there is none, or its node is in mid-write."""
     query = "SELECT rowid FROM blobs WHERE shelf = ? AND (file IS NOT NULL OR length(data) > 0)"
     try:
-        with closing(_visit(folder)) as db:
+        with closing(visit(folder, "rw")) as db:
             db.execute("BEGIN IMMEDIATE")
             rows = [row for shelf in shelves for (row,) in db.execute(query, (shelf,))]
             if not rows:
                 return False
             row = chance.choice(rows)
             (file,) = db.execute("SELECT file FROM blobs WHERE rowid = ?", (row,)).fetchone()
-            with (folder / _FILES / file).open("r+b") if file else db.blobopen("blobs", "data", row) as blob:
+            with (folder / BLOBS / file).open("r+b") if file else db.blobopen("blobs", "data", row) as blob:
                 blob.seek(0, os.SEEK_END)
                 offset = chance.randrange(blob.tell())
                 blob.seek(offset)
@@ -183,18 +369,14 @@ def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool
 
 def copy_synced(folder: Path, copy: Path) -> bool:
     """Copy what a crash just now would leave. False, and no copy, if its node is in the way."""
-    (copy / _FILES).mkdir(parents=True, exist_ok=True)
+    (copy / BLOBS).mkdir(parents=True, exist_ok=True)
     try:
-        with closing(_visit(folder)) as db:
-            db.execute("VACUUM INTO ?", (str(copy / _DATABASE),))
-        with closing(_visit(copy)) as db:
+        with closing(visit(folder, "rw")) as db:
+            db.execute("VACUUM INTO ?", (str(copy / DATABASE),))
+        with closing(visit(copy, "rw")) as db:
             for (file,) in db.execute("SELECT file FROM blobs WHERE file IS NOT NULL").fetchall():
-                shutil.copyfile(folder / _FILES / file, copy / _FILES / file)
+                shutil.copyfile(folder / BLOBS / file, copy / BLOBS / file)
     except (sqlite3.OperationalError, FileNotFoundError):
         shutil.rmtree(copy)
         return False
     return True
-
-
-def _visit(folder: Path) -> sqlite3.Connection:
-    return sqlite3.connect(f"{(folder / _DATABASE).absolute().as_uri()}?mode=rw", uri=True, timeout=0)

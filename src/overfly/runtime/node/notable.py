@@ -25,7 +25,7 @@ _LEVELS = {
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
-_GRAVE = ("crash", "product_lost", "archive_lost")
+_GRAVE = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
 
 
 class NotableLog:

@@ -28,7 +28,7 @@ class ProcessHost:
         self.name = name
         self.clock = MissionClock.open(folders.clock)
         self.ether = Ether(folders.ether, fleet)
-        self.disk = SqliteDisk(folders.node(name))
+        self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
         self._events = folders.open_events(name)
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
         """Each is told of every event."""
@@ -72,6 +72,11 @@ class ProcessHost:
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         self.radio.transmit(peer, bundle)
+
+    def _stop_for_damage(self, finding: str) -> NoReturn:
+        """The next start salvages the disk, and raises the alarm."""
+        print(f"{self.name} restarts, since its disk is damaged: {finding}.", file=sys.stderr, flush=True)
+        os._exit(1)
 
     def crash(self, error: BaseException) -> NoReturn:
         """After a bug, what is in memory cannot be trusted. A restart from the disk can."""

@@ -5,6 +5,7 @@ how it ends, and what restarts are tested with.
 """
 
 import asyncio
+import itertools
 import socket
 from collections.abc import Coroutine
 from functools import partial
@@ -47,6 +48,9 @@ from overfly.satellite.core import SatelliteCore
 
 BEAT_WALL_S = 0.5
 """How often a node shows its vitals, and syncs writes that the core was in no hurry about."""
+SCRUB_WALL_S = 4.0
+SATELLITE_SCRUB_WALL_S = 20.0
+"""How often a node checks a part of its disk. Satellites are many, and keep nothing for long."""
 
 
 class NodeProcess:
@@ -161,9 +165,13 @@ class NodeProcess:
     async def _beat(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         name, vitals = self._name, self._vitals
         vitals[name, Vital.READY] = 1
-        while True:
+        scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
+        # Each node in its own turn, since a scrub syncs and many nodes may share one device.
+        for beat in itertools.count(self._fleet.index[name]):
             await asyncio.sleep(BEAT_WALL_S)
             host.disk.sync()
+            if beat % round(scrub_wall_s / BEAT_WALL_S) == 0:
+                host.disk.scrub()
             vitals[name, Vital.SERVING] = isinstance(core, SiteCore) and core.serving
             vitals[name, Vital.JOBS] = len(core.jobs())
             vitals[name, Vital.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed

@@ -28,9 +28,9 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 
 AUTHORITY = "ca.pem"
+AUTHORITY_KEY = "ca.key"
 VALID_DAYS = 3650
 
-_AUTHORITY_KEY = "ca.key"
 _BUNDLE_EID = x509.ObjectIdentifier("1.3.6.1.5.5.7.8.11")
 _BUNDLE_SECURITY = x509.ObjectIdentifier("1.3.6.1.5.5.7.3.35")
 _USES = x509.ExtendedKeyUsage(
@@ -75,7 +75,7 @@ def read_letter_key(key_file: Path) -> bytes | None:
 
 class _Authority:
     def __init__(self, folder: Path) -> None:
-        path = folder / _AUTHORITY_KEY
+        path = folder / AUTHORITY_KEY
         damaged = f"{path}: is missing or damaged; restore it, or issue all anew in an empty folder"
         try:
             key = serialization.load_pem_private_key(path.read_bytes(), None)
@@ -108,7 +108,7 @@ def _found_authority(folder: Path) -> None:
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )
-    _write_key(folder / _AUTHORITY_KEY, key, secrets.token_bytes(32))
+    _write_key(folder / AUTHORITY_KEY, key, secrets.token_bytes(32))
     (folder / AUTHORITY).write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
 
 

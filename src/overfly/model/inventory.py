@@ -1,0 +1,122 @@
+"""Checksums that tell whether a disk still has exactly the rows that were written to it.
+
+- Each row has a checksum of its shelf, key and label, so a wrong row gives itself away.
+- A missing row cannot. So the keys of each shelf are divided into short ranges, and the `Inventory` keeps the sum of
+  the checksums in each, in memory. A key is absent only if the rows around it add up.
+- The sum of all checksums is stored with every commit, so the inventory itself can be checked at a start.
+
+A row's data is not covered. Pieces, products and archive segments carry checksums of their own from end to end.
+"""
+
+import hashlib
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from operator import attrgetter
+from typing import NamedTuple, Self
+
+from msgspec import msgpack
+
+RANGE_ROWS = 16
+"""A range is split once it has twice as many. Proving a key absent reads one range."""
+
+_encode = msgpack.Encoder().encode
+_start_of = attrgetter("start")
+
+
+class Damaged(Exception):
+    """A disk does not hold what was written to it. The message is a clause that says how."""
+
+
+class Row(NamedTuple):
+    """All of a blob but its data. Until `is_intact` has said so, its fields may hold anything."""
+
+    shelf: str
+    key: str
+    label: bytes
+    file: str | None
+    """Where the data is, if it is not with the row."""
+    checksum: int
+
+    @classmethod
+    def of(cls, shelf: str, key: str, label: bytes, file: str | None = None) -> Self:
+        return cls(shelf, key, label, file, _checksum((shelf, key, label, file)))
+
+    def is_intact(self) -> bool:
+        return self.checksum == _checksum(self[:4])
+
+
+def _checksum(fields: tuple[object, ...]) -> int:
+    return int.from_bytes(hashlib.blake2b(_encode(fields), digest_size=7).digest())
+
+
+@dataclass(slots=True)
+class KeyRange:
+    """The keys of one shelf from `start` up to, but not including, `end`."""
+
+    start: str = ""
+    end: str | None = None
+    rows: int = 0
+    total: int = 0
+
+
+class Inventory:
+    def __init__(self, rows: Iterable[Row], total: int) -> None:
+        """Take stock of a whole disk, in order of shelf and key. Raises `Damaged` unless it adds up to `total`."""
+        self._shelves: dict[str, list[KeyRange]] = {}
+        self.total = 0
+        previous = None
+        for row in rows:
+            if not row.is_intact() or (previous is not None and row[:2] <= previous):
+                raise Damaged("a row does not match its checksum")
+            previous = row[:2]
+            last = self.range_of(row.shelf, row.key)
+            if last.rows == RANGE_ROWS:
+                last.end = row.key
+                self._shelves[row.shelf].append(KeyRange(row.key))
+            self.add(row)
+        if self.total != total:
+            raise Damaged("rows are missing")
+
+    def starts(self) -> Iterator[tuple[str, str]]:
+        """The shelf and the first key of each range. Rows may be added and removed meanwhile."""
+        for shelf in list(self._shelves):
+            start: str | None = ""
+            while start is not None:
+                yield shelf, start
+                start = self.range_of(shelf, start).end
+
+    def range_of(self, shelf: str, key: str) -> KeyRange:
+        ranges = self._shelves.get(shelf) or self._shelves.setdefault(shelf, [KeyRange()])
+        return ranges[bisect_right(ranges, key, key=_start_of) - 1]
+
+    def add(self, row: Row) -> bool:
+        """Whether its range is now long enough for `confirm` to split it."""
+        keys = self.range_of(row.shelf, row.key)
+        keys.rows += 1
+        keys.total += row.checksum
+        self.total += row.checksum
+        return keys.rows >= 2 * RANGE_ROWS
+
+    def remove(self, row: Row) -> None:
+        keys = self.range_of(row.shelf, row.key)
+        keys.rows -= 1
+        keys.total -= row.checksum
+        self.total -= row.checksum
+        if keys.start and not (keys.rows or keys.total):
+            ranges = self._shelves[row.shelf]
+            place = bisect_right(ranges, row.key, key=_start_of) - 1
+            ranges[place - 1].end = ranges.pop(place).end
+
+    def confirm(self, shelf: str, keys: KeyRange, rows: Sequence[Row]) -> None:
+        """Raises `Damaged` unless these are exactly the rows of that range, in order."""
+        if not all(row.is_intact() for row in rows):
+            raise Damaged("a row does not match its checksum")
+        if sum(row.checksum for row in rows) != keys.total or sorted(rows) != rows:
+            raise Damaged("rows are missing")
+        if len(rows) >= 2 * RANGE_ROWS:
+            upper = rows[RANGE_ROWS:]
+            split = KeyRange(upper[0].key, keys.end, len(upper), sum(row.checksum for row in upper))
+            keys.end, keys.rows, keys.total = split.start, RANGE_ROWS, keys.total - split.total
+            ranges = self._shelves[shelf]
+            ranges.insert(bisect_right(ranges, split.start, key=_start_of), split)

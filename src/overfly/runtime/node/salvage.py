@@ -1,0 +1,124 @@
+"""Replaces a damaged database with a new one that has every row that still matches its checksum.
+
+The old one is set aside, with the files that no row names any more, in place of whatever was set aside before.
+Nothing is removed until the new database is durable, so a salvage that is cut short is simply done again.
+"""
+
+import shutil
+import sqlite3
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from itertools import islice
+from pathlib import Path
+
+from overfly.model.inventory import Row
+from overfly.model.ports import DAMAGE
+from overfly.runtime.durable import sync_folder
+from overfly.runtime.node.database import (
+    BLOBS,
+    COMMITS,
+    DAMAGE_FOUND,
+    DATABASE,
+    ERRORS,
+    PAGE_BYTES,
+    ROW,
+    SET_ASIDE,
+    WAL,
+    WAL_INDEX,
+    connect,
+    is_damage,
+    visit,
+)
+
+_DRAFT = "draft"
+_PAGE_COUNT = slice(28, 32)
+"""In the header: see sqlite.org/fileformat.html. Where it is 0, SQLite goes by the size of the file."""
+_FILES = (DATABASE, WAL, WAL_INDEX)
+
+
+def salvage(folder: Path, finding: str) -> None:
+    """The new disk says on its shelf `DAMAGE` what was found, for its node to act on."""
+    aside = folder / SET_ASIDE
+    shutil.rmtree(aside, ignore_errors=True)
+    (aside / BLOBS).mkdir(mode=0o700, parents=True)
+    for name in (DATABASE, WAL):
+        if (folder / name).exists():
+            shutil.copy(folder / name, aside / name)
+    files = {path.name for path in (folder / BLOBS).iterdir()}
+    with _replacement(folder) as new:
+        _mend_first_page(aside / DATABASE)
+        with closing(visit(aside)) as old:
+            _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
+        (kept,) = new.execute("SELECT count(*) FROM blobs WHERE shelf != ?", (DAMAGE,)).fetchone()
+        reason = f"The disk was damaged: {finding}. It has been set aside, and {kept} intact rows were kept."
+        _fill(new, [(Row.of(DAMAGE, DAMAGE, reason.encode()), b"")])
+        unnamed = files - {file for (file,) in new.execute("SELECT file FROM blobs")}
+    for name in unnamed:
+        (folder / BLOBS / name).replace(aside / BLOBS / name)
+    (folder / DAMAGE_FOUND).unlink(missing_ok=True)
+
+
+def add_checksums(folder: Path) -> None:
+    """For a database from before rows had any. Its rows are taken on trust, this once."""
+    with _replacement(folder) as new, closing(visit(folder)) as old:
+        blobs = old.execute("SELECT shelf, key, label, file, data FROM blobs")
+        _fill(new, ((Row.of(*blob[:4]), blob[4]) for blob in blobs))
+
+
+@contextmanager
+def _replacement(folder: Path) -> Iterator[sqlite3.Connection]:
+    draft = folder / _DRAFT
+    shutil.rmtree(draft, ignore_errors=True)
+    draft.mkdir(mode=0o700)
+    with closing(connect(draft / DATABASE)) as db:
+        yield db
+        total = sum(checksum for (checksum,) in db.execute("SELECT checksum FROM blobs"))
+        db.execute("UPDATE totals SET checksum = ?", (str(total),))
+        db.commit()
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    for name in (COMMITS, WAL, WAL_INDEX):
+        (folder / name).unlink(missing_ok=True)
+    sync_folder(folder)
+    (draft / DATABASE).replace(folder / DATABASE)
+    sync_folder(folder)
+    shutil.rmtree(draft)
+
+
+def _fill(db: sqlite3.Connection, blobs: Iterable[tuple[Row, bytes | None]]) -> None:
+    rows = ((*row, data) for row, data in blobs)
+    db.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", rows)
+
+
+def _mend_first_page(path: Path) -> None:
+    """It holds the header and the list of tables, without which SQLite reads nothing, and is alike in all disks."""
+    with closing(connect(path.with_name(_DRAFT))):
+        pass
+    page = bytearray(path.with_name(_DRAFT).read_bytes()[:PAGE_BYTES])
+    path.with_name(_DRAFT).unlink()
+    page[_PAGE_COUNT] = bytes(4)
+    path.touch(0o600)
+    with path.open("r+b") as file:
+        file.write(page)
+
+
+def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[tuple[Row, bytes | None]]:
+    """A scan ends at the first bad page. So the table and its index are each scanned from both ends."""
+    most = sum((folder / name).stat().st_size for name in _FILES if (folder / name).exists())
+    list(_until_damage(db, "PRAGMA writable_schema = ON"))  # Or SQLite will not read a file that was cut off.
+    numbers: set[int] = set()
+    for order in ("rowid", "rowid DESC", "shelf, key", "shelf DESC, key DESC"):
+        scan = _until_damage(db, f"SELECT rowid FROM blobs ORDER BY {order}")
+        numbers.update(number for (number,) in islice(scan, most) if isinstance(number, int))
+    for number in sorted(numbers):
+        query = f"SELECT {ROW}, CAST(data AS BLOB) FROM blobs WHERE rowid = ?"
+        for *fields, data in _until_damage(db, query, number):
+            if (row := Row._make(fields)).is_intact():
+                yield row, data
+
+
+def _until_damage(db: sqlite3.Connection, query: str, *values: object) -> Iterator[sqlite3.Row]:
+    try:
+        yield from db.execute(query, values)
+    except ERRORS as error:
+        if not is_damage(error):
+            raise

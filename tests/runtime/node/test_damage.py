@@ -1,0 +1,185 @@
+"""Whatever happens to a disk's files, it gives back what was written or nothing, and says when it has lost some."""
+
+import os
+import random
+import shutil
+import sqlite3
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+
+from overfly.model.inventory import Damaged
+from overfly.model.ports import DAMAGE
+from overfly.runtime.node.disk import LARGE_BYTES, Onlooker, SqliteDisk
+
+Written = dict[tuple[str, str], bytes]
+SHELVES = ("jobs", "products")
+KEYS = [f"key-{number:04d}" for number in range(200)]
+
+
+def fill(disk: SqliteDisk, chance: random.Random) -> Written:
+    """Some of it ends up in the database, and some only in the log."""
+    written: Written = {}
+    for number in range(400):
+        shelf, key = chance.choice(SHELVES), chance.choice(KEYS)
+        if (shelf, key) in written and chance.random() < 0.5:
+            disk.delete(shelf, key)
+            del written[shelf, key]
+        else:
+            written[shelf, key] = label = f"label of {shelf} {key}".encode()
+            disk.put(
+                shelf, key, label, bytes(LARGE_BYTES + 1 if number % 200 == 0 else chance.randrange(1500))
+            )
+        if number == 300:
+            disk.scrub()
+        elif number % 40 == 0:
+            disk.sync()
+    disk.sync()
+    return written
+
+
+def labels_of(disk: SqliteDisk) -> Written:
+    listed = {(shelf, key): label for shelf in SHELVES for key, label in disk.labels(shelf)}
+    looked_up = {(shelf, key): disk.label(shelf, key) for shelf in SHELVES for key in KEYS}
+    assert listed == {place: label for place, label in looked_up.items() if label is not None}
+    return listed
+
+
+def damage(folder: Path, chance: random.Random, but: str = "") -> None:
+    """Flip, zero, cut or delete in one file. Half of the flips are aimed at a key or a label."""
+    path = chance.choice([p for p in sorted(folder.rglob("*")) if p.is_file() and p.name != but])
+    path = chance.choice([path, folder / "disk.sqlite", folder / "disk.sqlite-wal"])
+    data, how = (
+        path.read_bytes(),
+        chance.choice(("flip", "flip", "aim", "aim", "head", "zero", "cut", "delete")),
+    )
+    offset = chance.randrange(min(len(data), 1024) if how == "head" else len(data))
+    if how == "delete":
+        path.unlink()
+    elif how == "cut":
+        os.truncate(path, offset)
+    else:
+        offset = max(0, data.find(b"key-", offset)) + 6 if how == "aim" else offset
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(bytes(700) if how == "zero" else bytes([data[offset] ^ 1 << chance.randrange(8)]))
+
+
+@pytest.fixture(scope="module")
+def killed(tmp_path_factory: pytest.TempPathFactory) -> tuple[Path, Written]:
+    """A folder as a kill leaves it."""
+    folder = tmp_path_factory.mktemp("killed")
+    with closing(SqliteDisk(folder / "running")) as disk:
+        written = fill(disk, random.Random(0))
+        shutil.copytree(folder / "running", folder / "node")
+    return folder / "node", written
+
+
+def test_damage_to_a_stopped_disk_loses_nothing_unsaid(killed: tuple[Path, Written], tmp_path: Path) -> None:
+    alarms = 0
+    for seed in range(int(os.environ.get("DAMAGE_SEEDS", "100"))):
+        folder = shutil.copytree(killed[0], tmp_path / str(seed))
+        damage(folder, random.Random(seed))
+        with closing(SqliteDisk(folder)) as disk:
+            alarm = disk.label(DAMAGE, DAMAGE)
+            with suppress(Damaged):
+                found = labels_of(disk)
+                assert all(label == "label of {} {}".format(*at).encode() for at, label in found.items()), (
+                    seed
+                )
+                assert alarm or found == killed[1], seed
+                disk.put("jobs", KEYS[0], b"", bytes(5000))
+                disk.scrub()
+        with closing(SqliteDisk(folder)) as disk:
+            labels_of(disk)
+            alarms += disk.label(DAMAGE, DAMAGE) is not None
+        shutil.rmtree(folder)
+    assert alarms > 20
+
+
+def test_damage_to_a_running_disk_changes_no_answer(tmp_path: Path) -> None:
+    stops = 0
+    for seed in range(int(os.environ.get("DAMAGE_SEEDS", "40"))):
+        chance, folder = random.Random(seed), tmp_path / str(seed)
+        with closing(SqliteDisk(folder)) as disk:
+            written, onlooker = fill(disk, chance), Onlooker(folder)
+            damage(
+                folder, chance, but="disk.sqlite-shm"
+            )  # Cutting a mapped file is a kill, of the test as well.
+            for (shelf, key), label in written.items():
+                assert onlooker.label(shelf, key) in (label, None), seed
+            try:
+                assert labels_of(disk) == written, seed
+                disk.scrub()
+                assert labels_of(disk) == written, seed
+                stopped = False
+            except Damaged:
+                stopped = True
+        del onlooker
+        with closing(SqliteDisk(folder)) as disk:
+            assert disk.label(DAMAGE, DAMAGE) or (not stopped and labels_of(disk) == written), seed
+        stops += stopped
+        shutil.rmtree(folder)
+    assert stops > 8
+
+
+@pytest.mark.parametrize("change", ["DELETE FROM blobs", "UPDATE blobs SET key = 'zzz'"])
+def test_a_running_disk_does_not_call_a_vanished_key_absent(tmp_path: Path, change: str) -> None:
+    disk = SqliteDisk(tmp_path)
+    for key in KEYS:
+        disk.put("jobs", key, b"delivered", b"")
+    disk.sync()
+    with closing(sqlite3.connect(tmp_path / "disk.sqlite")) as db, db:
+        db.execute(f"{change} WHERE key = 'key-0100'")
+    with pytest.raises(Damaged):
+        disk.label("jobs", "key-0100")
+    with pytest.raises(Damaged):
+        list(disk.labels("jobs", after="key-0099"))
+
+
+def test_an_onlooker_does_not_believe_a_changed_label(tmp_path: Path) -> None:
+    disk = SqliteDisk(tmp_path)
+    disk.put("jobs", "port", b"delivered", b"")
+    disk.sync()
+    with closing(sqlite3.connect(tmp_path / "disk.sqlite")) as db, db:
+        db.execute("UPDATE blobs SET label = ?", (b"accepted",))
+    assert Onlooker(tmp_path).label("jobs", "port") is None
+
+
+def test_a_bad_header_costs_no_row_and_only_the_latest_damage_is_kept(
+    killed: tuple[Path, Written], tmp_path: Path
+) -> None:
+    folder, sizes = shutil.copytree(killed[0], tmp_path / "node"), []
+    SqliteDisk(folder).close()  # So that the header is not in the log as well.
+    for _ in range(3):
+        with (folder / "disk.sqlite").open("r+b") as file:
+            file.write(b"X")
+        with closing(SqliteDisk(folder)) as disk:
+            assert labels_of(disk) == killed[1] and disk.label(DAMAGE, DAMAGE)
+        sizes.append(sum(path.stat().st_size for path in (folder / "damaged").rglob("*")))
+    assert 0 < sizes[2] <= sizes[0]
+
+
+def test_files_whose_rows_are_lost_are_set_aside_and_not_deleted(tmp_path: Path) -> None:
+    product = random.randbytes(LARGE_BYTES + 1)
+    with closing(SqliteDisk(tmp_path)) as disk:
+        disk.put("products", "port", b"", product)
+        disk.sync()
+    (tmp_path / "disk.sqlite").unlink()
+    with closing(SqliteDisk(tmp_path)) as disk:
+        assert disk.label(DAMAGE, DAMAGE) and disk.get("products", "port") is None
+    assert [path.read_bytes() for path in (tmp_path / "damaged" / "blobs").iterdir()] == [product]
+
+
+def test_a_disk_from_before_checksums_keeps_its_rows(tmp_path: Path) -> None:
+    with closing(sqlite3.connect(tmp_path / "disk.sqlite")) as db:
+        db.executescript("""PRAGMA page_size = 1024; PRAGMA journal_mode = WAL;
+CREATE TABLE IF NOT EXISTS blobs (
+    shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,
+    PRIMARY KEY (shelf, key)
+);
+INSERT INTO blobs VALUES ('products', 'port', NULL, x'01', x'02');""")
+    disk = SqliteDisk(tmp_path)
+    assert (disk.label("products", "port"), disk.get("products", "port")) == (b"\1", b"\2")
+    assert disk.label(DAMAGE, DAMAGE) is None

@@ -20,12 +20,12 @@ from tests.cluster.etcd_sites import Sites
 
 async def leader(sites: Sites) -> str:
     while True:
-        for member in sites.members:
-            client = Client(member.client, [])
+        for name in sites.names:
+            client = Client(Path(sites.etcds(name)[0].cwd()), [])
             _, leads = await client.standing()
             await client.close()
             if leads:
-                return member.name
+                return name
 
 
 def steady(sites: Sites, seconds: float) -> None:

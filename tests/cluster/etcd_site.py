@@ -1,7 +1,7 @@
 """A control site with nothing but its etcd member and clients that write and read without end.
 
 Run as `python -m tests.cluster.etcd_site FOLDER NAME [founding]`. What its clients were told goes to a
-journal outside its disk, with times from the host's monotonic clock.
+journal outside its disk, with times from the host's monotonic clock. On SIGUSR1 it also lists all its records there.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import itertools
 import json
 import mmap
 import os
+import signal
 import sys
 import time
 from contextlib import suppress
@@ -23,6 +24,8 @@ from overfly.model.future import Future
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
 
 T = TypeVar("T")
 
@@ -33,6 +36,8 @@ class Setup(msgspec.Struct):
     value_bytes: int
     write_gap_s: float
     readers: int
+    writers: int
+    jobs: int
 
 
 async def outcome(future: Future[T]) -> T:
@@ -43,6 +48,8 @@ async def outcome(future: Future[T]) -> T:
 
 
 async def main(root: Path, name: str, founding: bool) -> None:
+    asked = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, asked.set)
     setup = msgspec.json.decode((root / "setup.json").read_bytes(), type=Setup)
     index = {member.name: i for i, member in enumerate(setup.members)}
     with (root / "sides").open("r+b") as file:
@@ -55,11 +62,16 @@ async def main(root: Path, name: str, founding: bool) -> None:
     def cut(a: str, b: str) -> bool:
         return sides[index[a]] != sides[index[b]]
 
-    member = Member(name, setup.members, root / name, Path(setup.binary), founding=founding, log=log, cut=cut)
+    identity, binary = Identity(root / "keys", name, Rejections(log)), Path(setup.binary)
+    member = Member(
+        name, setup.members, root / name, binary, founding=founding, log=log, identity=identity, cut=cut
+    )
     records = EtcdRecords(member)
 
+    counts = itertools.count()
+
     async def write() -> None:
-        for count in itertools.count():
+        for count in counts:
             key, sent = f"w/{name}/{os.getpid()}/{count}", time.monotonic()
             put = {key: b"", "last": b"", f"bulk/{name}/{count % 20}": os.urandom(setup.value_bytes)}
             with suppress(Unavailable):
@@ -74,7 +86,30 @@ async def main(root: Path, name: str, founding: bool) -> None:
                 log("read", sent=sent, revision=entry.revision if entry else 0)
             await asyncio.sleep(0.02)
 
-    await asyncio.gather(member.run(), write(), *(read() for _ in range(setup.readers)))
+    async def deliver_jobs() -> None:
+        """Records that are written once, at the very start, and then only lie there."""
+        jobs = {f"job/port-{i}": b"delivered" for i in range(setup.jobs if founding else 0)}
+        while jobs:
+            with suppress(Unavailable):
+                await outcome(records.commit(dict.fromkeys(jobs, 0), jobs))
+                return
+
+    async def list_on_request() -> None:
+        while await asked.wait():
+            with suppress(Unavailable):
+                entries = [
+                    entry for prefix in ("job/", "w/") for entry in await outcome(records.changed(prefix, 0))
+                ]
+                asked.clear()
+                log("listed", records={e.key: (e.revision, e.value.decode("latin-1")) for e in entries})
+
+    await asyncio.gather(
+        member.run(),
+        deliver_jobs(),
+        list_on_request(),
+        *(write() for _ in range(setup.writers)),
+        *(read() for _ in range(setup.readers)),
+    )
 
 
 if __name__ == "__main__":

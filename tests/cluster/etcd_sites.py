@@ -1,6 +1,5 @@
 """Control sites as real processes under load, the faults to put them through, and the check of the result."""
 
-import asyncio
 import bisect
 import itertools
 import json
@@ -18,10 +17,13 @@ from typing import Any, Self
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.binary import find_etcd
+from overfly.runtime.security.trust import issue_credentials
 from tests.cluster.etcd_site import Setup
+from tests.fleets import small
 
 PATIENCE_S = 120
 
@@ -31,11 +33,17 @@ def free_addresses(count: int) -> list[MemberAddress]:
     addresses = []
     for name in "abcde"[:count]:
         host = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}.{random.randint(2, 250)}"
-        probes = [socket.create_server((host, 0)) for _ in range(3)]
+        probes = [socket.create_server((host, 0)) for _ in range(2)]
         addresses.append(MemberAddress(name, host, *(probe.getsockname()[1] for probe in probes)))
         for probe in probes:
             probe.close()
     return addresses
+
+
+def issue_keys(members: list[MemberAddress], folder: Path) -> Path:
+    stations = tuple(replace(small().stations[0], name=member.name, control=True) for member in members)
+    issue_credentials(replace(small(), stations=stations), {m.name: m.host for m in members}, folder)
+    return folder
 
 
 def wait_until(condition: Callable[[], object], what: str) -> None:
@@ -49,14 +57,22 @@ class Sites:
     """Sites are named a to e, so a string names several."""
 
     def __init__(
-        self, root: Path, count: int, value_bytes: int = 2000, write_gap_s: float = 0.02, readers: int = 1
+        self,
+        root: Path,
+        count: int,
+        value_bytes: int = 2000,
+        write_gap_s: float = 0.02,
+        readers: int = 1,
+        writers: int = 1,
+        jobs: int = 0,
     ) -> None:
         self.root, self.members = root, free_addresses(count)
         self.names = "".join(member.name for member in self.members)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._events: dict[str, list[dict[str, Any]]] = {name: [] for name in self.names}
         self._read_to = dict.fromkeys(self.names, 0)
-        setup = Setup(self.members, str(find_etcd()), value_bytes, write_gap_s, readers)
+        setup = Setup(self.members, str(find_etcd()), value_bytes, write_gap_s, readers, writers, jobs)
+        issue_keys(self.members, root / "keys")
         (root / "setup.json").write_bytes(msgspec.json.encode(setup))
         (root / "sides").write_bytes(bytes(count))
         for name in self.names:
@@ -135,6 +151,14 @@ class Sites:
 
             wait_until(enough, f"writes at site {name}")
 
+    def records(self, name: str) -> dict[str, tuple[int, str]]:
+        """What a site that serves says is under `job/` and `w/`: each key's revision and value."""
+        asked_s = time.monotonic()
+        self.processes[name].send_signal(signal.SIGUSR1)
+        wait_until(lambda: self.events(name, "listed", since_s=asked_s), f"the records of site {name}")
+        listed = self.events(name, "listed", since_s=asked_s)[0].pop("records")
+        return {key: (revision, value) for key, (revision, value) in listed.items()}
+
     def check(self) -> int:
         """All running sites work and have every acknowledged write, and no client ever saw time go back."""
         self.wait_for_writes(self.processes)
@@ -142,7 +166,7 @@ class Sites:
         writes = {call["key"]: call["revision"] for call in calls if call["event"] == "wrote"}
         for member in self.members:
             if member.name in self.processes:
-                held = asyncio.run(_revisions(member))
+                held = {key: revision for key, (revision, _) in self.records(member.name).items()}
                 lost = {key for key, revision in writes.items() if held.get(key) != revision}
                 assert not lost, f"site {member.name} lost {len(lost)} of {len(writes)} acknowledged writes"
         returned = [call["t"] for call in calls]
@@ -158,13 +182,3 @@ def is_alive(process: psutil.Process) -> bool:
         return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
-
-
-async def _revisions(member: MemberAddress) -> dict[str, int]:
-    from overfly.runtime.etcd.client import Client
-
-    client = Client(member.client, [])
-    try:
-        return {entry.key: entry.revision for entry in await client.read(b"w/", b"w0", 0, PATIENCE_S)}
-    finally:
-        await client.close()

@@ -12,20 +12,26 @@ from overfly.model.ports import Entry
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
+from overfly.runtime.security.identity import Identity
+from overfly.runtime.security.rejections import Rejections
 from tests.cluster.etcd_site import outcome
-from tests.cluster.etcd_sites import PATIENCE_S, free_addresses
+from tests.cluster.etcd_sites import PATIENCE_S, free_addresses, issue_keys
 
 
 @asynccontextmanager
 async def lone_site(folder: Path, *, founding: bool) -> AsyncIterator[EtcdRecords]:
-    member = Member("a", free_addresses(1), folder, find_etcd(), founding=founding, log=lambda *_, **__: None)
+    def ignore(*_: object, **__: object) -> None: ...
+
+    members = free_addresses(1)
+    identity = Identity(issue_keys(members, folder / "keys"), "a", Rejections(ignore))
+    member = Member("a", members, folder, find_etcd(), founding=founding, log=ignore, identity=identity)
     records = EtcdRecords(member)
     with pytest.raises(Unavailable):
         await outcome(records.get("early"))
     running = asyncio.create_task(member.run())
     try:
         async with asyncio.timeout(PATIENCE_S):
-            while member.client is None:
+            while member.replica is None:
                 await asyncio.sleep(0.02)
         yield records
     finally:

@@ -16,13 +16,15 @@ class PlainEtcd:
     """Three members that restart on their own disks, as etcd's manual has it."""
 
     def __init__(self, root: Path) -> None:
-        self.root, self.members = root, {member.name: member for member in free_addresses(3)}
+        self.root, members = root, free_addresses(3)
+        self.peers = {member.name: f"http://{member.host}:{member.peer_port}" for member in members}
+        self.clients = {member.name: f"http://{member.host}:{member.gate_port}" for member in members}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self, names: str) -> None:
-        cluster = ",".join(f"{name}=http://{member.peer}" for name, member in self.members.items())
+        cluster = ",".join(f"{name}={peer}" for name, peer in self.peers.items())
         for name in names:
-            client, peer = f"http://{self.members[name].client}", f"http://{self.members[name].peer}"
+            client, peer = self.clients[name], self.peers[name]
             flags = f"--name={name} --data-dir={name} --initial-cluster={cluster}"
             flags += f" --listen-client-urls={client} --advertise-client-urls={client}"
             flags += f" --listen-peer-urls={peer} --initial-advertise-peer-urls={peer}"
@@ -38,7 +40,7 @@ class PlainEtcd:
 
     def call(self, name: str, verb: str, key: str) -> dict[str, object] | None:
         url, body = (
-            f"http://{self.members[name].client}/v3/kv/{verb}",
+            f"{self.clients[name]}/v3/kv/{verb}",
             {"key": base64.b64encode(key.encode()).decode()},
         )
         try:

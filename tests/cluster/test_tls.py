@@ -76,5 +76,5 @@ def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
 
         for etcd in (process for process in family(launcher) if process.name() == "etcd"):
             listening = [c.laddr.ip for c in etcd.net_connections() if c.status == psutil.CONN_LISTEN]
-            assert listening == ["127.0.0.1"]
+            assert listening == []
         assert [log.read_text() for log in (data / "logs").iterdir() if log.stat().st_size] == []

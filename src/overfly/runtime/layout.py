@@ -39,7 +39,7 @@ class Layout(Struct, frozen=True):
 
     def members(self) -> list[MemberAddress]:
         return [
-            MemberAddress(site, self.hosts[site], own["etcd client"], own["etcd peer"], own["etcd gate"])
+            MemberAddress(site, self.hosts[site], own["etcd peer"], own["etcd gate"])
             for site, own in self.ports.items()
             if "api" in own
         ]
@@ -160,7 +160,7 @@ def lay_out_locally(fleet: Fleet, held: ExitStack, earlier: Layout | None = None
 
 def services_of(fleet: Fleet, node: str) -> tuple[str, ...]:
     if node in fleet.sites:
-        return ("api", "radio", "terrestrial", "etcd client", "etcd peer", "etcd gate")
+        return ("api", "radio", "terrestrial", "etcd peer", "etcd gate")
     return ("radio", "terrestrial") if fleet.is_station(node) else ("radio",)
 
 

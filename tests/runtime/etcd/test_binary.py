@@ -30,7 +30,15 @@ def test_the_setting_comes_before_the_path(programs: Path, monkeypatch: pytest.M
     assert find_etcd() == programs / "mine"
 
 
-@pytest.mark.parametrize(("version", "why"), [("3.5.0", "lose"), ("3.5.2", "lose"), ("3.3.25", "too old")])
+@pytest.mark.parametrize(
+    ("version", "why"),
+    [
+        ("3.5.0", "lose"),
+        ("3.5.2", "lose"),
+        ("3.3.25", "too old"),
+        *((version, "not tested") for version in ("3.4.9", "3.5.9", "3.6.0", "4.0.0")),
+    ],
+)
 def test_an_unsafe_version_is_refused_with_advice(programs: Path, version: str, why: str) -> None:
     script(programs / "etcd", f"echo etcd Version: {version}")
     with pytest.raises(OverflyError, match=f"{version}.*{why}.*apt-get install etcd-server"):

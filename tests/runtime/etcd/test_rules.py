@@ -6,16 +6,15 @@ from msgspec.structs import replace
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.rules import Card, Phase, Position, Seat
 
-SECOND_GENERATION = 2 << rules.GENERATION_SHIFT
-
 
 def seats(labels: str) -> tuple[Seat, ...]:
     """`a1` is a's first seat; a learner ends in `?`."""
     return tuple(Seat(label[:2], label[0], 0, label.endswith("?")) for label in labels.split())
 
 
-def idle(term: int = 0, entry: int = 0, label: str = "x2", generation: int = 0) -> Card:
-    return Card(Phase.IDLE, label, Position(term, entry), generation)
+def idle(term: int = 0, entry: int = 0, label: str = "x2", generation: int = 0, of: int = 0) -> Card:
+    """With a log `of` that generation, or with none."""
+    return Card(Phase.IDLE, label, Position(of, term, entry) if term else Position(), generation)
 
 
 def voter(label: str, *, quorate: bool = False) -> Card:
@@ -32,9 +31,12 @@ def voter(label: str, *, quorate: bool = False) -> Card:
         ({"a": idle(9, 9), "b": idle(1, 1), "c": Card(Phase.LOOKING, "c2")}, {}),
         ({"a": idle(2, 50), "b": idle(2, 51), "c": idle()}, {"b": "recover"}),
         ({"a": idle(3, 10), "b": idle(2, 51), "c": idle()}, {"a": "recover"}),
-        ({"a": idle(900, 900), "b": idle(), "c": idle(SECOND_GENERATION, 5)}, {"c": "recover"}),
+        ({"a": idle(900, 900), "b": idle(), "c": idle(1, 5, of=2)}, {"c": "recover"}),
         ({"a": idle(2, 5), "b": idle(2, 5), "c": idle()}, {"b": "recover"}),
         ({"a": idle(2, 5), "b": idle(2, 5), "c": idle(generation=1)}, {"a": "recover"}),
+        ({"a": idle(), "b": idle(), "c": idle()}, {"b": "recover"}),
+        ({"a": idle(), "b": idle(), "c": replace(idle(), damaged=True)}, {}),
+        ({"a": idle(2, 5), "b": idle(), "c": replace(idle(), damaged=True)}, {"a": "recover"}),
     ],
 )
 def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(
@@ -46,8 +48,8 @@ def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(
 
 
 def test_a_generation_is_higher_than_any_noted_or_logged() -> None:
-    assert rules.next_generation({"a": idle(SECOND_GENERATION + 7, 1), "b": idle()}) == 3
-    assert rules.next_generation({"a": idle(SECOND_GENERATION, 1), "b": idle(generation=5)}) == 6
+    assert rules.next_generation({"a": idle(7, 1, of=2), "b": idle()}) == 3
+    assert rules.next_generation({"a": idle(1, 1, of=2), "b": idle(generation=5)}) == 6
 
 
 @pytest.mark.parametrize(

@@ -1,1 +1,1 @@
-"""The job records: one etcd member per control site, kept safe from erased and rolled-back disks."""
+"""The job records: a log of commits in etcd, kept safe from erased, rolled-back and damaged disks."""

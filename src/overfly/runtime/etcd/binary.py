@@ -14,8 +14,11 @@ from pathlib import Path
 from overfly.model.errors import OverflyError
 
 PACKAGE = "etcd-server"
+TESTED = {(3, 4): 23, (3, 5): 16}
+"""The release series whose log `wal.py` is tested with, each from the patch release that was tested."""
 ADVICE = (
-    f"Install etcd 3.4, or 3.5.3 or later (Debian, Ubuntu: `sudo apt-get install {PACKAGE}`; elsewhere: "
+    "Install etcd 3.4 (3.4.23 or later) or 3.5 (3.5.16 or later) "
+    f"(Debian, Ubuntu: `sudo apt-get install {PACKAGE}`; elsewhere: "
     "https://etcd.io/docs/latest/install/), and put it on PATH or set OVERFLY_ETCD to the program's path."
 )
 
@@ -50,6 +53,8 @@ def _flaw(binary: Path) -> str | None:
         return f"is version {match[1]}, too old to have learners"
     if (3, 5, 0) <= version <= (3, 5, 2):
         return f"is version {match[1]}, known to lose writes when killed"
+    if version[:2] not in TESTED or version[2] < TESTED[version[0], version[1]]:
+        return f"is version {match[1]}, which Overfly is not tested with: it reads etcd's log files"
     return None
 
 

@@ -4,19 +4,21 @@ Importing this module loads gRPC, which does not survive a fork: import it only 
 """
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import grpc
 from aetcd import rpc
 
 from overfly.model.errors import Unavailable
-from overfly.model.ports import Entry
-from overfly.runtime.etcd.labels import label_of, peer_url, site_tag
+from overfly.runtime.etcd.labels import CLIENT, LOG_KEY, label_of, peer_url, site_tag, socket_name
 from overfly.runtime.etcd.rules import Change, Seat
 
 _OPTIONS = (
     ("grpc.enable_http_proxy", 0),
+    ("grpc.default_authority", "localhost"),
     ("grpc.enable_retries", 0),
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.max_receive_message_length", -1),
@@ -34,50 +36,50 @@ class Leaderless(Unavailable):
 
 
 class Client:
-    def __init__(self, endpoint: str, sites: Iterable[str]) -> None:
+    def __init__(self, sockets: Path, sites: Iterable[str]) -> None:
         self._sites = {site_tag(site): site for site in sites}
-        self._channel = grpc.aio.insecure_channel(endpoint, options=_OPTIONS)
+        self._channel = grpc.aio.insecure_channel(f"unix:{sockets / socket_name(CLIENT)}", options=_OPTIONS)
         stubs: Any = rpc  # Generated code, without types.
         self._kv = stubs.KVStub(self._channel)
+        self._watch = stubs.WatchStub(self._channel)
         self._cluster = stubs.ClusterStub(self._channel)
         self._maintenance = stubs.MaintenanceStub(self._channel)
 
     async def close(self) -> None:
         await self._channel.close()
 
-    async def read(
-        self, start: bytes, end: bytes, limit: int, timeout_s: float, since: int = 0
-    ) -> list[Entry]:
-        """Linearizable. With no `end`, just the key `start`; with `since`, only what was written after it."""
-        newer = since + 1 if since else 0  # with any filter, etcd reads the whole range in spite of the limit
-        request = rpc.RangeRequest(key=start, range_end=end, limit=limit, min_mod_revision=newer)
-        reply = await _call(self._kv.Range, request, timeout_s)
-        return [Entry(pair.key.decode(), pair.value, pair.mod_revision) for pair in reply.kvs]
+    async def append(self, commit: bytes, timeout_s: float) -> None:
+        await _call(self._kv.Put, rpc.PutRequest(key=LOG_KEY, value=commit), timeout_s)
 
-    async def read_each(self, keys: Sequence[str], timeout_s: float) -> list[Entry | None]:
-        """A transaction that only reads is linearizable too, and is not written to the log."""
-        request = rpc.TxnRequest()
-        for key in keys:
-            request.success.add().request_range.key = key.encode()
-        reply = await _call(self._kv.Txn, request, timeout_s)
-        found = (response.response_range.kvs for response in reply.responses)
-        return [
-            Entry(key, pairs[0].value, pairs[0].mod_revision) if pairs else None
-            for key, pairs in zip(keys, found, strict=True)
-        ]
+    async def last_revision(self, timeout_s: float) -> int:
+        """Linearizable. It asks for a key that does not exist, so etcd answers from memory."""
+        reply = await _call(self._kv.Range, rpc.RangeRequest(key=b"\0"), timeout_s)
+        return int(reply.header.revision)
 
-    async def commit(
-        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str], timeout_s: float
-    ) -> int | None:
-        request = rpc.TxnRequest()
-        for key, revision in expect.items():
-            request.compare.add(key=key.encode(), target=rpc.Compare.MOD, mod_revision=revision)
-        for key, value in put.items():
-            request.success.add(request_put=rpc.PutRequest(key=key.encode(), value=value))
-        for key in delete:
-            request.success.add(request_delete_range=rpc.DeleteRangeRequest(key=key.encode()))
-        reply = await _call(self._kv.Txn, request, timeout_s)
-        return int(reply.header.revision) if reply.succeeded else None
+    async def commit_at(self, revision: int) -> bytes:
+        """From this member's own database, which even a learner may be asked for."""
+        request = rpc.RangeRequest(key=LOG_KEY, revision=revision, serializable=True)
+        reply = await _call(self._kv.Range, request, _UPKEEP_TIMEOUT_S)
+        return bytes(reply.kvs[0].value) if reply.kvs else b""
+
+    async def commits_after(self, revision: int) -> AsyncIterator[tuple[int, bytes]]:
+        """Yield each later commit with its revision, for as long as etcd can."""
+        create = rpc.WatchCreateRequest(key=LOG_KEY, start_revision=revision + 1)
+        with _translated():
+            stream = self._watch.Watch()
+            await stream.write(rpc.WatchRequest(create_request=create))
+            while (reply := await stream.read()) is not grpc.aio.EOF and not reply.canceled:
+                for event in reply.events:
+                    yield event.kv.mod_revision, event.kv.value
+        raise Unavailable("etcd no longer has the commits that this site needs")
+
+    async def compact(self, revision: int) -> None:
+        """Have every member drop the commits before this one from its database."""
+        await _call(self._kv.Compact, rpc.CompactionRequest(revision=revision), _UPKEEP_TIMEOUT_S)
+
+    async def hand_lead_to(self, seat: Seat) -> None:
+        request = rpc.MoveLeaderRequest(targetID=seat.member_id)
+        await _call(self._maintenance.MoveLeader, request, _UPKEEP_TIMEOUT_S)
 
     async def standing(self, timeout_s: float = _UPKEEP_TIMEOUT_S) -> tuple[bool, bool]:
         """Whether it is a learner, and whether it leads. etcd answers only once it has caught up."""
@@ -86,7 +88,7 @@ class Client:
 
     async def seats(self) -> tuple[Seat, ...]:
         """The membership, no older than this call: the read makes the member catch up first."""
-        await self.read(b"\0", b"", 1, _UPKEEP_TIMEOUT_S)
+        await self.last_revision(_UPKEEP_TIMEOUT_S)
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest(), _UPKEEP_TIMEOUT_S)
         labels = ((label_of(member.peerURLs[0]), member) for member in reply.members)
         return tuple(
@@ -105,12 +107,18 @@ class Client:
 
 
 async def _call(method: Any, request: object, timeout_s: float) -> Any:
-    try:
+    with _translated():
         return await method(request, timeout=timeout_s, metadata=_NEEDS_LEADER)
+
+
+@contextmanager
+def _translated() -> Iterator[None]:
+    try:
+        yield
     except grpc.aio.AioRpcError as error:
         kind = Leaderless if error.details() == _NO_LEADER else Unavailable
         raise kind(error.details()) from None
-    except grpc.aio.UsageError:
+    except (grpc.aio.UsageError, asyncio.InvalidStateError):
         raise Unavailable("this site's etcd has stopped") from None
     except asyncio.CancelledError:
         task = asyncio.current_task()

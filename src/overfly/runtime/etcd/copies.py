@@ -1,81 +1,182 @@
-"""A site's copies of the log: one data folder for each seat, of which etcd never opens an old one.
+"""A site's copies of the records on disk: one folder for each seat. These calls block.
 
-A copy appears and disappears by a rename, so a kill never leaves half of one. These calls block.
+A copy is a *checkpoint* of all the records, and the commits that follow it in etcd's write-ahead log. Both have
+checksums. The rest of the folder is etcd's scratch space: it is never read back, and no etcd opens an old seat's
+folder. A copy appears and disappears by a rename, so a kill never leaves half of one.
 """
 
 import os
 import shutil
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
-from overfly.runtime.etcd.labels import peer_url
-from overfly.runtime.etcd.rules import GENERATION_SHIFT, Position
-from overfly.runtime.etcd.wal import FIRST_FILE, Log, fork_log, read_log
+from msgspec import msgpack
+
+from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
+from overfly.runtime.etcd.rules import Position
+from overfly.runtime.etcd.state import Snapshot, State
+from overfly.runtime.etcd.wal import Bookmark, read_entries
+
+_CHECKPOINT = "checkpoint"
+_JOINING = "joining"
+"""An empty file that tells a checkpoint which is yet to come from one that has gone missing."""
+
+
+class Copy:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self._checkpoint, self._log = folder / _CHECKPOINT, folder / "member/wal"
+
+    def read(self) -> tuple[Position, Snapshot, Damaged | None]:
+        """Return the records as far as they can be verified, how new that is, and any damage that was met.
+
+        A log that is whole up to some point is an older log, and as good as one from a disk that was rolled back.
+        """
+        if (self.folder / _JOINING).exists() and not self._checkpoint.exists():
+            return Position(), Snapshot(), None
+        try:
+            body = self.verify_checkpoint()
+        except Damaged as error:
+            return Position(), Snapshot(), error
+        size = int.from_bytes(body[:2])
+        start = msgpack.decode(body[2 : 2 + size], type=Bookmark)
+        state = State(Snapshot.decode(body[2 + size :]))
+        entries: list[tuple[Bookmark, bytes | None]] = []
+        damage = None
+        try:
+            for place, commit in read_entries(self._log, start) if start.file else ():
+                kept = max(0, place.entry - start.entry - 1)
+                if kept > len(entries):
+                    raise Damaged("entries are missing from etcd's log")
+                if commit is not None:
+                    verified(commit, "a commit in etcd's log")
+                # A later leader may have overwritten the end of the log.
+                entries[kept:] = [(place, commit)] if place.entry > start.entry else []
+        except (Damaged, OSError) as error:
+            damage = Damaged(str(error))
+        for _, commit in entries:
+            if commit is not None:
+                state.apply(commit)
+        end = entries[-1][0] if entries else start
+        return Position(state.progress.generation, end.term, end.entry), state.snapshot(), damage
+
+    def verify_checkpoint(self) -> memoryview:
+        try:
+            return verified(self._checkpoint.read_bytes(), "the checkpoint of the job records")
+        except OSError as error:
+            raise Damaged(f"the checkpoint of the job records cannot be read ({error.strerror})") from None
+
+    def find(self, checksum: bytes, start: Bookmark) -> Bookmark:
+        """Verify the log from `start` up to a commit that etcd has applied, and return its place."""
+        try:
+            for place, commit in read_entries(self._log, start):
+                if commit is not None and checksum_of(commit) == checksum:
+                    return place
+        except OSError as error:
+            raise Damaged(f"etcd's log cannot be read ({error.strerror})") from None
+        raise Damaged("the latest commits are missing from etcd's log")
+
+    def write_checkpoint(self, snapshot: Snapshot, place: Bookmark) -> None:
+        """Replace the checkpoint, and delete the log files that end before `place`."""
+        bookmark = msgpack.encode(place)
+        _write(self._checkpoint, b"".join((len(bookmark).to_bytes(2), bookmark, snapshot.encode())))
+        (self.folder / _JOINING).unlink(missing_ok=True)
+        for path in self._log.glob("*.wal"):
+            if path.name < place.file:
+                path.unlink(missing_ok=True)
 
 
 class Copies:
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
-        self._scrap = folder / "scrap"
-        self._note = folder / "generation"
-        folder.mkdir(parents=True, exist_ok=True)
+    def __init__(self, folder: Path, alarm: Callable[[Damaged], None]) -> None:
+        self._folder, self._alarm = folder, alarm
+        self._scrap, self._aside, self._note = folder / "scrap", folder / "damaged", folder / "generation"
+        self._damaged: set[Path] = set()
+        self._make_folder()
 
-    def path(self, label: str) -> Path:
-        return self._folder / f"seat-{label}"
+    def __getitem__(self, label: str) -> Copy:
+        return Copy(self._folder / f"seat-{label}")
 
     def labels(self) -> list[str]:
         return sorted(path.name.removeprefix("seat-") for path in self._folder.glob("seat-*"))
 
-    def keep_newest(self) -> Position:
-        """Delete all but the newest copy. No etcd may be running."""
-        positions = {label: self._read(label).position for label in self.labels()}
-        if positions:
-            self.keep_only(max(positions, key=positions.__getitem__))
-        return max(positions.values(), default=Position())
+    @property
+    def has_damage(self) -> bool:
+        return bool(self._damaged) or self._aside.exists()
+
+    def report(self, copy: Copy, damage: Damaged) -> None:
+        """Raise the alarm once for each copy, which will be set aside instead of deleted."""
+        if copy.folder not in self._damaged:
+            self._damaged.add(copy.folder)
+            self._alarm(damage)
+
+    def keep_newest(self) -> tuple[Position, Snapshot]:
+        """Verify every copy, drop all but the newest, and return that one. No etcd may be running."""
+        found = {}
+        for label in self.labels():
+            position, snapshot, damage = self[label].read()
+            found[label] = position, snapshot
+            if damage is not None:
+                self.report(self[label], damage)
+        if not found:
+            return Position(), Snapshot()
+        newest = max(found, key=lambda label: (found[label][0], self[label].folder in self._damaged))
+        self.keep_only(newest)
+        return found[newest]
 
     def keep_only(self, label: str) -> None:
+        """Drop the other copies. Of damaged ones, the latest stays in `damaged/` for an operator to look at."""
         for other in self.labels():
             if other != label:
                 _sync(self._folder)  # The copy that stays must outlast a power cut first.
-                self.delete(other)
+                folder = self[other].folder
+                target = self._aside if folder in self._damaged else self._scrap
+                self._damaged.discard(folder)
+                shutil.rmtree(target, ignore_errors=True)
+                folder.rename(target)
+                shutil.rmtree(self._scrap, ignore_errors=True)
 
-    def delete(self, label: str) -> None:
+    def create(self, label: str, snapshot: Snapshot | None) -> None:
+        """Make a seat's folder: with the records that a new etcd's log starts from, or empty for a joiner."""
+        self._make_folder()
         shutil.rmtree(self._scrap, ignore_errors=True)
-        self.path(label).rename(self._scrap)
-        shutil.rmtree(self._scrap)
-
-    def fork(self, label: str, generation: int) -> None:
-        """After `keep_newest`: make from that copy, or from nothing, the first of a new generation."""
-        shutil.rmtree(self._scrap, ignore_errors=True)
-        member = self._scrap / "member"
-        for folder in (self._scrap, member, member / "wal", member / "snap"):
-            folder.mkdir(mode=0o700)
-        log = Log()
-        for source in self.labels():
-            log = self._read(source)
-            if log.position != Position():
-                shutil.copytree(self.path(source) / "member/snap", member / "snap", dirs_exist_ok=True)
-        forked = fork_log(log, generation << GENERATION_SHIFT, peer_url(label))
-        (member / "wal" / FIRST_FILE).write_bytes(forked)
-        for path in (*self._scrap.rglob("*"), self._scrap):
-            _sync(path)
-        self._scrap.rename(self.path(label))
+        self._scrap.mkdir(mode=0o700)
+        if snapshot is None:
+            (self._scrap / _JOINING).touch(mode=0o600)
+            _sync(self._scrap)
+        else:
+            Copy(self._scrap).write_checkpoint(snapshot, Bookmark())
+        self._scrap.rename(self[label].folder)
         _sync(self._folder)
 
     def noted_generation(self) -> int:
+        """A damaged note counts as an erased one, which the other sites' notes make up for."""
         try:
-            return int(self._note.read_text())
-        except (FileNotFoundError, ValueError):
+            return int(bytes(verified(self._note.read_bytes(), "the note of the records' generation")))
+        except FileNotFoundError:
+            return 0
+        except (Damaged, OSError) as error:
+            self._alarm(Damaged(str(error)))
+            with suppress(OSError):
+                self._note.replace(self._note.with_suffix(".damaged"))
             return 0
 
     def note_generation(self, generation: int) -> None:
-        draft = self._note.with_suffix(".draft")
-        draft.write_text(f"{generation}\n")
-        _sync(draft)
-        draft.replace(self._note)
-        _sync(self._folder)
+        self._make_folder()
+        _write(self._note, str(generation).encode())
 
-    def _read(self, label: str) -> Log:
-        return read_log(self.path(label) / "member/wal")
+    def _make_folder(self) -> None:
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+
+def _write(path: Path, body: bytes) -> None:
+    """Replace a file all at once, durably, and with a checksum."""
+    draft = path.with_suffix(".draft")
+    draft.touch(mode=0o600)
+    draft.write_bytes(with_checksum(body))
+    _sync(draft)
+    draft.replace(path)
+    _sync(path.parent)
 
 
 def _sync(path: Path) -> None:

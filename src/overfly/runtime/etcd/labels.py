@@ -4,7 +4,11 @@ import hashlib
 import secrets
 
 INWARD = "inward"
-"""In place of a label: the socket that leads to a site's own etcd."""
+"""In place of a label: the socket on which etcd hears its peers."""
+CLIENT = "client"
+"""In place of a label: the socket on which etcd takes its own site's calls."""
+LOG_KEY = b"log"
+"""etcd holds only this key. Each of its revisions is one commit."""
 
 
 def site_tag(site: str) -> str:

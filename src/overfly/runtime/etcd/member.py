@@ -5,6 +5,7 @@ All times here are wall time.
 """
 
 import asyncio
+import random
 import shutil
 import time
 from collections.abc import Callable, Sequence
@@ -16,18 +17,24 @@ from msgspec.structs import replace
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.address import MemberAddress
+from overfly.runtime.etcd.checksums import Damaged
 from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.copies import Copies
 from overfly.runtime.etcd.gate import Gate
 from overfly.runtime.etcd.labels import founder_label, fresh_label
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
+from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.rules import Card, Cards, Phase, Position, Seat
+from overfly.runtime.etcd.scrubber import in_thread
+from overfly.runtime.etcd.state import Progress, Snapshot
+from overfly.runtime.etcd.tenure import Misled, Tenure
 from overfly.runtime.security.identity import Identity
 
 STEP_S = 0.05
 WATCH_EVERY_S = 0.1
 JOINER_TIMEOUT_S = 0.25
+CHECK_TIMEOUT_S = 1.0
 HOPELESS_FOR_S = 1.0
 DOUBTFUL_FOR_S = 30.0
 """Doubles each time that it runs out, so that even a long catch-up gets to finish."""
@@ -46,23 +53,23 @@ class Member:
         *,
         founding: bool,
         log: Callable[..., None],
+        identity: Identity,
         cut: Callable[[str, str], bool] = lambda a, b: False,
-        identity: Identity | None = None,
     ) -> None:
-        self.client: Client | None = None
+        self.replica: Replica | None = None
         """Set while this site may answer for the records."""
         self._me = next(member for member in members if member.name == name)
         self._others = [member for member in members if member.name != name]
         self._sites = [member.name for member in members]
         self._binary, self._log, self._identity = binary.absolute(), log, identity
         self._cut: Callable[[str], bool] = lambda other: cut(name, other)
-        self._copies = Copies(folder.absolute())
+        self._copies = Copies(folder.absolute(), self._alarm)
         self._founding = founding and not self._copies.labels()
-        self._gate = Gate(self._me, self._others, self._answer, self._cut, identity)
+        self._gate = Gate(self._me, self._others, self._answer, self._share, self._cut, identity)
         self._card = Card(Phase.VOTING, founder_label(name))
         if not self._founding:
             self._leave_seat()
-        self._card = replace(self._card, generation=self._copies.noted_generation())
+        self._tenure: Tenure | None = None
         self._etcd: EtcdProcess | None = None
         self._patience_s = DOUBTFUL_FOR_S
         self._sockets = make_socket_folder()
@@ -70,11 +77,11 @@ class Member:
 
     async def run(self) -> None:
         """Until `close()`."""
+        self._loop = asyncio.get_running_loop()
+        self._card = replace(self._card, generation=self._copies.noted_generation())
         links = keep_links(self._sockets, self._others, self._gate.cards, self._cut, self._identity)
-        self._tasks = [asyncio.create_task(work) for work in (self._gate.run(), links, self._live())]
-        if self._identity is not None:
-            guard = guard_peers(self._sockets, self._me, self._others, self._identity)
-            self._tasks.append(asyncio.create_task(guard))
+        guard = guard_peers(self._sockets, self._me, self._others, self._identity, self._takes_snapshot)
+        self._tasks = [asyncio.create_task(work) for work in (self._gate.run(), links, guard, self._live())]
         try:
             done, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -85,7 +92,7 @@ class Member:
             await asyncio.wait(self._tasks)
 
     def close(self) -> None:
-        self.client = None
+        self.replica = None
         for task in self._tasks:
             task.cancel()
         if self._etcd is not None:
@@ -102,21 +109,38 @@ class Member:
             self._card = replace(self._card, generation=generation)
         return self._card
 
+    async def _share(self) -> bytes:
+        if self._tenure is None:
+            raise Unavailable("this site has no seat")
+        return await self._tenure.share()
+
+    async def _fetch(self) -> bytes:
+        if not (quorate := [site for site, card in self._gate.cards.items() if card.quorate]):
+            raise Unavailable("no site has a quorum")
+        return await self._gate.fetch_records(random.choice(quorate))
+
+    def _takes_snapshot(self) -> bool:
+        return self._tenure is not None and self._tenure.takes_snapshot()
+
     def _leave_seat(self) -> None:
-        self.client = None
+        self.replica = None
         self._card = Card(Phase.LOOKING, fresh_label(self._me.name), generation=self._card.generation)
 
     async def _live(self) -> None:
         if self._founding:
-            await self._hold_seat(cluster_flags([founder_label(site) for site in self._sites], new=True))
+            await self._hold_seat([founder_label(site) for site in self._sites], Snapshot())
         while True:
             self._leave_seat()
-            newest = await asyncio.to_thread(self._copies.keep_newest)
-            self._card = replace(self._card, phase=Phase.IDLE, newest=newest)
-            self._log("etcd_idle", term=newest.term, index=newest.entry)
+            newest, records = await asyncio.to_thread(self._copies.keep_newest)
+            self._card = replace(self._card, phase=Phase.IDLE, newest=newest, damaged=self._copies.has_damage)
+            self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
             while (move := rules.next_move(self._me.name, self._cards, len(self._sites))) == "wait":
                 await asyncio.sleep(STEP_S)
-            await (self._join() if move == "join" else self._recover())
+            if move == "join":
+                del records  # A joiner gets newer ones, and need not hold these in memory too.
+                await self._join()
+            else:
+                await self._recover(records)
             await asyncio.sleep(STEP_S)
 
     async def _join(self) -> None:
@@ -125,11 +149,11 @@ class Member:
         while views := {card.seats for card in self._cards.values() if card.quorate}:
             labels = [seat.label for seat in views.pop()]
             if not views and self._card.label in labels:
-                await self._hold_seat(cluster_flags(labels, new=False))
+                await self._hold_seat(labels, None)
                 return
             await asyncio.sleep(STEP_S)
 
-    async def _recover(self) -> None:
+    async def _recover(self, records: Snapshot) -> None:
         before, label = self._cards, self._card.label
         generation = rules.next_generation(before)
         self._card = replace(self._answer(generation), phase=Phase.CLAIMING)
@@ -138,51 +162,62 @@ class Member:
         if self._card.newest == Position():
             self._failure("records_lost", "no control site has any records, so they start empty")
         self._log("etcd_recovering", generation=generation, logs={s: c.newest for s, c in before.items()})
-        await asyncio.to_thread(self._copies.fork, label, generation)
         self._card = replace(self._card, phase=Phase.VOTING)
-        await self._hold_seat(["--force-new-cluster", *cluster_flags([label], new=True)])
-        if not self._card.seats:  # It never ran, so nobody has joined it, and it must not win next time.
-            await asyncio.to_thread(self._copies.delete, label)
+        progress = Progress(generation, revision=records.progress.revision)
+        await self._hold_seat([label], replace(records, progress=progress))
 
-    async def _hold_seat(self, flags: Sequence[str]) -> None:
-        """Run etcd until it dies or should stand down."""
+    async def _hold_seat(self, labels: Sequence[str], start: Snapshot | None) -> None:
+        """Run etcd until it dies or should stand down: a new cluster from `start`, or else as a joiner."""
         label = self._card.label
-        self._etcd = EtcdProcess(
-            self._binary,
-            self._me,
-            label,
-            self._copies.path(label),
-            self._sockets,
-            flags,
-            guarded=self._identity is not None,
-        )
-        client = Client(self._me.client, self._sites)
+        copy, flags = self._copies[label], cluster_flags(labels, new=start is not None)
         try:
-            await self._watch(self._etcd, client)
+            await asyncio.to_thread(self._copies.create, label, start)
+            etcd = self._etcd = EtcdProcess(self._binary, label, copy.folder, self._sockets, flags)
+        except OSError as error:
+            self._failure("etcd_died", f"it cannot be started: {error}")
+            await asyncio.sleep(FAILED_START_PAUSE_S)
+            return
+        tenure = self._tenure = Tenure(Client(self._sockets, self._sites), copy, start)
+        watching = asyncio.create_task(self._watch(etcd, tenure))
+        keeping = asyncio.create_task(tenure.run(self._fetch, self._alarm))
+        try:
+            done, _ = await asyncio.wait((watching, keeping), return_when=asyncio.FIRST_COMPLETED)
+            if watching not in done and isinstance(keeping.exception(), Unavailable):
+                await asyncio.wait([watching], timeout=HOPELESS_FOR_S)  # If etcd has died, let that be told.
+            (watching if watching.done() else keeping).result()
+        except Damaged as damage:
+            self._copies.report(copy, damage)
+        except (Misled, Unavailable, OSError) as error:
+            self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
         finally:
-            self.client = None
+            self.replica = self._tenure = None
             self._card = replace(self._card, quorate=False)
-            self._etcd.kill()
-            await client.close()
+            etcd.kill()
+            watching.cancel()
+            keeping.cancel()
+            await asyncio.gather(watching, keeping, return_exceptions=True)
+            await tenure.client.close()
 
-    async def _watch(self, etcd: EtcdProcess, client: Client) -> None:
+    async def _watch(self, etcd: EtcdProcess, tenure: Tenure) -> None:
         quorate_s = time.monotonic()
         outlook, since_s = "fine", quorate_s
         while etcd.running:
+            if tenure.too_far_behind:
+                raise Unavailable("this member is too far behind to catch up from the leader's log")
             try:
-                await self._check(client)
+                await self._check(tenure)
             except Unavailable:
                 self._card = replace(self._card, quorate=False)
-                if self._card.phase is Phase.JOINING:
+                if self._card.phase is Phase.JOINING and not tenure.answers.is_set():
                     etcd.hurry_learner()
             now_s = time.monotonic()
             if self._card.quorate:
                 quorate_s, self._patience_s = now_s, DOUBTFUL_FOR_S
             enough = rules.count_voters(self._card.seats) >= rules.least_voters(len(self._sites))
             serving = enough and now_s - quorate_s < REFUSE_AFTER_S
-            if serving != (self.client is not None):
+            if serving != (self.replica is not None):
                 self._log("etcd_serving" if serving else "etcd_not_serving")
-            self.client = client if serving else None
+            self.replica = tenure.replica if serving else None
             if (latest := rules.outlook(self._me.name, self._cards, len(self._sites))) != outlook:
                 outlook, since_s = latest, now_s
             if outlook != "fine" and now_s - since_s > (
@@ -203,20 +238,27 @@ class Member:
             self._card = replace(self._card, phase=Phase.LOOKING)
             await asyncio.sleep(FAILED_START_PAUSE_S)
 
-    async def _check(self, client: Client) -> None:
+    async def _check(self, tenure: Tenure) -> None:
+        client = tenure.client
         joining = self._card.phase is Phase.JOINING  # Then the call hangs, and should be tried afresh.
         learner, leads = await (client.standing(JOINER_TIMEOUT_S) if joining else client.standing())
+        tenure.answers.set()
+        if tenure.replica is None:
+            return
         if learner:
             self._card = replace(self._card, phase=Phase.CAUGHT_UP)
             return
+        tenure.votes.set()
+        await tenure.replica.current(CHECK_TIMEOUT_S)
         seats = await client.seats()
         first = not self._card.seats
         self._card = replace(self._card, phase=Phase.VOTING, quorate=True, seats=seats)
         if first:
-            await asyncio.to_thread(self._copies.keep_only, self._card.label)
+            await in_thread(lambda: self._copies.keep_only(self._card.label))
         if leads:
             with suppress(Unavailable):  # Such as a learner that lags again. The next check tries anew.
                 await self._mend(client, seats)
+                await tenure.compact(joining=any(seat.learner for seat in self._card.seats))
 
     async def _mend(self, client: Client, seats: tuple[Seat, ...]) -> None:
         while change := rules.next_change(seats, self._cards, len(self._sites)):
@@ -231,6 +273,20 @@ class Member:
             self._log("etcd_membership", change=change.verb, site=change.seat.site)
             seats = await client.seats()
             self._card = replace(self._card, seats=seats)
+            if change.verb == "remove" and change.seat.learner and change.seat.site in self._gate.cards:
+                await self._after_failed_join(client, seats)
+
+    async def _after_failed_join(self, client: Client, seats: tuple[Seat, ...]) -> None:
+        """The fault may be in this leader's database, which joiners are sent. So let another member lead."""
+        running = {card.label for card in self._gate.cards.values() if card.quorate}
+        if heirs := [seat for seat in seats if seat.label in running]:
+            await client.hand_lead_to(random.choice(heirs))
+            raise Unavailable("another member leads now")
+
+    def _alarm(self, damage: Damaged) -> None:
+        """May be called from any thread."""
+        reason = f"{damage}. This site gets a good copy by itself, unless no site has one"
+        self._loop.call_soon_threadsafe(self._failure, "damaged", reason)
 
     def _failure(self, kind: str, reason: str) -> None:
         self._log("failure", kind=kind, about=[self._me.name], jobs=[], reason=reason)

@@ -1,13 +1,16 @@
-"""One etcd process: in its site's process group, and dead when its site is."""
+"""One etcd process: in its site's process group, and dead when its site is.
+
+It has no network port. It listens on Unix sockets in a folder that only the site's own user can enter.
+"""
 
 import os
 import subprocess
 import sys
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from overfly.runtime.etcd.address import MemberAddress
-from overfly.runtime.etcd.labels import INWARD, peer_url
+from overfly.runtime.etcd.labels import CLIENT, INWARD, peer_url, socket_name
 
 SETTINGS = (
     "--heartbeat-interval=100",
@@ -15,14 +18,12 @@ SETTINGS = (
     "--pre-vote=true",
     # It would refuse a joiner while another site is down. `rules.next_change` guards the quorum instead.
     "--strict-reconfig-check=false",
-    # Nothing reads history, so keep little of it, in memory and on disk.
-    "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=5s",
     "--snapshot-count=1000",
     "--max-snapshots=2",
-    "--max-wals=1",
+    # The site deletes log files itself, once a checkpoint has made them needless.
+    "--max-wals=0",
     f"--quota-backend-bytes={4 << 30}",
-    "--max-txn-ops=4096",
+    "--enable-grpc-gateway=false",
     f"--max-request-bytes={10 << 20}",
     "--logger=zap",
     "--log-level=error",
@@ -45,18 +46,7 @@ def cluster_flags(labels: Sequence[str], *, new: bool) -> list[str]:
 
 
 class EtcdProcess:
-    def __init__(
-        self,
-        binary: Path,
-        me: MemberAddress,
-        label: str,
-        data: Path,
-        sockets: Path,
-        flags: Sequence[str],
-        *,
-        guarded: bool,
-    ) -> None:
-        """If `guarded`, its peers reach it only through its site: see `links.guard_peers`."""
+    def __init__(self, binary: Path, label: str, data: Path, sockets: Path, flags: Sequence[str]) -> None:
         self._output = data.parent / "etcd.log"
         self._sockets, self._snapshots = sockets, data / "member/snap"
         self._hurried = False
@@ -64,9 +54,9 @@ class EtcdProcess:
             str(binary),
             f"--name={label}",
             f"--data-dir={data}",
-            f"--listen-client-urls=http://{me.client}",
-            f"--advertise-client-urls=http://{me.client}",
-            f"--listen-peer-urls={peer_url(INWARD) if guarded else f'http://{me.peer}'}",
+            f"--listen-client-urls={peer_url(CLIENT)}",
+            f"--advertise-client-urls={peer_url(CLIENT)}",
+            f"--listen-peer-urls={peer_url(INWARD)}",
             f"--initial-advertise-peer-urls={peer_url(label)}",
             *SETTINGS,
             *flags,
@@ -74,6 +64,8 @@ class EtcdProcess:
         self._spawn()
 
     def _spawn(self) -> None:
+        (self._sockets / socket_name(CLIENT)).unlink(missing_ok=True)  # A killed etcd leaves it behind.
+        self._output.touch(mode=0o600)
         with self._output.open("wb") as output:
             self._process = subprocess.Popen(
                 [sys.executable, "-I", "-S", "-c", _TETHER, str(os.getpid()), *self._command],
@@ -101,7 +93,9 @@ class EtcdProcess:
         return self._process.poll() is None
 
     def last_words(self) -> str:
-        lines = self._output.read_text(errors="replace").splitlines()
+        lines = []
+        with suppress(OSError):
+            lines = self._output.read_text(errors="replace").splitlines()
         grave = [line for line in lines if "panic" in line or "fatal" in line]
         return f"exit code {self._process.returncode}: {''.join(grave[:1] or lines[-1:])[:400]}"
 

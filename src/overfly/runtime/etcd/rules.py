@@ -1,24 +1,37 @@
 """When a site may join, recover or stand down, and how the membership changes. No I/O.
 
-A site cannot tell whether its disk is current, old or empty. Raft is safe only if a voter never forgets, so:
+etcd puts commits in order, and each site applies them to its own records in memory (`state.py`). A site cannot
+tell whether its disk is current, old or empty, and any byte on it may be wrong. Raft is safe only if a voter
+never forgets, so:
 
 1. **A seat is used once.** A seat is a place in etcd's membership, held by one site process and never by a
    second. To Raft, a site that restarts has stopped for good and a stranger has come, who starts empty, as
    a learner, and is promoted once it has caught up. No vote or acknowledgement is ever forgotten.
 2. **A quorum always spans most sites.** Voters are never removed below `least_voters`, and a cluster with
    fewer answers no client. So every acknowledged write is on the disks of most sites: three of five.
-3. **A site deletes a copy of the log only when it has a newer one.** Newer is Raft's order, by the last
-   entry's term and then its index, in which a log has every committed entry of any log that it beats.
+3. **A site deletes a copy of the log only when it has a newer one that it has verified.** Newer is Raft's order,
+   by generation, then the last entry's term and then its index. In that order a log has every committed
+   entry of any log that it beats.
 4. **Without a quorum, all sites elect the newest log.** With two of five disks bad, one good disk still has
    any acknowledged write (2, 3), so the newest log has it too. An old disk is just an older log. The winner
-   commits its whole log, for it cannot know which entries were acknowledged, and starts a new *generation*
-   as its only voter. The rest join by rule 1. Revisions follow from the log, so they never go back.
+   applies its whole log, for it cannot know which entries were acknowledged, and starts a new *generation*: an
+   empty etcd with itself as the only voter. The rest join by rule 1. Revisions are counted in the records, so
+   they never go back.
 5. **One generation runs at a time.** The winner first shows that it is claiming, then asks everyone again,
    and goes on only if all are idle and have been since it first asked. At that instant no etcd ran anywhere.
    None can start later: joining takes a running member, and of two claimants at least one sees the other.
    A paused or cut-off member therefore needs no fence: nothing happens until it has stood down.
-6. **Generations rise.** Every site notes the number on disk before it is used, and it makes up the high bits
-   of Raft's term, so rule 3's order holds across generations.
+6. **Generations rise.** Every site notes the number on disk before it is used, so rule 3's order holds across
+   generations. A damaged note is like an erased one.
+7. **A copy counts only as far as it can be verified.** It is a checkpoint under one checksum, so no record
+   can be wrong or missing in it, and the log after it under a running checksum (`copies.py`). A damaged copy is
+   thus an older log or none, which rule 4 allows for. Answers and expectations depend on no file at all: a
+   running site takes commits from etcd in sequence, each with its own checksum, and stands down at a bad one.
+8. **etcd's database file is never believed.** It has no checksums, and a leader sends it to a member that is far
+   behind. Only a learner that has no copy yet may take it. That learner then fetches the records from another
+   site's memory, checks that its own etcd has their last commit at the right revision, finds that commit in its
+   own log and writes a checkpoint. Only then is it promoted, and only later does it drop its old copy. A
+   member that is offered the database after that refuses it and stands down.
 
 Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes, right after a
 linearizable look at the membership; one frozen between the two could, on waking in the middle of another
@@ -33,12 +46,11 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-GENERATION_SHIFT = 32
-
 
 class Position(NamedTuple):
-    """The last entry of a log."""
+    """The last entry of a log. The default stands for no copy at all."""
 
+    generation: int = -1
     term: int = 0
     entry: int = 0
 
@@ -76,6 +88,8 @@ class Card(Struct, frozen=True):
     """It has just made a linearizable read."""
     seats: tuple[Seat, ...] = ()
     """The membership as it last saw it."""
+    damaged: bool = False
+    """It has found a damaged copy on its disk, while idle."""
 
 
 Cards = Mapping[str, Card]
@@ -97,7 +111,7 @@ def count_voters(seats: Sequence[Seat]) -> int:
 
 
 def next_generation(cards: Cards) -> int:
-    return 1 + max(max(card.generation, card.newest.term >> GENERATION_SHIFT) for card in cards.values())
+    return 1 + max(max(card.generation, card.newest.generation) for card in cards.values())
 
 
 def next_move(me: str, cards: Cards, sites: int) -> Literal["join", "recover", "wait"]:
@@ -107,8 +121,10 @@ def next_move(me: str, cards: Cards, sites: int) -> Literal["join", "recover", "
     if len(cards) < sites or any(card.phase is not Phase.IDLE for card in cards.values()):
         return "wait"
     newest = max(card.newest for card in cards.values())
+    if newest == Position() and any(card.damaged for card in cards.values()):
+        return "wait"  # There were records. Starting empty would deny every job, so an operator must restore them.
     winners = sorted(site for site, card in cards.items() if card.newest == newest)
-    # Equals take turns, so that one whose files etcd cannot open does not block the rest.
+    # Equals take turns, so that one whose etcd cannot start does not block the rest.
     return "recover" if winners[next_generation(cards) % len(winners)] == me else "wait"
 
 

@@ -1,147 +1,114 @@
-"""Reads etcd's write-ahead log, and writes the one that starts a new generation.
+"""Reads etcd's write-ahead log, and never writes it.
 
-Reading tells how new a copy is without running etcd on it. Writing is needed because `--force-new-cluster`
-alone drops every entry past the commit index on disk, and that index lags behind acknowledged writes.
+After a crash, the last acknowledged commits may be nowhere else. etcd has no supported way to hand them over:
+`--force-new-cluster` drops every entry past the commit index on disk, and that index lags behind. So this
+module depends on etcd's format, and `binary.py` accepts only the versions that it is tested with.
 
-The format is the same from etcd 3.4 on: frames of a length, a protobuf record and padding to 8 bytes, with a
-CRC-32C that runs through all the records' data.
+A file is a series of frames: a length, a protobuf record, and padding to 8 bytes. One CRC-32C runs through the
+data of all the records of all the files.
 """
 
-import json
-import secrets
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+import os
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO, NamedTuple
 
 import google_crc32c
 
-from overfly.runtime.etcd.rules import Position
+from overfly.runtime.etcd.checksums import Damaged
+from overfly.runtime.etcd.labels import LOG_KEY
 
-METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
-CONFIGURATION_CHANGE = 1
+ENTRY = 2
 FIRST_FILE = f"{0:016x}-{0:016x}.wal"
+FILE_BYTES = 64_000_000
+"""etcd makes each file at least this long from the start."""
+_LONGEST_RECORD_BYTES = 1 << 25
+_PUT_OF_LOG_KEY = b"\x0a" + bytes([len(LOG_KEY)]) + LOG_KEY + b"\x12"
 
 
-@dataclass
-class Log:
-    """The last snapshot's record and the entries after it, each still encoded."""
+class Bookmark(NamedTuple):
+    """A place in the log: just after the entry with this term and index."""
 
-    base: Position = field(default_factory=Position)
-    snapshot: bytes = b"\x08\x00\x10\x00"
-    entries: dict[int, tuple[int, bytes]] = field(default_factory=dict)
-    """Term and record by index, in order."""
-
-    @property
-    def position(self) -> Position:
-        for index in reversed(self.entries):
-            return Position(self.entries[index][0], index)
-        return self.base
+    term: int = 0
+    entry: int = 0
+    file: str = FIRST_FILE
+    offset: int = 0
+    crc: int = 0
 
 
-def read_log(folder: Path) -> Log:
-    """As far as it is whole: a kill leaves a torn end, which was never acknowledged."""
-    log = Log()
-    for kind, data in _records(folder):
-        if kind == ENTRY:
-            numbers, _ = decode(data)
-            term, index = numbers[2], numbers[3]
-            while log.entries and next(reversed(log.entries)) >= index:
-                log.entries.popitem()  # A later leader overwrote it.
-            if index > log.base.entry:
-                log.entries[index] = term, data
-        elif kind == SNAPSHOT:
-            numbers, _ = decode(data)
-            base = Position(term=numbers.get(2, 0), entry=numbers.get(1, 0))
-            if base.entry > log.base.entry:
-                # One from the leader replaces a log that disagrees with it.
-                agrees = log.entries.get(base.entry, (base.term,))[0] == base.term
-                kept = {index: entry for index, entry in log.entries.items() if agrees and index > base.entry}
-                log = Log(base, data, kept)
-    whole = log.position.entry == log.base.entry + len(log.entries)
-    return log if whole else Log()
+def read_entries(folder: Path, start: Bookmark) -> Iterator[tuple[Bookmark, bytes | None]]:
+    """Yield each Raft entry after `start`, in the order written, with its commit if it has one.
 
-
-def fork_log(log: Log, term: int, peer_url: str) -> bytes:
-    """The same log, all committed, as a new member of a new cluster has it, having added itself in `term`."""
-    member_id, cluster_id = 1 + secrets.randbits(62), 1 + secrets.randbits(62)
-    index = log.position.entry + 1
-    member = json.dumps({"id": member_id, "peerURLs": [peer_url]}).encode()
-    records = [
-        (CRC, b""),
-        (METADATA, encode(member_id, cluster_id)),
-        (SNAPSHOT, log.snapshot),
-        *((ENTRY, data) for _, data in log.entries.values()),
-        (ENTRY, encode(CONFIGURATION_CHANGE, term, index, encode(0, 0, member_id, member))),
-        (STATE, encode(term, 0, index)),
-    ]
-    return frame(records)
-
-
-def frame(records: Iterable[tuple[int, bytes]]) -> bytes:
-    crc, frames = 0, bytearray()
-    for kind, data in records:
-        crc = google_crc32c.extend(crc, data)
-        record = encode(kind, crc, data)
-        padding = -len(record) % 8
-        length = len(record) | ((0x80 | padding) << 56 if padding else 0)
-        frames += length.to_bytes(8, "little") + record + bytes(padding)
-    return bytes(frames)
-
-
-def _records(folder: Path) -> Iterator[tuple[int, bytes]]:
-    crc = 0
-    for path in sorted(folder.glob("*.wal")):
-        size = path.stat().st_size
-        with path.open("rb") as file:
+    Raises `Damaged` on reaching bytes that are wrong. A kill may leave the last record half written. That
+    one was never acknowledged, and is no damage.
+    """
+    if not start.offset and not folder.exists():
+        return  # etcd had not started yet.
+    names = sorted(path.name for path in folder.glob("*.wal") if path.name >= start.file)
+    if start.file not in names:
+        raise Damaged(f"etcd's log file {start.file} is missing")
+    crc = start.crc
+    for name in names:
+        with (folder / name).open("rb") as file:
+            file.seek(start.offset if name == start.file else 0)
             while length := int.from_bytes(file.read(8)[:7], "little"):
-                if length > size:
-                    return
+                record = file.read(min(length + -length % 8, _LONGEST_RECORD_BYTES))[:length]
                 try:
-                    numbers, data = decode(file.read(length + -length % 8)[:length])
-                    kind, expected = numbers[1], numbers[2]
-                except (IndexError, KeyError):
-                    return
-                # Each file opens with the sum so far, since earlier files get purged.
-                crc = expected if kind == CRC and crc == 0 else google_crc32c.extend(crc, data)
-                if crc != expected:
-                    return
-                yield kind, data
+                    crc, entry = _read_record(record, crc)
+                except (IndexError, KeyError, ValueError):
+                    if not record.endswith(b"\0") or _has_more(file):
+                        raise Damaged(f"etcd's log file {name} does not match its checksums") from None
+                    break
+                if entry is not None:
+                    term, index, request = entry
+                    yield Bookmark(term, index, name, file.tell(), crc), _commit_in(request)
+            if _has_more(file):
+                raise Damaged(f"part of etcd's log file {name} is blank")
+            if file.seek(0, os.SEEK_END) < FILE_BYTES:
+                raise Damaged(f"etcd's log file {name} is cut off")
 
 
-def decode(message: bytes) -> tuple[dict[int, int], bytes]:
-    """A protobuf message's numbers by field, and its one field of bytes."""
-    numbers, data, at = {}, b"", 0
+def _read_record(record: bytes, crc: int) -> tuple[int, tuple[int, int, bytes] | None]:
+    """Return the new CRC and, if the record is an entry, its term, index and request."""
+    outer, payloads = _decode(record)
+    data = payloads.get(3, b"")
+    if (crc := google_crc32c.extend(crc, data)) != outer[2]:
+        raise ValueError("wrong CRC")
+    # The CRC leaves out the record's type, and one wrong bit there turns a vote into an entry or the reverse.
+    numbers, payloads = _decode(data)
+    is_entry = 0 < numbers.get(2, 0) < 1 << 32 and 3 in numbers and (numbers.get(1) == 0 or 4 in payloads)
+    if is_entry != (outer[1] == ENTRY):
+        raise ValueError("wrong type")
+    return crc, (numbers[2], numbers[3], payloads.get(4, b"")) if is_entry else None
+
+
+def _commit_in(request: bytes) -> bytes | None:
+    put = _decode(request)[1].get(4, b"")
+    return _decode(put)[1][2] if put.startswith(_PUT_OF_LOG_KEY) else None
+
+
+def _has_more(file: BinaryIO) -> bool:
+    """Whether anything was written past this point. etcd fills a new file with zeros."""
+    return any(block != bytes(len(block)) for block in iter(lambda: file.read(1 << 20), b""))
+
+
+def _decode(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
+    """Return a protobuf message's numbers and its strings of bytes, each by field."""
+    numbers, payloads, at = {}, {}, 0
     while at < len(message):
         tag, at = _read_varint(message, at)
         value, at = _read_varint(message, at)
         if tag & 7 == 0:
             numbers[tag >> 3] = value
         else:
-            data, at = message[at : at + value], at + value
-    return numbers, data
-
-
-def encode(*values: int | bytes) -> bytes:
-    """A protobuf message with these as fields 1, 2, ..."""
-    return b"".join(
-        _varint(number << 3) + _varint(value)
-        if isinstance(value, int)
-        else _varint(number << 3 | 2) + _varint(len(value)) + value
-        for number, value in enumerate(values, start=1)
-    )
+            payloads[tag >> 3], at = message[at : at + value], at + value
+    return numbers, payloads
 
 
 def _read_varint(message: bytes, at: int) -> tuple[int, int]:
-    value = shift = 0
-    while message[at] & 0x80:
-        value |= (message[at] & 0x7F) << shift
-        at, shift = at + 1, shift + 7
-    return value | message[at] << shift, at + 1
-
-
-def _varint(value: int) -> bytes:
-    encoded = bytearray()
-    while value > 0x7F:
-        encoded.append(value & 0x7F | 0x80)
-        value >>= 7
-    return bytes([*encoded, value])
+    value = 0
+    for count in range(10):
+        value |= (message[at + count] & 0x7F) << 7 * count
+        if message[at + count] < 0x80:
+            return value, at + count + 1
+    raise ValueError("a number without an end")

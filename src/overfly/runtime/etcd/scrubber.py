@@ -1,0 +1,73 @@
+"""Keeps a running seat's copy on disk whole and short: reads it back every few seconds, and writes checkpoints.
+
+A running site reads nothing from its copy, so damage would otherwise lie unnoticed until the copy was needed.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from overfly.runtime.etcd.checksums import Damaged
+from overfly.runtime.etcd.copies import Copy
+from overfly.runtime.etcd.replica import Replica
+from overfly.runtime.etcd.wal import Bookmark
+
+T = TypeVar("T")
+
+SCRUB_EVERY_S = 5.0
+CHECKPOINT_AFTER_BYTES = 16 << 20
+CHECKPOINT_AFTER_COMMITS = 1000
+
+
+async def in_thread(work: Callable[[], T]) -> T:
+    """Like `asyncio.to_thread`, but if cancelled it waits, so that two threads never work on one folder."""
+    done = asyncio.get_running_loop().run_in_executor(None, work)
+    try:
+        return await asyncio.shield(done)
+    except asyncio.CancelledError:
+        with suppress(Exception):
+            await done
+        raise
+
+
+class Scrubber:
+    def __init__(
+        self, copy: Copy, replica: Replica, place: Bookmark, alarm: Callable[[Damaged], None]
+    ) -> None:
+        """`place` is that of the copy's checkpoint, which holds the replica's present state."""
+        self._copy, self._replica, self._alarm = copy, replica, alarm
+        self._place, self._applied, self._applied_bytes = place, replica.state.progress.applied, 0
+
+    async def run(self) -> None:
+        """Until the log is found to be damaged: only a new seat can mend that. Then raises `Damaged`."""
+        while True:
+            await asyncio.sleep(SCRUB_EVERY_S)
+            await self._scrub()
+
+    async def _scrub(self) -> None:
+        snapshot, applied_bytes = self._replica.state.snapshot(), self._replica.applied_bytes
+        progress, place = snapshot.progress, self._place
+        if progress.applied > self._applied:
+            try:
+                place = await in_thread(lambda: self._copy.find(progress.last, self._place))
+            except Damaged:
+                # Save what is in memory, without the log. It is at least as new as the old checkpoint's place.
+                with suppress(OSError):
+                    await in_thread(lambda: self._copy.write_checkpoint(snapshot, place._replace(file="")))
+                raise
+        due = (
+            progress.applied - self._applied > CHECKPOINT_AFTER_COMMITS
+            or applied_bytes - self._applied_bytes > CHECKPOINT_AFTER_BYTES
+        )
+        try:
+            await in_thread(self._copy.verify_checkpoint)
+        except Damaged as damage:
+            self._alarm(damage)
+            due = True
+        if due:
+            with suppress(
+                OSError
+            ):  # Such as a full disk. The log still has it all, and the next turn tries again.
+                await in_thread(lambda: self._copy.write_checkpoint(snapshot, place))
+                self._place, self._applied, self._applied_bytes = place, progress.applied, applied_bytes

@@ -1,0 +1,100 @@
+"""The records as a state machine: the same commits in the same order give the same records at every site.
+
+A commit's expectations are judged here, in memory. etcd would judge them against each member's own database
+file, which has no checksums, and one wrong bit there would make the members differ for good. No I/O.
+"""
+
+import secrets
+from bisect import bisect_left, insort
+from collections.abc import Mapping, Sequence
+from itertools import takewhile
+
+from msgspec import Struct, msgpack
+
+from overfly.model.ports import Entry
+from overfly.runtime.etcd.checksums import checksum_of, verified, with_checksum
+
+_MSGPACK_ARRAY = b"\xdd"
+
+
+class _Commit(Struct, frozen=True, array_like=True):
+    nonce: bytes
+    """Makes each commit's checksum unique, so that the checksum can serve as its name."""
+    expect: dict[str, int]
+    put: dict[str, bytes]
+    delete: tuple[str, ...]
+
+
+def encode_commit(expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]) -> bytes:
+    commit = _Commit(secrets.token_bytes(16), dict(expect), dict(put), tuple(delete))
+    return with_checksum(msgpack.encode(commit))
+
+
+class Progress(Struct, frozen=True):
+    """How much of the log a state has taken in."""
+
+    generation: int = 0
+    applied: int = 1
+    """etcd's revision of the last commit. It starts again with each generation's new etcd."""
+    last: bytes = b""
+    """The checksum of the last commit of this generation."""
+    revision: int = 1
+    """The revision that clients see. It counts the commits that wrote something, across generations."""
+
+
+class Snapshot(Struct, frozen=True):
+    progress: Progress = Progress()
+    entries: tuple[Entry, ...] = ()
+    """In order of revision."""
+
+    def encode(self) -> bytes:
+        """Encode one entry at a time, so that a thread which calls this never holds up the event loop."""
+        count = _MSGPACK_ARRAY + len(self.entries).to_bytes(4)
+        return b"".join((b"\x92", msgpack.encode(self.progress), count, *map(msgpack.encode, self.entries)))
+
+    @classmethod
+    def decode(cls, encoded: memoryview) -> "Snapshot":
+        return cls(*msgpack.decode(encoded, type=tuple[Progress, tuple[Entry, ...]]))
+
+
+class State:
+    def __init__(self, snapshot: Snapshot) -> None:
+        self.progress = snapshot.progress
+        self._entries = {entry.key: entry for entry in snapshot.entries}
+        """In order of revision."""
+        self._keys = sorted(self._entries)
+
+    def snapshot(self) -> Snapshot:
+        return Snapshot(self.progress, tuple(self._entries.values()))
+
+    def apply(self, encoded: bytes) -> int | None:
+        """Take in the log's next commit. Return the revision, or None if an expectation did not hold."""
+        commit = msgpack.decode(verified(encoded, "a commit to the job records"), type=_Commit)
+        holds = all(self._revision_of(key) == revision for key, revision in commit.expect.items())
+        was = self.progress
+        revision = was.revision + bool(holds and (commit.put or commit.delete))
+        self.progress = Progress(was.generation, was.applied + 1, checksum_of(encoded), revision)
+        if not holds:
+            return None
+        for key, value in commit.put.items():
+            if self._entries.pop(key, None) is None:
+                insort(self._keys, key)
+            self._entries[key] = Entry(key, value, revision)
+        for key in commit.delete:
+            if self._entries.pop(key, None) is not None:
+                del self._keys[bisect_left(self._keys, key)]
+        return revision
+
+    def get(self, key: str) -> Entry | None:
+        return self._entries.get(key)
+
+    def changed(self, prefix: str, since: int) -> list[Entry]:
+        newer = takewhile(lambda entry: entry.revision > since, reversed(self._entries.values()))
+        return sorted((entry for entry in newer if entry.key.startswith(prefix)), key=lambda entry: entry.key)
+
+    def scan(self, prefix: str, after: str, limit: int) -> list[Entry]:
+        start = bisect_left(self._keys, max(prefix, after + "\0"))
+        return [self._entries[key] for key in self._keys[start : start + limit] if key.startswith(prefix)]
+
+    def _revision_of(self, key: str) -> int:
+        return entry.revision if (entry := self._entries.get(key)) else 0

@@ -1,0 +1,96 @@
+"""What a site does in one seat: gets the records, follows etcd's log, and keeps its copy on disk verified."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from overfly.model.errors import Unavailable
+from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
+from overfly.runtime.etcd.client import Client
+from overfly.runtime.etcd.copies import Copy
+from overfly.runtime.etcd.replica import Replica
+from overfly.runtime.etcd.scrubber import Scrubber, in_thread
+from overfly.runtime.etcd.state import Snapshot, State, encode_commit
+from overfly.runtime.etcd.wal import Bookmark
+
+SHARE_TIMEOUT_S = 3.0
+COMPACT_EVERY_S = 5.0
+RETRY_AFTER_S = 0.02
+
+
+class Misled(Exception):
+    """The database that the leader sent to this learner does not agree with the records."""
+
+
+class Tenure:
+    def __init__(self, client: Client, copy: Copy, start: Snapshot | None) -> None:
+        """`start` is what a founder's empty etcd goes on from. A joiner has none."""
+        self.client = client
+        self.replica = Replica(client, State(start)) if start else None
+        """Set once the copy on disk is whole."""
+        self.answers, self.votes = asyncio.Event(), asyncio.Event()
+        """For the member to set, once etcd has caught up and once it is a voter."""
+        self.too_far_behind = False
+        self._copy = copy
+        self._to_compact = 0, time.monotonic()
+        """A revision, and when this site had applied it."""
+
+    def takes_snapshot(self) -> bool:
+        """Rule 8. Whoever refuses a snapshot cannot catch up, and must take another seat."""
+        self.too_far_behind = self.replica is not None or self.answers.is_set()
+        return not self.too_far_behind
+
+    async def run(self, fetch: Callable[[], Awaitable[bytes]], alarm: Callable[[Damaged], None]) -> None:
+        """Until the seat is of no more use. Then raises `Damaged`, `Misled`, `Unavailable` or `OSError`."""
+        place = Bookmark()
+        if self.replica is None:
+            await self.answers.wait()
+            snapshot, place = await self._receive(fetch)
+            self.replica = Replica(self.client, State(snapshot))
+        scrubber = Scrubber(self._copy, self.replica, place, alarm)
+        await self.votes.wait()  # etcd lets no learner watch.
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.replica.follow())
+                group.create_task(scrubber.run())
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+
+    async def share(self) -> bytes:
+        """The records for a joiner. They end with a new, empty commit, which the joiner's own log must have."""
+        if self.replica is None:
+            raise Unavailable("this site has no records yet")
+        await self.replica.commit(encode_commit({}, {}, ()), SHARE_TIMEOUT_S)
+        snapshot = self.replica.state.snapshot()
+        return await asyncio.to_thread(lambda: with_checksum(snapshot.encode()))
+
+    async def compact(self, *, joining: bool) -> None:
+        """For the leader's site: keep only a few seconds of commits in etcd, and all that a joiner may need."""
+        (revision, since_s), now_s = self._to_compact, time.monotonic()
+        if joining or self.replica is None:
+            self._to_compact = 0, now_s
+        elif now_s - since_s > COMPACT_EVERY_S:
+            applied = self.replica.state.progress.applied
+            self._to_compact = applied, now_s
+            if 0 < revision < applied:
+                await self.client.compact(revision)
+
+    async def _receive(self, fetch: Callable[[], Awaitable[bytes]]) -> tuple[Snapshot, Bookmark]:
+        sent = await _patiently(fetch)
+        snapshot = await in_thread(lambda: Snapshot.decode(verified(sent, "the records from another site")))
+        progress = snapshot.progress
+        if checksum_of(await _patiently(lambda: self.client.commit_at(progress.applied))) != progress.last:
+            raise Misled("the database from etcd's leader does not agree with the records")
+        place = await in_thread(lambda: self._copy.find(progress.last, Bookmark()))
+        await in_thread(lambda: self._copy.write_checkpoint(snapshot, place))
+        await in_thread(self._copy.verify_checkpoint)
+        return snapshot, place
+
+
+async def _patiently(call: Callable[[], Awaitable[bytes]]) -> bytes:
+    """Retry for ever. A learner that gets nowhere stands down by `rules.outlook`."""
+    while True:
+        try:
+            return await call()
+        except Unavailable:
+            await asyncio.sleep(RETRY_AFTER_S)

@@ -1,0 +1,163 @@
+"""Promise 1 on damaged disks: no answer changes, nothing spreads, and a damaged site heals by itself."""
+
+import os
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.etcd_sites import Sites, wait_until
+
+JOBS = 50
+SNAPSHOT_SENT_AFTER = 6100
+"""etcd sends its database to a member that lacks this many entries: a snapshot's 1,000, and 5,000 more."""
+
+
+def writes(sites: Sites) -> int:
+    return len(sites.events(sites.names, "wrote"))
+
+
+def busy_sites(root: Path, count: int, writers: int) -> Iterator[Sites]:
+    """With jobs that were delivered so long ago that etcd has since made a snapshot."""
+    with Sites(root, count, value_bytes=10, write_gap_s=0.005, writers=writers, jobs=JOBS) as sites:
+        wait_until(
+            lambda: all(list(root.glob(f"{name}/seat-*/member/snap/*.snap")) for name in sites.names),
+            "snapshots",
+        )
+        yield sites
+
+
+@pytest.fixture
+def five(tmp_path: Path) -> Iterator[Sites]:
+    yield from busy_sites(tmp_path, 5, writers=2)
+
+
+@pytest.fixture
+def three(tmp_path: Path) -> Iterator[Sites]:
+    yield from busy_sites(tmp_path, 3, writers=10)
+
+
+def files(sites: Sites, name: str, pattern: str = "*") -> list[Path]:
+    return [path for path in (sites.root / name).rglob(pattern) if path.is_file()]
+
+
+def miswrite(sites: Sites, name: str, right: bytes, wrong: bytes, pattern: str = "*") -> None:
+    """In place, wherever the site's files have those bytes."""
+    struck = 0
+    for path in files(sites, name, pattern):
+        with path.open("r+b") as file:
+            content, at = file.read(), -1
+            while (at := content.find(right, at + 1)) >= 0:
+                struck += bool(os.pwrite(file.fileno(), wrong, at))
+    assert struck
+
+
+def assert_all_is_well(sites: Sites) -> None:
+    sites.check()
+    for name in sites.processes:
+        jobs = {key: value for key, (_, value) in sites.records(name).items() if key.startswith("job/")}
+        assert jobs == {f"job/port-{i}": "delivered" for i in range(JOBS)}
+
+
+def alarmed(sites: Sites) -> str:
+    alarms = [event for event in sites.events(sites.names, "failure") if event["kind"] == "damaged"]
+    assert all(alarm["jobs"] == [] and alarm["reason"] for alarm in alarms)
+    return "".join(sorted({site for alarm in alarms for site in alarm["about"]}))
+
+
+def wait_for_checkpoints(sites: Sites, names: str) -> None:
+    for name in names:
+        wait_until(
+            lambda name=name: any(b"job/" in path.read_bytes() for path in files(sites, name, "checkpoint")),
+            "a checkpoint",
+        )
+
+
+@pytest.mark.parametrize(("right", "wrong"), [(b"job/port-17", b"job/qort-17"), (b"delivered", b"deliveree")])
+def test_the_newest_copies_are_damaged_and_all_restart_together(
+    five: Sites, right: bytes, wrong: bytes
+) -> None:
+    five.isolate("de")
+    five.wait_for_writes("abc")
+    five.kill(five.names)
+    five.isolate("")
+    for name in "ab":
+        miswrite(five, name, right, wrong)
+    five.start(five.names)
+    assert_all_is_well(five)
+    assert alarmed(five) == "ab"
+    assert five.events("c", "etcd_recovering")
+    wait_until(
+        lambda: all((five.root / name / "damaged").is_dir() for name in "ab"), "the damage to be set aside"
+    )
+
+
+def test_a_running_site_is_damaged_and_all_restart_in_turn(three: Sites) -> None:
+    """The damaged site goes last, so that the others catch up from it. Their own copies then stand alone."""
+    wait_until(lambda: writes(three) > SNAPSHOT_SENT_AFTER, "a long log")
+    miswrite(three, "c", b"job/port-17", b"job/qort-17")
+    for name in "abc":
+        three.kill(name)
+        three.start(name)
+        assert_all_is_well(three)
+    assert alarmed(three) == "c"
+    three.kill("abc")
+    three.erase("c")
+    three.start("abc")
+    assert_all_is_well(three)
+
+
+def test_running_sites_find_damage_that_nothing_has_read(five: Sites) -> None:
+    wait_for_checkpoints(five, "a")
+    miswrite(five, "a", b"delivered", b"deliveree", "checkpoint")
+    for path in files(five, "b", "*.wal"):
+        path.unlink()
+    wait_until(lambda: alarmed(five) == "ab" and (five.root / "b/damaged").is_dir(), "both to notice")
+    five.kill(five.names)
+    five.erase("cde")  # Only what the two have mended is left.
+    five.start(five.names)
+    five.wait_for_writes(five.names)
+    assert [five.records(name)["job/port-17"][1] for name in "ab"] == ["delivered", "delivered"]
+
+
+def test_a_cut_log_and_a_bad_generation_and_ruined_etcd_files_lose_nothing(five: Sites) -> None:
+    five.kill(five.names)
+    five.start(five.names)
+    five.wait_for_writes(five.names, 30)
+    five.kill(five.names)
+    for path in files(five, "a", "*.wal"):
+        os.truncate(path, 3000)
+    (five.root / "b/generation").write_text("9" * 30)
+    for name in five.names:
+        for path in (*files(five, name, "db"), *files(five, name, "*.snap")):
+            path.write_bytes(os.urandom(10_000))
+    five.start(five.names)
+    assert_all_is_well(five)
+    assert alarmed(five) == "ab"
+
+
+def test_a_voter_that_is_far_behind_takes_no_database_and_keeps_its_copy(three: Sites) -> None:
+    three.signal("a", signal.SIGSTOP)
+    three.isolate("a")
+    before = writes(three)
+    wait_until(lambda: writes(three) > before + SNAPSHOT_SENT_AFTER, "a long log")
+    three.isolate("")
+    three.signal("a", signal.SIGCONT)
+    assert_all_is_well(three)
+    assert "too far behind" in three.events("a", "etcd_standing_down")[0]["reason"]
+    assert not three.events(three.names, "failure")
+
+
+def test_a_lone_site_with_no_good_copy_answers_nothing_rather_than_start_empty(tmp_path: Path) -> None:
+    with Sites(tmp_path, 1, jobs=JOBS) as sites:
+        sites.wait_for_writes("a")
+        sites.kill("a")
+        for path in files(sites, "a", "checkpoint"):
+            path.unlink()
+        sites.start("a")
+        wait_until(lambda: sites.events("a", "etcd_idle"), "a to look at its disk")
+        time.sleep(2)
+        assert alarmed(sites) == "a"
+        assert not sites.events("a", "etcd_recovering")

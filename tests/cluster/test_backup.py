@@ -209,6 +209,7 @@ def test_time_and_cursors_go_on_and_the_fleet_works_and_is_backed_up_again(
     failed = {
         job.key for job in client.jobs(Query(frozenset(["failed"]))) if "restored" in (job.reason or "")
     }
+    assert client.page().cursor > loss.cursor
     product = deliver(client, "new")
     assert client.status("new").submitted_s >= max(job.ended_s or 0 for job in loss.records.values())
     eventually(lambda: events(restored.data, "archived"))

@@ -45,6 +45,12 @@ old token works, so no client's retry can arrive before an operator has spoken t
 error. etcd 3.4 cannot raise its revision, so the archive's head has a base that is added to it. The base is the wall
 clock in microseconds, because the backup's own last cursor is below those that were handed out after it.
 
+## How long it takes
+
+One run, on a machine that was busy with other work: five sites on loopback, and a made-up archive of 9,002 delivered jobs with
+products of 30 KB. A backup took 272 s, since it fetches one product at a time, and 30 s with `--reuse`. Verifying took 5 s, and
+restoring 29 s.
+
 ## What was given up
 
 One site's old folder could be put into a running fleet to bring back a lost product or segment. A backup is now restored

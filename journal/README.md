@@ -35,6 +35,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
 | [security](security.md) | what closes each door, and what it costs |
 | [quotas](quotas.md) | keeping room for a modest analyst beside a greedy one |
+| [plug-ins](plug-ins.md) | running the user's code so that it can fail only its own job |
+| [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it |
 | **What people touch** | |
 | [ordering](ordering.md) | areas, dry runs and STAPI |
 | [console](console.md) | showing what only the leader knows |

@@ -33,6 +33,8 @@ MOST_PROCESSES = 32
 """The worker and the programs that it runs, at any one time."""
 
 _TICK_WALL_S = 0.1
+_LONGEST_TICK_WALL_S = 0.3
+"""A tick that lasts longer has been paused or held up, and the worker with it. The rest of it does not count."""
 _NICENESS = 5
 _HELD_UP = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
 """A thread in one of these states gets on as fast as the host lets it."""
@@ -184,8 +186,8 @@ class _Watch:
 
     def until_end(self, worker: int) -> int:
         """Give the worker's exit code, or raise Misbehaved."""
+        ticked_s = time.monotonic()
         while True:
-            began_s = time.monotonic()
             signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
             _stop_if_cancelled(self._line)
             while (ended := os.wait4(-1, os.WNOHANG))[0]:
@@ -193,8 +195,8 @@ class _Watch:
                 if pid == worker:
                     self._check_memory(1024 * usage.ru_maxrss - self._inherited_bytes)
                     return os.waitstatus_to_exitcode(status)
-            # A tick that lasts longer than it should has been paused or held up, with the worker.
-            self._measure(worker, min(time.monotonic() - began_s, _TICK_WALL_S))
+            before_s, ticked_s = ticked_s, time.monotonic()
+            self._measure(worker, min(ticked_s - before_s, _LONGEST_TICK_WALL_S))
 
     def _measure(self, worker: int, tick_s: float) -> None:
         processes = self._monitor.children(recursive=True)

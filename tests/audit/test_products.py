@@ -3,7 +3,7 @@
 import pytest
 
 from overfly.audit.verdict import Rule
-from tests.audit.records import CAMERA, SPARE, Draft
+from tests.audit.records import CAMERA, Draft
 
 
 def test_two_products(draft: Draft) -> None:
@@ -50,55 +50,6 @@ def test_a_product_is_copied_again_after_a_site_loses_it(draft: Draft) -> None:
 def test_a_product_that_nobody_could_fetch(draft: Draft) -> None:
     draft.history[3]["code"] = 503
     draft.breaks(Rule.VANISHED, "never fetched")
-
-
-def make_late(draft: Draft) -> None:
-    draft.job["deadline_s"] = 300
-    draft.summary["late"] = 1
-
-
-def test_late_with_no_failure(draft: Draft) -> None:
-    make_late(draft)
-    draft.fault(20, "blackout", CAMERA, 20)
-    draft.breaks(Rule.LATE, "no failure event names it")
-
-
-@pytest.mark.parametrize(
-    ("faulty", "blamed", "noticed_s", "excused"),
-    [
-        (CAMERA, CAMERA, 60, True),
-        ("gamma", "gamma", 60, True),
-        (SPARE, SPARE, 60, False),
-        (SPARE, CAMERA, 60, False),
-        (CAMERA, CAMERA, 400, False),
-    ],
-)
-def test_a_failure_excuses_only_if_earlier_real_and_relied_on(
-    draft: Draft, faulty: str, blamed: str, noticed_s: float, excused: bool
-) -> None:
-    make_late(draft)
-    draft.fault(20, "blackout", faulty, 20)
-    draft.log(noticed_s, "alpha", "failure", kind="silent", about=[blamed], jobs=["j"])
-    if excused:
-        assert draft.passes().figures["late"] == 1
-    else:
-        draft.breaks(Rule.LATE, f"silent about {blamed}")
-
-
-def test_an_overrun_may_cost_time(draft: Draft) -> None:
-    make_late(draft)
-    draft.log(100, "host", "failure", kind="overrun", about=[], jobs=[])
-    assert draft.passes().figures["late_through_overrun"] == 1
-
-
-def test_an_overrun_may_cost_nothing_else(draft: Draft) -> None:
-    draft.drop("delivered")
-    del draft.history[2:]
-    draft.log(325, "alpha", "failed", job="j", reason="too slow")
-    draft.call(400, "status", 200, status="failed", reason="too slow")
-    draft.summary |= {"delivered": 0, "failed": 1, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
-    draft.log(100, "alpha", "failure", kind="overrun", about=[CAMERA], jobs=["j"])
-    draft.breaks(Rule.FAILED, "overrun about e-001")
 
 
 @pytest.mark.parametrize(("stored_s", "erased_s", "is_fair"), [(324.5, 324.7, True), (321, 322, False)])

@@ -55,7 +55,11 @@ def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     way = stage.plan("a").orders[capture.node]
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
     leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
-    assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
+    assert set(stage.until("replanned")["about"]) == {
+        stage.leader(),
+        way.station,
+        *(hop.to for hop in way.route),
+    }
 
 
 def test_a_capture_that_began_late_names_the_way_of_its_order(tmp_path: Path) -> None:
@@ -65,7 +69,11 @@ def test_a_capture_that_began_late_names_the_way_of_its_order(tmp_path: Path) ->
     way = stage.plan("a").orders[capture.node]
     report = Report("a", 1, False, (), (Run(capture.output, capture.end_s + 200),), (), (), (), ())
     leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
-    assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
+    assert set(stage.until("replanned")["about"]) == {
+        stage.leader(),
+        way.station,
+        *(hop.to for hop in way.route),
+    }
 
 
 def test_a_missed_look_names_the_way_of_its_own_order_and_not_of_a_later_one(tmp_path: Path) -> None:
@@ -81,7 +89,11 @@ def test_a_missed_look_names_the_way_of_its_own_order_and_not_of_a_later_one(tmp
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
     leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
     assert later.station != way.station
-    assert set(stage.until("replanned")["about"]) == {way.station, *(hop.to for hop in way.route)}
+    assert set(stage.until("replanned")["about"]) == {
+        stage.leader(),
+        way.station,
+        *(hop.to for hop in way.route),
+    }
 
 
 def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: Path) -> None:
@@ -202,7 +214,7 @@ def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_lat
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     case = leader_of(stage).cases["b"]
     assert case.live.unseen_s > 0
-    assert case._repairer.troubled(case.record, case.live) == {stuck}
+    assert case.live.held_up_by == (stuck,)
 
 
 def refuse_once(stage: Stage, monkeypatch: pytest.MonkeyPatch, planning_s: float) -> None:
@@ -330,14 +342,13 @@ def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_p
     assert stage.record("a").ended_s < stage.record("a").due_s
 
 
-@pytest.mark.parametrize("may_be_late", [False, True])
-def test_depots_that_may_be_blamed_for_a_delivery_are_asked_once_more(
-    tmp_path: Path, may_be_late: bool
-) -> None:
+@pytest.mark.parametrize("is_held_up", [False, True])
+def test_depots_that_are_blamed_for_a_delivery_are_asked_once_more(tmp_path: Path, is_held_up: bool) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
     case = leader_of(stage).cases["a"]
-    case.live = replace(case.live, unseen_s=may_be_late * 1e6)
+    if is_held_up:  # The product was due before this leader took office.
+        case.live = replace(case.live, plan=replace(case.live.plan, delivery_s=0))
     whole = Arrival(case.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
 
     def depots_say_so(at_s: float) -> bool:
@@ -346,7 +357,7 @@ def test_depots_that_may_be_blamed_for_a_delivery_are_asked_once_more(
         stage.run(5)
         return stage.record("a").ended
 
-    assert depots_say_so(stage.now_s - 5) != may_be_late
+    assert depots_say_so(stage.now_s - 5) != is_held_up
     assert depots_say_so(stage.now_s)
 
 

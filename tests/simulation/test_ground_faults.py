@@ -190,23 +190,7 @@ def test_a_job_that_waited_out_a_loss_of_control_is_late_for_that_reason(tmp_pat
     stage.run(SUBMITTED_S - 10)
     stage.strike("pause", *stage.world.fleet.sites[:3], for_s=7200)
     assert stage.keeps_every_promise().figures["late"] == 1
-    assert stage.record("a").setback.startswith("maybe_late about")  # No site that leads saw the first try.
-
-
-@pytest.mark.parametrize(("pause_s", "kind"), [(0, "maybe_late"), (7200, "late")])
-def test_the_log_calls_a_job_late_only_if_it_is_known_to_be(
-    tmp_path: Path, pause_s: float, kind: str
-) -> None:
-    stage = Stage(tmp_path, chain(deadline_s=3000))
-    stage.run(SUBMITTED_S - 10)
-    stage.strike("reboot", stage.leader(), for_s=300)
-    stage.until("booked")
-    if pause_s:
-        stage.run(200)  # Faults on one node may not overlap.
-        stage.strike("pause", *stage.world.fleet.sites, for_s=pause_s)
-    assert stage.keeps_every_promise().figures["late"] == (kind == "late")
-    assert [e["kind"] for e in stage.all("failure", jobs=["a"]) if e["kind"].endswith("late")] == [kind]
-    assert stage.record("a").setback.startswith(f"{kind} about")
+    assert stage.record("a").setback.startswith("admission_held_up about")
 
 
 def test_a_waking_site_does_not_admit_what_was_refused_meanwhile(tmp_path: Path) -> None:

@@ -39,7 +39,8 @@ class Case:
                 self.setbacks[key].append(failure)
         for events in record.job_events.values():
             self._follow_repairs(events)
-        self.overruns_s = [failure.t for failure in record.failures if failure.kind == "overrun"]
+        self.overruns = [failure for failure in record.failures if failure.kind == "overrun"]
+        self.overruns_s = [overrun.t for overrun in self.overruns]
         last_s = max((line.at_s for line in record.workload), default=0.0)
         self.ran_out = record.end_s >= last_s + RUN_LIMIT_S - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)

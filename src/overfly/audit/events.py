@@ -44,6 +44,8 @@ class Failure(Logged):
     jobs: tuple[str, ...] = ()
     step: object = None
     detail: object = None
+    lag_s: float = 0.0
+    """How long an overrun had lasted."""
 
 
 class Fault(Logged):
@@ -62,6 +64,8 @@ class Booked(JobEvent):
     nodes: tuple[str, ...]
     revision: int | None = None
     """Counts a job's plans from 1, and is the attempt of each step that it adds. A record may lack it."""
+    spans: dict[str, tuple[float, float]] | None = None
+    """From when until when the plan uses each node. A record may lack this too."""
 
 
 class Ordered(JobEvent):

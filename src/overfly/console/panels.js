@@ -20,9 +20,9 @@ const KINDS = {
   product_lost: ["Product lost", "bad"],
   damaged: ["Disk damaged", "bad"],
   archive_lost: ["Archive lost", "bad"],
-  late: ["Delivered late", "bad"],
-  maybe_late: ["May be late", "dim"],
-  given_up: ["Job given up", "bad"],
+  plan_slipped: ["Plan slipped", "dim"],
+  admission_held_up: ["Admission held up", "dim"],
+  delivery_held_up: ["Delivery held up", "warn"],
 };
 
 const orElse = (items, words) => (items.length ? items : [html("li", { class: "empty" }, words)]);

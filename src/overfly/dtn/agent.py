@@ -90,6 +90,9 @@ class Agent(ABC):
     @abstractmethod
     def corrupted(self, held: Held) -> None: ...
 
+    def make_room(self, job: str, size_mb: float) -> bool:
+        return False
+
     def saved(self, output: Output) -> None:  # noqa: B027 (stations ship nothing)
         pass
 

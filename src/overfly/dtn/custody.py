@@ -39,6 +39,9 @@ class Consignee(Protocol):
 
     def wants(self, job: str) -> bool: ...
 
+    def make_room(self, job: str, size_mb: float) -> bool:
+        """Whether the store has this much room for the job, after freeing what it can."""
+
     def arrived(self, held: Held) -> None:
         """A piece has come to rest here."""
 
@@ -148,7 +151,9 @@ class Custody:
         jobs = {
             transit.held.piece.output.job
             for transit in self._waiting
-            if self._links.is_gone(transit.waybill.route[0]) and self._stands(transit)
+            if (hop := transit.waybill.route[0]).to == peer
+            and self._links.is_gone(hop)
+            and self._stands(transit)
         }
         self.review()
         return jobs
@@ -205,12 +210,12 @@ class Custody:
         piece = parcel.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
-        storage_mb = self._fleet.satellite.storage_mb
-        if self._store.used_mb + piece.size_mb > storage_mb:
-            return False
-        waybill = parcel.waybill
-        if not waybill.detours or (waybill.destination == self._host.name and not waybill.spare):
-            return True
+        storage_mb, waybill = self._fleet.satellite.storage_mb, parcel.waybill
+        is_full = self._store.used_mb + piece.size_mb > storage_mb
+        if not waybill.detours:
+            return not is_full or self._consignee.make_room(piece.output.job, piece.size_mb)
+        if is_full or (waybill.destination == self._host.name and not waybill.spare):
+            return not is_full
         transits = (*self._waiting, *self._unconfirmed.values())
         unbooked_mb = sum(t.held.piece.size_mb for t in transits if t.waybill.detours and not t.held.resting)
         unbooked_mb += sum(held.piece.size_mb for held in self._spares.values() if self._store.holds(held))

@@ -105,7 +105,7 @@ class Desk:
         if self._roll.leader is not None and not self._roll.has_just_woken:
             return await self._ask_leader(lambda ticket: Admit(self._host.name, ticket, job, received_s, who))
         try:
-            record = await self._registry.record(job.key)
+            record = await self._registry.shown(job.key)
         except Unavailable:
             return UNSURE
         return answer_repeat(record, job, who) if record else UNSURE
@@ -114,7 +114,7 @@ class Desk:
         self, key: str, who: Principal, answer: Callable[[JobRecord], Awaitable[Answer]]
     ) -> Answer:
         try:
-            record = await self._registry.record(key)
+            record = await self._registry.shown(key)
         except Unavailable:
             return UNSURE
         return await answer(record) if record and who.may_see(record) else _withheld(key, record)
@@ -139,13 +139,16 @@ class Desk:
         if not who.is_operator and query.owner not in (None, who.name):
             return Answer(403, reason="only an operator may list somebody else's jobs")
         try:
-            return await self._catalogue.page(query if who.is_operator else replace(query, owner=who.name))
+            page = await self._catalogue.page(query if who.is_operator else replace(query, owner=who.name))
+            await self._registry.check_logged(page.jobs)
         except Unavailable:
             return UNSURE
+        return page
 
     async def _changes(self, after: int | None, who: Principal) -> Changes | Answer:
         try:
             found = await self._catalogue.changes(after)
+            await self._registry.check_logged([change.job for change in found.changes])
         except Unavailable:
             return UNSURE
         return replace(found, changes=tuple(change for change in found.changes if who.may_see(change.job)))

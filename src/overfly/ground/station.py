@@ -32,7 +32,7 @@ from overfly.ground.network.notes import (
     Uplink,
     Want,
 )
-from overfly.ground.network.roll import BEAT_WALL_S, Roll
+from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S, Roll
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -61,6 +61,8 @@ class StationCore(Agent):
         self._mentioned_s: dict[str, float] = {}
         self._roster: dict[str, float] = {}
         self._forwarded_s = host.now()
+        self._held_up: set[str] = set()
+        """The jobs that have been logged as waiting here since a leader was last heard."""
 
     def start(self) -> None:
         super().start()
@@ -224,9 +226,23 @@ class StationCore(Agent):
             self._forward([held for job in self.store.jobs for held in self.store.of_job(job)])
         for job in self._mentioned_s.keys() - self.store.jobs.keys():
             del self._mentioned_s[job]  # The vault takes the pieces of a bulky product without a word.
+        self._notice_wait_for_leader()
         for job in list(self.store.jobs):
             if now_s - self._mentioned_s.get(job, -math.inf) > REPEAT_LANDED_WALL_S * self.host.speed:
                 self._mention(job)
+
+    def _notice_wait_for_leader(self) -> None:
+        """Log the whole products that no leader is there to accept. Until one is, nobody else can say so."""
+        roll = self.roll
+        if roll.leader is not None:
+            self._held_up.clear()
+        elif not roll.has_just_woken and self.host.now() > self.boot_s + SILENT_WALL_S * self.host.speed:
+            whole = {job for job, outputs in self.store.jobs.items() if any(map(self.store.label, outputs))}
+            if jobs := sorted(whole - self._held_up):
+                self._held_up.update(jobs)
+                about = {site for site in self.fleet.sites if not roll.hears(site)} | {self.host.name}
+                about.update([roll.lead.station] if roll.lead else [])
+                self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
 
     def _beat(self) -> None:
         beat = self.heartbeat()

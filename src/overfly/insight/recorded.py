@@ -29,7 +29,10 @@ _FAILURES = {
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "product_lost": "{node} found that no site has a copy of the product any more",
     "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} silent)",
-    "maybe_late": "{node} could not rule out that it was late for its client, after trouble on the ground ({about})",
+    "plan_slipped": "{node} saw that it would be a little later than planned ({about})",
+    "step_suspended": "{node} was frozen in the middle of a step",
+    "admission_held_up": "{node} admitted it after trouble on the ground, which may have cost it time ({about})",
+    "delivery_held_up": "{node} saw that its product was kept waiting on the ground ({about})",
     "corrupt": "{node} found a piece corrupt",
 }
 

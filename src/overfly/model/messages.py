@@ -21,7 +21,7 @@ class Order(Struct, frozen=True, array_like=True):
     tasks: tuple[Task, ...]
     shipments: tuple[Shipment, ...]
     readers: dict[str, tuple[str, ...]]
-    """For the step of each task, all steps of the job that read it."""
+    """For the step of each task and of each of its inputs, all steps of the job that read it."""
     product: str
     expires_s: float
     blamed: dict[str, float]
@@ -40,6 +40,8 @@ class Dispatch(Struct, frozen=True, array_like=True):
     ended: tuple[str, ...] = ()
     spare: tuple[Holding, ...] = ()
     """Leave a copy of these pieces with any neighbour."""
+    unneeded: tuple[Output, ...] = ()
+    """Free these outputs, although their job goes on."""
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -116,6 +118,8 @@ class Bulletin(Struct, frozen=True, array_like=True, omit_defaults=True):
     silences: tuple[Silence, ...]
     damaged: bool = False
     """Whether it has found damage on its disk since its last letter."""
+    crowded: bool = False
+    """What its store holds and what its tasks will add comes to more than plans may book."""
 
 
 encode = msgpack.Encoder().encode

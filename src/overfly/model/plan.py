@@ -116,6 +116,27 @@ class Plan(Struct, frozen=True):
         nodes.update(hop.to for order in self.orders.values() for hop in order.route)
         return nodes - {GROUND}
 
+    def spans(self) -> dict[str, tuple[int, int]]:
+        """From when until when the plan relies on each node, in whole seconds.
+
+        A satellite that has work must stay up from the time of planning, since a restart loses its order.
+        A relay is needed from the opening of the contact that brings it something until it has passed that on.
+        """
+        uses = [(task.node, task.issued_s, task.end_s) for task in self.tasks]
+        uses += [(copy.node, copy.ready_s, self.delivery_s) for copy in self.copies if copy.node != GROUND]
+        uses += [(s.source, s.issued_s, s.route[0].end_s) for s in self.shipments]
+        ways = [(s.source, s.route) for s in self.shipments]
+        for first, route in (*ways, *((order.station, order.route) for order in self.orders.values())):
+            sender = first
+            for hop in route:
+                uses += [(sender, hop.opens_s, hop.end_s), (hop.to, hop.opens_s, hop.end_s)]
+                sender = hop.to
+        spans: dict[str, tuple[int, int]] = {}
+        for node, from_s, until_s in uses:
+            least_s, most_s = spans.get(node, (from_s, until_s))
+            spans[node] = math.floor(min(least_s, from_s)), math.ceil(max(most_s, until_s))
+        return spans
+
 
 class Progress(Struct, frozen=True):
     """What ground control believes is left of a broken plan."""

@@ -29,6 +29,11 @@ class Assignment:
     def tasks(self) -> tuple[Task, ...]:
         return self.order.tasks if self.order else ()
 
+    @property
+    def is_off_plan(self) -> bool:
+        """Whether the job has been set back, as far as this satellite knows."""
+        return self.troubled or (self.order is not None and self.order.revision > 1)
+
     def to_run(self) -> list[Task]:
         return [
             task for task in self.tasks if task.output not in self.made and task.output not in self.dropped
@@ -75,3 +80,21 @@ class Assignment:
             elif task.output in self.saved:
                 covered.add(step)
         return unneeded
+
+    def unneeded_inputs(self) -> list[Output]:
+        """Inputs of the steps here whose every reader is saved, or is itself unneeded, and that are not shipped."""
+        covered = {output.step for output in self.unneeded()}
+        covered.update(task.output.step for task in self.tasks if task.output in self.saved)
+        inputs = dict.fromkeys(source for task in self.tasks for source in task.inputs)
+        return [source for source in inputs if self._is_read_only_by(source, covered)]
+
+    def is_used_up(self, output: Output, ending: Task | None) -> bool:
+        """Whether every step that reads the output has run here, or is the one that is ending."""
+        ran = {task.output.step for task in self.tasks if task.output in self.made or task == ending}
+        return self._is_read_only_by(output, ran)
+
+    def _is_read_only_by(self, output: Output, steps: Set[str]) -> bool:
+        if self.order is None or any(shipment.output == output for shipment in self.order.shipments):
+            return False
+        readers = self.order.readers.get(output.step)
+        return readers is not None and steps >= set(readers)

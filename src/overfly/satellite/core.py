@@ -5,7 +5,7 @@ it has run. Across incarnations it refuses any attempt that was first planned be
 earlier incarnation may have run that one.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -31,6 +31,7 @@ from overfly.model.plan import Hop, Output, Shipment, Task, piece_count
 from overfly.model.ports import SatelliteHost
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
+from overfly.satellite.eviction import evictable
 from overfly.satellite.payload import Camera, Processor, Yield
 from overfly.satellite.spool import Spool, clear_spools
 from overfly.satellite.unit import Unit
@@ -39,6 +40,8 @@ SWEEP_S = 120
 SWEEPS_PER_SCRUB = 4
 REMIND_S = 1800
 """A job that has not been heard of for this long is reported again, in case word of its end was lost."""
+CROWDED_REMIND_S = 200
+"""The same in a crowded store, which cannot wait to hear what it may free."""
 REMEMBER_END_S = 3 * 3600
 SPARE_WITHIN_S = 3 * 3600
 LONGEST_ALONE_S = 3600
@@ -88,6 +91,9 @@ class SatelliteCore(Agent):
             self._end(job)
         if dispatch.order is not None:
             self._take(dispatch.order)
+        elif dispatch.unneeded:
+            self._free(dispatch.unneeded)
+            self._tell(dispatch.unneeded[0].job)
         elif dispatch.spare:
             self._spare(dispatch.spare)
         elif not dispatch.ended:
@@ -136,7 +142,7 @@ class SatelliteCore(Agent):
 
     def made(self, task: Task, data: Yield, lineage: dict[str, int], event: str, **fields: object) -> None:
         output = task.output
-        if self.store.used_mb + task.size_mb > self.fleet.satellite.storage_mb:
+        if not self.make_room(output.job, task.size_mb, task):
             self.drop(task, "store_full")
             return
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
@@ -201,6 +207,39 @@ class SatelliteCore(Agent):
         assert order is not None
         return order
 
+    # The store
+
+    def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
+        most_mb = self.fleet.satellite.storage_mb - size_mb
+        if self.store.used_mb > most_mb:
+            outputs = dict.fromkeys(evictable(self._assignments, self.store, self.custody, job, ending))
+            sizes_mb = {
+                o: sum(h.piece.size_mb for h in self.store.pieces(o).values())
+                for o in outputs
+                if not self._is_being_read(o)
+            }
+            if self.store.used_mb - sum(sizes_mb.values()) <= most_mb:
+                for output, held_mb in sizes_mb.items():
+                    if held_mb and self.store.used_mb > most_mb:
+                        self._free([output])
+                        self._tell(output.job)
+        return self.store.used_mb <= most_mb
+
+    def _free(self, outputs: Iterable[Output]) -> None:
+        for output in outputs:
+            if not self._is_being_read(output):
+                self.store.release(self.store.pieces(output).values())
+
+    def _is_being_read(self, output: Output) -> bool:
+        running = self._processor.running
+        return running is not None and output in running.task.inputs
+
+    def _is_crowded(self) -> bool:
+        """Whether the tasks to come may not fit, unless something is freed first."""
+        coming_mb = sum(task.size_mb for a in self._assignments.values() for task in a.to_run())
+        bookable_mb = self.fleet.satellite.storage_mb * (1 - self.fleet.settings.spare_storage_share)
+        return self.store.used_mb + coming_mb > bookable_mb
+
     # Pieces
 
     def _ship(self, assignment: Assignment, *outputs: Output) -> None:
@@ -263,12 +302,8 @@ class SatelliteCore(Agent):
     def saved(self, output: Output) -> None:
         assignment = self._assignment(output.job)
         assignment.saved.add(output)
-        running = self._processor.running
-        in_use = running.task.inputs if running else ()
-        for unneeded in assignment.unneeded():
-            if unneeded not in in_use and (pieces := self.store.pieces(unneeded)):
-                self.store.release(pieces.values())
-        if output.attempt > 1:
+        self._free(assignment.unneeded())
+        if output.attempt > 1 or assignment.is_off_plan:
             self._tell(output.job)
 
     def detoured(self, detour: Detour) -> None:
@@ -277,8 +312,7 @@ class SatelliteCore(Agent):
         self.behind(job)
 
     def corrupted(self, held: Held) -> None:
-        running = self._processor.running
-        if running is not None and held.piece.output in running.task.inputs:
+        if self._is_being_read(held.piece.output):
             self._processor.interrupt()
         if not held.resting:
             piece, now_s = held.piece, self.host.now()
@@ -324,7 +358,13 @@ class SatelliteCore(Agent):
         overdue = self._overdue()
         reports = tuple(self._report(job, overdue=job in overdue) for job in self._news)
         bulletin = Bulletin(
-            self.host.name, self.boot_s, self.host.now(), reports, tuple(self._silences), self._damaged
+            self.host.name,
+            self.boot_s,
+            self.host.now(),
+            reports,
+            tuple(self._silences),
+            self._damaged,
+            self._is_crowded(),
         )
         self._writing, self._news, self._silences, self._damaged = False, {}, [], False
         self.post.send(GROUND, self._seals.seal(self.host.name, bulletin))
@@ -361,6 +401,7 @@ class SatelliteCore(Agent):
             self.store.scrub()
             self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
         overdue = self._overdue()
+        remind_s = CROWDED_REMIND_S if self._is_crowded() else REMIND_S
         for job in self.jobs():
             assignment = self._assignment(job)
             dated = assignment.order or next((held.piece for held in self.store.of_job(job)), None)
@@ -369,7 +410,7 @@ class SatelliteCore(Agent):
                 self.custody.forget(job)
             elif dated is not None and now_s > dated.expires_s:
                 self._end(job)
-            elif now_s - assignment.mentioned_s > REMIND_S or job in overdue:
+            elif now_s - assignment.mentioned_s > remind_s or job in overdue:
                 self._tell(job)
         if orphans := self._forsaken() + self.custody.adopt(now_s + LONGEST_ALONE_S):
             self._leave_spares(orphans)

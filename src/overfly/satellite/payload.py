@@ -160,6 +160,11 @@ class Processor:
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
             self._owner.made(task, data, lineage, "computed", start=execution.start_s, inputs=attempts)
+            if execution.stalled:
+                name, job = self._host.name, task.output.job
+                self._host.log(
+                    "failure", kind="step_suspended", about=[name], jobs=[job], step=task.output.step
+                )
             if execution.start_s > task.start_s + ON_TIME_S or execution.stalled:
                 self._owner.behind(task.output.job)
 

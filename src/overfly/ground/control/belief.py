@@ -54,17 +54,21 @@ class Belief:
         self._follow_timetable()
 
     @property
-    def is_delayed(self) -> bool:
+    def delivery_s(self) -> float:
+        """When the whole product will be on the ground without a repair. Infinite if it will not."""
         ready_s = self._lasting(self._product).get(GROUND, {})
-        limit_s = max(self._plan.delivery_s + TOLERATED_DELAY_S, self._now_s)
-        return len(ready_s) < self._counts[self._product] or max(ready_s.values()) > limit_s
+        return max(ready_s.values()) if len(ready_s) == self._counts[self._product] else math.inf
+
+    @property
+    def is_delayed(self) -> bool:
+        return self.delivery_s > max(self._plan.delivery_s + TOLERATED_DELAY_S, self._now_s)
 
     @property
     def lacks_second_copy(self) -> bool:
         leaves_s = [s.route[0].end_s for s in self._shipments if s.output == self._product]
         if max(leaves_s, default=-math.inf) < self._now_s + TOO_LATE_TO_COPY_S:
             return False
-        for output in self._plan.protected:
+        for output in (output for output in self._plan.protected if output not in self._news.freed):
             holders = self._lasting(output).values()
             if any(sum(i in pieces for pieces in holders) < 2 for i in range(self._counts[output])):
                 return True
@@ -134,22 +138,26 @@ class Belief:
                 return
             if output not in self._news.ends_s:
                 missed = heard is not None and heard.at_s > task.start_s + ON_TIME_S
-                if missed or not all(self._is_whole(source, node, task.start_s) for source in task.inputs):
+                if missed or not self._has_inputs(task):
                     if missed:
                         self.blamed.add(node)
+                        self._blame_order(task)
                     if task.target is None and node not in self._health.down:
                         self._waiting.add(output.step)
                     return
-        if task.target is not None and end_s > task.end_s + ON_TIME_S:
+        if end_s > task.end_s + ON_TIME_S:
             self._blame_order(task)
         self._sound.add(output.step)
         ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
         self._expect(output, range(self._counts[output]), node, ready_s, end_s + 1)
 
     def _blame_order(self, task: Task) -> None:
-        """It may have come late."""
-        if way := self._news.ways.get(task.output.attempt, {}).get(task.node):
-            self.blamed.update((way.station, *(hop.to for hop in way.route)))
+        """A task that had its inputs and still missed its slot may have had its order late."""
+        if self._has_inputs(task):
+            self.blamed.update(self._news.ways.get(task.output.attempt, {}).get(task.node, ()))
+
+    def _has_inputs(self, task: Task) -> bool:
+        return all(self._is_whole(source, task.node, task.start_s) for source in task.inputs)
 
     def _follow_shipment(self, shipment: Shipment) -> None:
         output = shipment.output

@@ -12,7 +12,7 @@ from overfly.ground.control.courier import Sent, orders_of
 from overfly.ground.control.news import News
 from overfly.ground.control.office import Office
 from overfly.ground.control.repair import GRACE_S, GivenUp, Repairer
-from overfly.ground.network.first_try import lateness
+from overfly.ground.control.setbacks import Setbacks
 from overfly.ground.network.notes import Ended, Landed, Resend
 from overfly.ground.records.schema import Live
 from overfly.model.future import Future
@@ -35,7 +35,8 @@ class Case:
         self.ended: Future[JobRecord] = Future()
         self._orders: dict[str, Order] = {}
         self._unanswered: dict[str, Sent] = {}
-        self._repairer = Repairer(office, self.news, live.plan)
+        self._setbacks = Setbacks(office, self.news, record)
+        self._repairer = Repairer(office, self.news, self._setbacks, live.plan)
         self._cancelling = False
         self._resend_s = math.inf
         self._asked_again_s = -math.inf
@@ -56,6 +57,11 @@ class Case:
         self.wake()
 
     def landed(self, landed: Landed) -> None:
+        known = self.news.landed.get(landed.station)
+        if known is not None and known.at_s > landed.at_s:
+            return  # It was overtaken on its way.
+        if known is None and landed.at_s < self._asked_again_s:
+            self._office.tell(landed.station, Resend(self.record.key))
         self.news.landed[landed.station] = landed
         self.wake()
 
@@ -84,6 +90,8 @@ class Case:
         """`inherited` from an earlier leader, who may have died before logging or sending anything."""
         if not self.record.ended:
             self._issue(inherited=inherited)
+            if self.record.setback is None:
+                self._setbacks.notice_late_admission(self.record, self.live)
             if inherited:
                 self._repairer.inherited()
         while not self.record.ended and self._office.in_term:
@@ -96,14 +104,19 @@ class Case:
             await self._wind_up()
 
     async def _tend(self) -> None:
-        now_s = self._host.now()
+        now_s, is_down = self._host.now(), self.news.is_all_down(self._office.landed_since_s())
+        logged = self._setbacks.latest
+        self._setbacks.notice_wait_on_ground(self.live, is_down=is_down)
+        if self._setbacks.latest != logged:
+            # The entry may name the very depots whose word the delivery rests on, so they must say it once more.
+            self._asked_again_s = self._resend_s = now_s
         if (delivery := self._acceptable()) is not None:
             await self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._cancelling:
             await self._end(replace(self.record, status="cancelled"))
         elif now_s > self.record.due_s + GRACE_S:
             await self._fail(f"still not delivered {GRACE_S / 3600:.0f} hours after its deadline")
-        elif self.news.is_all_down(self._office.landed_since_s()):
+        elif is_down:
             self._collect()
         elif self.news.errors and (
             failed := [t for t in self.live.plan.tasks if t.output in self.news.errors]
@@ -119,14 +132,10 @@ class Case:
                 await self._advance_status()
 
     def _acceptable(self) -> Delivery | None:
-        """A late delivery may be blamed on the very depots whose word it rests on, so they must say it once more."""
+        """The delivery, once two depots have just confirmed it."""
         office, now_s = self._office, self._host.now()
         fresh_s = max(now_s - office.wall(WHOLE_FRESH_WALL_S), self._asked_again_s)
-        delivery = self.news.whole_at(min(2, len(office.fleet.depots)), fresh_s, office.health.troubled_s)
-        if delivery and self._asked_again_s < 0 and lateness(now_s, self.record.due_s, self.live.unseen_s):
-            self._asked_again_s = self._resend_s = now_s
-            return None
-        return delivery
+        return self.news.whole_at(min(2, len(office.fleet.depots)), fresh_s, office.health.troubled_s)
 
     def _next_look_s(self) -> float:
         now_s = self._host.now()
@@ -158,6 +167,7 @@ class Case:
             await self._write(replace(self.record, status=status))
 
     async def _write(self, record: JobRecord, live: Live | None = None) -> None:
+        record = replace(record, setback=self._setbacks.latest)
         await self._office.pen.update(record, live)
         self.record, self.live = record, live or self.live
         if live is not None:
@@ -174,9 +184,13 @@ class Case:
             nodes=sorted(plan.nodes() | set(fleet.depots) - set(fleet.sites)),
             revision=plan.revision,
             expected_s=plan.delivery_s,
+            spans=plan.spans(),
         )
         self._office.booker.issued(plan)
-        self.news.ways[plan.revision] = plan.orders
+        self.news.ways[plan.revision] = {
+            node: (self.live.planned_by, way.station, *(hop.to for hop in way.route))
+            for node, way in plan.orders.items()
+        }
         expires_s = self.record.due_s + EXPIRY_S
         blamed = {node: chapter.at_s for chapter in self.live.chapters for node in chapter.about}
         nothing = Order(job.key, plan.revision, (), (), {}, job.product, expires_s, blamed)
@@ -214,9 +228,7 @@ class Case:
             await self._fail(outcome.reason)
         elif outcome is not None:
             plan = outcome.live.plan
-            await self._write(
-                replace(self.record, expected_s=plan.delivery_s, setback=outcome.setback), outcome.live
-            )
+            await self._write(replace(self.record, expected_s=plan.delivery_s), outcome.live)
             self._host.log("replanned", job=plan.job, about=outcome.about, revision=plan.revision)
             self._issue()
             self._repairer.look_ahead(plan)
@@ -224,43 +236,29 @@ class Case:
     # The end
 
     async def _fail(self, reason: str) -> None:
+        blamed = self._repairer.about or self.live.chapters[-1].about
         culprits = (
-            ", ".join(self._repairer.about or sorted(self._repairer.troubled(self.record, self.live)))
-            or "an unknown cause"
+            f"set back by {', '.join(blamed)}" if blamed else self._setbacks.latest or "the cause is unknown"
         )
-        await self._end(replace(self.record, status="failed", reason=f"{reason}; set back by {culprits}"))
+        await self._end(replace(self.record, status="failed", reason=f"{reason}; {culprits}"))
 
     async def _fail_for_plug_in(self, task: Task) -> None:
         """No repair would help."""
-        setback = self._repairer.log_failure("plug_in_failed", [task.node], self.record.key)
+        self._setbacks.log("plug_in_failed", [task.node], self.live)
         reason = f"step {task.output.step}: {self.news.errors[task.output]}"
-        await self._end(replace(self.record, status="failed", reason=reason, setback=setback))
+        await self._end(replace(self.record, status="failed", reason=reason))
 
     async def _end(self, record: JobRecord) -> None:
-        now_s = self._host.now()
-        kind = lateness(now_s, record.due_s, self.live.unseen_s) if record.status == "delivered" else None
-        if (kind or record.status == "failed") and (troubled := self._repairer.troubled(record, self.live)):
-            setback = self._repairer.log_failure(kind or "given_up", sorted(troubled), record.key)
-            record = replace(record, setback=setback)
-        record = replace(record, ended_s=now_s)
-        await self._office.pen.end(
-            self.live.story(record, self.news.runs(), self._office.fleet.settings.piece_mb)
-        )
+        record = replace(record, ended_s=self._host.now(), setback=self._setbacks.latest)
+        story = self.live.story(record, self.news.runs(), self._office.fleet.settings.piece_mb)
+        await self._office.pen.end(story, earliest_due_s=record.due_s - self.live.unseen_s)
         self.record = record
-
-    def _own_up_to_delay(self) -> None:
-        """A leader can be stopped between accepting a product and saying so, and no client may have seen it since."""
-        record, unseen_s = self.record, self.live.unseen_s
-        accepted = lateness(record.ended_s or 0, record.due_s, unseen_s)
-        if lateness(self._host.now(), record.due_s, unseen_s) != accepted:
-            about = self._repairer.troubled(record, self.live) | {self._host.name}
-            self._repairer.log_failure("maybe_late", sorted(about), record.key)
 
     async def _wind_up(self) -> None:
         """The live record goes last, so a leader that dies here leaves its successor to do this again."""
         office, record, plan = self._office, self.record, self.live.plan
         if record.delivery is not None:
-            self._own_up_to_delay()
+            self._setbacks.notice_wait_for_log(record, self.live)
             self._host.log(
                 "delivered",
                 job=record.key,
@@ -288,6 +286,7 @@ class Case:
                 way = office.courier.send(node, Dispatch(ended=(record.key,)))
                 told_s = max(told_s, way.route[-1].end_s if way else math.inf)
         if record.delivery is None or plan.revision > 1:
+            await office.pen.logged(record.key)
             # Satellites follow the plan until they hear, and pieces that a radio has been given go on.
             # So too after a repair: the product may have come by another way than the one that is booked.
             sent_s = (s.arrival_s for s in plan.shipments if s.route[0].opens_s <= told_s)

@@ -24,7 +24,8 @@ def orders_of(job: Job, plan: Plan, expires_s: float, blamed: dict[str, float]) 
     for node in sorted({task.node for task in plan.tasks} | {shipment.source for shipment in plan.shipments}):
         tasks = tuple(task for task in plan.tasks if task.node == node)
         shipments = tuple(shipment for shipment in plan.shipments if shipment.source == node)
-        readers = {task.output.step: job.readers[task.output.step] for task in tasks}
+        steps = (output.step for task in tasks for output in (*task.inputs, task.output))
+        readers = {step: job.readers[step] for step in steps}
         orders[node] = Order(
             job.key, plan.revision, tasks, shipments, readers, job.product, expires_s, blamed
         )

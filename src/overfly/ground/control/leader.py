@@ -170,7 +170,7 @@ class Leader:
     # Clients
 
     async def _admit(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
-        record = await self._registry.record(job.key)
+        record = await self._registry.shown(job.key)
         if record:
             return answer_repeat(record, job, who)
         try:
@@ -216,8 +216,16 @@ class Leader:
             submitted_s=first_s,
         )
         chapter = Chapter(plan.revision, self._host.now(), plan.delivery_s, "admitted")
-        unseen_s = office.roll.first_tries.unseen_s()
-        live = Live(job, plan, frozenset(plan.nodes()), unseen_s=unseen_s, chapters=(chapter,))
+        unseen_s, held_up_by = office.roll.first_tries.unseen()
+        live = Live(
+            job,
+            plan,
+            frozenset(plan.nodes()),
+            unseen_s=unseen_s,
+            held_up_by=held_up_by,
+            chapters=(chapter,),
+            planned_by=self._host.name,
+        )
         await office.pen.open(record, live)
         self._host.log("admitted", job=job.key, priority=job.priority, owner=who.name)
         case = self.cases[job.key] = Case(office, record, live)

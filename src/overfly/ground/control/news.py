@@ -7,7 +7,7 @@ from typing import NamedTuple
 from overfly.ground.network.notes import Landed
 from overfly.model.job import Delivery
 from overfly.model.messages import Bulletin, Detour, DetourKey, Report, Run
-from overfly.model.plan import OrderRoute, Output
+from overfly.model.plan import Output
 
 
 class Heard(NamedTuple):
@@ -25,14 +25,16 @@ class News:
     """When each execution that has begun did end, or will."""
     made: set[Output] = field(default_factory=set)
     saved: set[Output] = field(default_factory=set)
+    freed: set[Output] = field(default_factory=set)
+    """Outputs that are no longer needed, and that a crowded holder was told to free."""
     dropped: set[Output] = field(default_factory=set)
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
     missed: set[str] = field(default_factory=set)
     """The ends of every contact that a piece has missed. One miss leads to others, and it is the first that tells."""
     errors: dict[Output, str] = field(default_factory=dict)
     landed: dict[str, Landed] = field(default_factory=dict)
-    ways: dict[int, dict[str, OrderRoute]] = field(default_factory=dict)
-    """How the orders of each revision went. Word of a missed look can come after the next revision."""
+    ways: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
+    """The nodes on the way of each order, by revision. Word of a missed look can come after the next revision."""
 
     def take(self, bulletin: Bulletin, report: Report) -> bool:
         """False if a later report has overtaken this one."""

@@ -17,6 +17,7 @@ from overfly.ground.control.belief import Belief
 from overfly.ground.control.booking import REPAIR
 from overfly.ground.control.news import News
 from overfly.ground.control.office import Office
+from overfly.ground.control.setbacks import SAFE_MARGIN_S, Setbacks
 from overfly.ground.control.spares import Spares
 from overfly.ground.records.schema import Live
 from overfly.model.errors import Unavailable
@@ -41,7 +42,6 @@ BETWEEN_REPAIRS_S = 45
 OVERDUE_S = 75
 WORTHWHILE_S = 150
 TOO_LATE_TO_IMPROVE_S = 480
-MOVE_MARGIN_S = 300
 FAR_OFF_S = 5400
 """A repair that takes this long may rest on a copy that is gone, and nothing would show it until then."""
 SETTLE_WALL_S = 1.0
@@ -53,7 +53,6 @@ class Revision(NamedTuple):
 
     live: Live
     about: list[str]
-    setback: str | None
 
 
 class GivenUp(NamedTuple):
@@ -61,10 +60,11 @@ class GivenUp(NamedTuple):
 
 
 class Repairer:
-    def __init__(self, office: Office, news: News, first: Plan) -> None:
+    def __init__(self, office: Office, news: News, setbacks: Setbacks, first: Plan) -> None:
         self._office = office
         self._host = office.host
         self._news = news
+        self._setbacks = setbacks
         self._spares = Spares(news, office.health)
         self._first_delivery_s = first.delivery_s
         self._rest_until_s = office.since_s + office.wall(SETTLE_WALL_S)
@@ -95,12 +95,25 @@ class Repairer:
         holdings = (holding for holding in report.held if holding.output in unplanned)
         if spare := self._spares.wanted(bulletin.node, holdings, self._host.now()):
             self._office.courier.send(bulletin.node, Dispatch(spare=spare))
+        if bulletin.crowded and (plan.revision > 1 or self._news.missed):
+            self._free_unneeded(bulletin.node, report, plan)
         if not report.on_plan:
             self._in_doubt = True
             for run in report.runs:
                 if run.end_s >= bulletin.at_s:
                     booked_s = next((task.end_s for task in plan.tasks if task.output == run.output), 0)
                     self._hopeful |= run.end_s < booked_s - WORTHWHILE_S
+
+    def _free_unneeded(self, node: str, report: Report, plan: Plan) -> None:
+        """A job that was set back holds room that others have booked, so it gives up what it no longer needs."""
+        needed = {plan.tasks[-1].output}
+        for task in reversed(plan.tasks):
+            if task.output in needed and task.output not in self._news.saved:
+                needed.update(task.inputs)
+        unneeded = self._superseded.union(task.output for task in plan.tasks) - needed
+        if outputs := tuple(holding.output for holding in report.held if holding.output in unneeded):
+            self._news.freed.update(outputs)
+            self._office.courier.send(node, Dispatch(unneeded=outputs))
 
     def node_changed(self, node: str) -> None:
         self._in_doubt = True
@@ -124,6 +137,7 @@ class Repairer:
                 self._look_ahead_s = math.inf  # a repair keeps clear of planned outages too
                 return await self._mend(record, live, belief)
             self._stuck_s = math.inf
+            self._setbacks.notice_slip(belief, live)
             if self._host.now() >= self._look_ahead_s and (moved := await self._move(record, live)):
                 return moved
             if self._host.now() >= live.plan.delivery_s + OVERDUE_S:
@@ -146,24 +160,12 @@ class Repairer:
                 if self._former and any(task.output == output for task in self._former.tasks):
                     self._former = None
 
-    def troubled(self, record: JobRecord, live: Live) -> set[str]:
-        """The nodes that the job has relied on, and that something is known to have gone wrong with."""
-        return self._office.troubled_since(
-            live.relied_on, record.start_s - live.job.not_before_s - live.unseen_s
-        )
-
-    def log_failure(self, kind: str, about: list[str], key: str) -> str:
-        """Gives the words by which the job's record points to this entry."""
-        self._office.logbook.conclude(kind, about, [key])
-        nodes = ", ".join(about) or "no known node"
-        return f"{kind} about {nodes}, logged by {self._host.name} at {self._host.now():.0f} s"
-
     async def _mend(self, record: JobRecord, live: Live, belief: Belief) -> Revision | GivenUp | None:
-        delayed, troubled = belief.is_delayed, self.troubled(record, live)
-        missed = self._news.missed
-        self.about = sorted(belief.blamed | (missed & troubled) or troubled | missed)
+        delayed = belief.is_delayed
+        # With no new cause, the last repair has not got round the old one.
+        self.about = sorted(self._setbacks.causes(belief, live) or live.chapters[-1].about)
         cause: Cause = "plan_broken" if delayed else "copy_lost"
-        setback = self.log_failure(cause, self.about, record.key)
+        self._setbacks.log(cause, self.about, live)
         if delayed and live.reruns >= MOST_RERUNS + sum(t.target is not None for t in live.plan.tasks) - 1:
             return GivenUp(f"given up after {live.reruns} repairs that ran a step again")
         request = partial(self._request, record, live, live.plan, afresh=False)
@@ -171,13 +173,13 @@ class Repairer:
         if not isinstance(plan, Refusal):
             self._stuck_s, self._held_s = math.inf, -math.inf
             self._rest(BETWEEN_REPAIRS_S * max(1, plan.revision / MANY_REVISIONS) ** 2)
-            return self._revise(live, plan, cause, setback)
+            return self._revise(live, plan, cause)
         self._stuck_s = min(self._stuck_s, self._host.now())
         if delayed and self._host.now() > max(record.due_s, self._stuck_s) + KEEP_TRYING_S:
             return GivenUp(f"no new plan could be found ({plan.reason})")
         self._rest(RETRY_S, then_review=True)
         holding = self._hold_on(live) if delayed else None
-        return self._revise(live, holding, cause, setback) if holding else None
+        return self._revise(live, holding, cause) if holding else None
 
     def _hold_on(self, live: Live) -> Plan | None:
         """The same plan with room booked for the wait, unless it has enough."""
@@ -202,13 +204,13 @@ class Repairer:
             return None
         self._look_ahead_s = self._host.now() + RETRY_S
         request = partial(self._request, record, live, live.plan, afresh=False)
-        by_s = max(record.due_s - live.unseen_s - MOVE_MARGIN_S, live.plan.delivery_s)
+        by_s = max(record.due_s - live.unseen_s - SAFE_MARGIN_S, live.plan.delivery_s)
         plan = await self._office.booker.obtain(REPAIR, request, by_s)
         if isinstance(plan, Refusal):
             return None
         self.about = sorted(leaving)
         self._rest(BETWEEN_REPAIRS_S)
-        return self._revise(live, plan, "outage", record.setback)
+        return self._revise(live, plan, "outage")
 
     async def _improve(self, record: JobRecord, live: Live) -> Revision | None:
         self._hopeful = False
@@ -221,7 +223,7 @@ class Repairer:
                 request = partial(self._request, record, live, basis, afresh=True)
                 plan = await self._office.booker.obtain(REPAIR, request, by_s=delivery_s - WORTHWHILE_S)
                 if not isinstance(plan, Refusal):
-                    return self._revise(live, plan, "improved", record.setback)
+                    return self._revise(live, plan, "improved")
         return None
 
     def _with_former_attempts(self, plan: Plan) -> Plan | None:
@@ -243,7 +245,7 @@ class Repairer:
             plan, tasks=tasks, shipments=shipments, protected=tuple(outputs.intersection(plan.protected))
         )
 
-    def _revise(self, live: Live, plan: Plan, cause: Cause, setback: str | None) -> Revision:
+    def _revise(self, live: Live, plan: Plan, cause: Cause) -> Revision:
         chosen = {task.output for task in plan.tasks}
         replaced = [task for task in live.plan.tasks if task.output not in chosen]
         self._replaced = self._replaced.union(task.output for task in replaced) - chosen
@@ -253,8 +255,10 @@ class Repairer:
         reruns = live.reruns + any(map(self._may_have_run, replaced))
         chapter = Chapter(plan.revision, self._host.now(), plan.delivery_s, cause, tuple(self.about))
         runs = {run.output: run for run in live.runs + self._news.runs() if run.output in chosen}
-        live = replace(live, chapters=(*live.chapters, chapter), runs=tuple(runs.values()))
-        return Revision(replace(live, plan=plan, relied_on=relied_on, reruns=reruns), self.about, setback)
+        live = replace(
+            live, chapters=(*live.chapters, chapter), runs=tuple(runs.values()), planned_by=self._host.name
+        )
+        return Revision(replace(live, plan=plan, relied_on=relied_on, reruns=reruns), self.about)
 
     def _may_have_run(self, task: Task) -> bool:
         """Only these count against the budget. A missed look or a full store must cost time and nothing else."""

@@ -7,12 +7,11 @@ After trouble it may have been lost, or answered 503, and the leader cannot know
 - While no site led, no try could succeed. So a span that reaches into such a spell reaches back to before it.
 - If no site or depot was in trouble in that span, no try was lost.
 
-The guess changes no deadline. It decides how far back blame may lie, and whether a delivery may have been late.
+The guess changes no deadline. If the first plan does not make up for it, the job is logged as held up at admission.
 """
 
 import math
 from collections.abc import Callable
-from typing import Literal
 
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
@@ -20,13 +19,6 @@ from overfly.model.ports import Host
 CLIENT_RETRY_WALL_S = 20
 CLIENT_LISTENS_WALL_S = 1.0
 """After this long, a client may have stopped listening and asked again."""
-
-
-def lateness(delivered_s: float, due_s: float, unseen_s: float) -> Literal["late", "maybe_late"] | None:
-    """The kind of failure that a delivery is. `due_s` counts from the try that was admitted."""
-    if delivered_s > due_s:
-        return "late"
-    return "maybe_late" if delivered_s > due_s - unseen_s else None
 
 
 class FirstTries:
@@ -58,11 +50,12 @@ class FirstTries:
     def retry_s(self) -> float:
         return CLIENT_RETRY_WALL_S * self.top_speed
 
-    def unseen_s(self) -> float:
-        """For a job that is admitted now."""
+    def unseen(self) -> tuple[float, tuple[str, ...]]:
+        """How long the client of a job that is admitted now may have been trying, and which sites were the reason."""
         now_s = self._host.now()
         first_try_s = self._earliest_s(now_s)
-        return now_s - first_try_s if self.troubled_since(frozenset(), first_try_s) else 0.0
+        sites = tuple(sorted(self.troubled_since(frozenset(), first_try_s)))
+        return now_s - first_try_s if sites else 0.0, sites
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Of these nodes and the depots. If a depot is silent, it may be this station that is cut off."""

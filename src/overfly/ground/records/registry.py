@@ -3,9 +3,14 @@
 One linearizable read takes a job's keys together with the archive's head. A job leaves the records in the same
 write that raises the head's count. So a job that this read does not find is either within that many segments,
 or had not been admitted; and this site looks in its own archive only once it has that many.
+
+A leader can be stopped between writing a delivery and logging it. If the deadline passes meanwhile, the job is late,
+and nobody has yet logged why. So until a leader has, clients are told to ask again.
 """
 
 from collections.abc import Sequence
+
+from msgspec import msgpack
 
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
@@ -13,12 +18,14 @@ from overfly.ground.records.schema import (
     JOB,
     LIVE,
     STORY,
+    UNLOGGED,
     Live,
     decode_live,
     decode_record,
     head_of,
     unpack,
 )
+from overfly.model.errors import Unavailable
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 from overfly.model.story import Story
@@ -45,11 +52,27 @@ class Registry:
             found += map(self._record_in, some, entries)
         return found
 
+    async def shown(self, key: str) -> JobRecord | None:
+        """As `record`, for a client's eyes."""
+        record = await self.record(key)
+        await self.check_logged([record] if record else [])
+        return record
+
+    async def check_logged(self, records: Sequence[JobRecord]) -> None:
+        """Raises `Unavailable` if one of these is a delivery that may be late, and that no leader has logged yet."""
+        keys = [UNLOGGED + record.key for record in records if record.delivery]
+        for first in range(0, len(keys), MOST_PER_READ):
+            for entry in await self._host.records.get_many(keys[first : first + MOST_PER_READ]):
+                if entry is not None and self._host.now() > msgpack.decode(entry.value, type=float):
+                    raise Unavailable("ground control has yet to log a delivery")
+
     async def story(self, key: str) -> Story | tuple[JobRecord, Live] | None:
         """The story of a job that has ended, or what the records have of one that has not."""
         head, job, live, story = await self._host.records.get_many([HEAD, JOB + key, LIVE + key, STORY + key])
         if story is not None:
-            return unpack(story.value)
+            told = unpack(story.value)
+            await self.check_logged([told.record])
+            return told
         if job is not None and live is not None:
             return decode_record(job.value), decode_live(live.value)
         await self._archive.catch_up(head_of(head).count)

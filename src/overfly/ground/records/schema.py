@@ -4,6 +4,7 @@
     job/KEY      what clients are told of a job, until it is archived.
     live/KEY     the job and its plan, until its end has been logged. A new leader rebuilds everything from these.
     story/KEY    what happened to it, from its end until it is archived.
+    unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
 
@@ -30,6 +31,7 @@ LEADER = "leader"
 JOB = "job/"
 LIVE = "live/"
 STORY = "story/"
+UNLOGGED = "unlogged/"
 HEAD = "job.archive"
 SEGMENT = "segment/"
 JOBS_AND_HEAD = "job"
@@ -51,6 +53,10 @@ class Live(Struct, frozen=True):
     chapters: tuple[Chapter, ...] = ()
     runs: tuple[Run, ...] = ()
     """What had been reported when this plan was made."""
+    held_up_by: tuple[str, ...] = ()
+    """The sites that were in trouble during `unseen_s`."""
+    planned_by: str = ""
+    """The site that led when this plan was made, and sent its orders."""
 
     def story(self, record: JobRecord, since: tuple[Run, ...], piece_mb: float) -> Story:
         tasks = placed(self.plan, self.runs + since)
@@ -139,12 +145,19 @@ class Pen:
         put = {JOB + record.key: encode(record)}
         await self._write(_Write(put if live is None else put | {LIVE + record.key: encode(live)}))
 
-    async def end(self, story: Story) -> None:
+    async def end(self, story: Story, earliest_due_s: float) -> None:
         key = story.record.key
-        await self._write(_Write({JOB + key: encode(story.record), STORY + key: pack(story)}))
+        put = {JOB + key: encode(story.record), STORY + key: pack(story)}
+        await self._write(
+            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if story.record.delivery else put)
+        )
+
+    async def logged(self, key: str) -> None:
+        """The job's end has been logged. `close` says so too."""
+        await self._write(_Write({}, delete=(UNLOGGED + key,)))
 
     async def close(self, key: str) -> None:
-        await self._write(_Write({}, delete=(LIVE + key,)))
+        await self._write(_Write({}, delete=(LIVE + key, UNLOGGED + key)))
 
     async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
         """For what is not about a job. It goes alone, since a batch cannot both put and delete one key."""

@@ -3,6 +3,7 @@
 It gives only two answers: the record, after a linearizable read that began once the request had come, or 503 if
 that read fails. Whatever it does not find goes on to the site, which alone can tell that its archive is whole, and
 so alone says 404. An old archive does no harm here: it may lack a job, but what it has never changes.
+A delivery that no leader has logged yet goes on to the site too, which knows whether it may be shown.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.records.registry import MOST_PER_READ
-from overfly.ground.records.schema import JOB, decode_record
+from overfly.ground.records.schema import JOB, UNLOGGED, decode_record
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
@@ -23,20 +24,36 @@ from overfly.runtime.bridge import awaited
 
 GATHER_WALL_S = 0.01
 """The least time between two shared reads. Each is a round of heartbeats among all the sites."""
+MOST_REMEMBERED = 50_000
 
 
 def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], JobRecord | None]) -> ASGIApp:
     reads = _SharedReads(records)
 
+    logged: set[str] = set()
+    """Deliveries that are known to be in the log, so that asking again takes only one read."""
+
+    async def find(key: str) -> JobRecord | None:
+        entry = await reads.get(JOB + key)
+        if entry is None:
+            return archived(key)
+        record = decode_record(entry.value)
+        if record.delivery and key not in logged:
+            if await reads.get(UNLOGGED + key):
+                return None
+            if len(logged) >= MOST_REMEMBERED:
+                logged.clear()
+            logged.add(key)
+        return record
+
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         answer = site
         if (key := _key_asked_for(scope)) is not None:
             try:
-                entry = await reads.get(JOB + key)
+                record = await find(key)
             except Unavailable:
                 answer = respond(UNSURE)
             else:
-                record = decode_record(entry.value) if entry else archived(key)
                 if record is not None and scope["holder"].may_see(record):
                     answer = as_json(200, record)
         await answer(scope, receive, send)

@@ -1,0 +1,119 @@
+"""What one job had at each node, and when: all that a fault there could have taken from it."""
+
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+from overfly.audit.case import Case
+from overfly.audit.events import Booked, Kept, Released, Replanned, Stored
+from overfly.audit.outages import KILLS, STOPS, STRIKES, Outage
+from overfly.audit.story import ANSWERED, Story
+from overfly.audit.tolerance import SIZE_MB, SKEW_S
+
+
+class Span(NamedTuple):
+    from_s: float
+    until_s: float
+
+
+class Stakes:
+    def __init__(self, case: Case, story: Story) -> None:
+        self._case = case
+        self._story = story
+        self._booked: defaultdict[str, list[Span]] = defaultdict(list)
+        self._held: defaultdict[str, list[Span]] = defaultdict(list)
+        self._served: defaultdict[str, list[Span]] = defaultdict(list)
+        """When the job was waiting for a station as a part of ground control."""
+        landings_s = [
+            piece.t
+            for piece in story.all(Stored)
+            if piece.node in case.stations and piece.source not in case.stations and piece.t <= story.ended_s
+        ]
+        self.left_orbit_s = story.ended_s - case.tolerance.act_s
+        """When the last of the product came down. For a job that failed, just before it did."""
+        if story.ending == "delivered" and landings_s:
+            self.left_orbit_s = landings_s[-1]
+        self._follow_bookings()
+        self._follow_data()
+        self._follow_control()
+
+    def hit(self, node: str, outage: Outage, by_s: float) -> bool:
+        """Whether this fault overlapped something that the job had at the node by that time."""
+        from_s, until_s = outage.end_s if outage.kind in STRIKES else outage.begin_s, outage.end_s
+        if not self._case.record.summary.simulated:
+            # On real processes, a fault is logged only once it holds, and a restart takes time.
+            from_s -= self._case.tolerance.store_s
+            until_s += self._case.tolerance.act_s if outage.kind in KILLS else 0
+        spans = self._held[node] if outage.kind == "corrupt" else self._booked[node] + self._held[node]
+        if outage.kind == "isolate":
+            # A partition harms the stations on both of its sides.
+            kinds = self._booked, self._held, self._served
+            spans = [span for kind in kinds for station in self._case.stations for span in kind[station]]
+        elif outage.kind in STOPS:
+            spans = spans + self._served[node]
+            if node in self._case.fleet.sites:
+                # A site is of no use until it has caught up, which it cannot do without the others.
+                ends_s = (end_s for _, end_s in self._case.outages.without_control if from_s <= end_s)
+                until_s = max(until_s, next(ends_s, until_s)) if self._is_out(outage) else until_s
+                until_s += 2 * self._case.tolerance.act_s
+        return self._overlap(spans, from_s, min(until_s, by_s + self._case.tolerance.act_s))
+
+    def touched(self, node: str, from_s: float, until_s: float) -> bool:
+        """Whether the job had anything at the node at some time in this span."""
+        return self._overlap(self._booked[node] + self._held[node] + self._served[node], from_s, until_s)
+
+    def _is_out(self, outage: Outage) -> bool:
+        spells = self._case.outages.without_control
+        return any(start_s <= outage.end_s and outage.begin_s <= end_s for start_s, end_s in spells)
+
+    def _overlap(self, spans: list[Span], from_s: float, until_s: float) -> bool:
+        return any(span.from_s - SKEW_S <= until_s and from_s <= span.until_s + SKEW_S for span in spans)
+
+    def _follow_bookings(self) -> None:
+        """A record need not say when a plan uses each node. The plan then has them all for as long as it stands."""
+        story = self._story
+        plans = story.all(Booked)
+        for plan, following in zip(plans, [*plans[1:], None], strict=False):
+            replaced_s = following.t if following else story.ended_s
+            repairs = (repair for repair in story.all(Replanned) if plan.t <= repair.t <= replaced_s)
+            given_up = {node for repair in repairs for node in repair.about}
+            for node in plan.nodes:
+                from_s, until_s = (plan.t, replaced_s)
+                if plan.spans is not None:
+                    from_s, until_s = plan.spans.get(node, (math.inf, -math.inf))
+                # The ground cannot know that a node will be back in time, so it gives up what it has booked there.
+                self._booked[node].append(Span(min(from_s, plan.t) if node in given_up else from_s, until_s))
+
+    def _follow_data(self) -> None:
+        held_mb: defaultdict[str, float] = defaultdict(float)
+        since_s: dict[str, float] = {}
+        for event in self._story.events:
+            node = event.node
+            if isinstance(event, Stored | Kept):
+                held_mb[node] += event.size_mb if isinstance(event, Stored) else 0
+                since_s.setdefault(node, event.t)
+            elif isinstance(event, Released) and node in since_s:
+                held_mb[node] -= event.size_mb
+                if held_mb[node] <= SIZE_MB:
+                    self._held[node].append(Span(since_s.pop(node), event.t))
+        for node, from_s in since_s.items():
+            self._held[node].append(Span(from_s, self._story.ended_s))
+
+    def _follow_control(self) -> None:
+        """A job needs ground control to admit it, to send its orders, and to accept its product."""
+        case, story = self._case, self._story
+        # A job that did not have to wait lost nothing, whichever sites were down.
+        waits = [
+            Span(call.sent, call.returned)
+            for call in story.submits
+            if call.sent <= (story.admission.sent if story.admission else story.ended_s)
+            if call.code not in ANSWERED or call.returned - call.sent > case.tolerance.act_s
+        ]
+        if story.ended_s - self.left_orbit_s > SKEW_S:
+            waits.append(Span(self.left_orbit_s, story.ended_s))
+        if story.ending == "failed":
+            waits += [Span(*spell) for spell in case.outages.without_control if spell[1] > story.submitted_s]
+        for station in case.fleet.depots:
+            self._served[station] += waits
+        for plan in story.all(Booked):
+            self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))

@@ -1,0 +1,128 @@
+"""Promise 5: which failure events excuse a late job. The job of `records.py` is due at 310 s and delivered at 325 s."""
+
+import pytest
+
+from overfly.audit.verdict import Rule
+from tests.audit.records import CAMERA, SPARE, WORKER, Draft
+
+NO_OVERLAP = "names no fault that overlapped anything that the job had booked or held"
+
+
+def make_late(draft: Draft) -> None:
+    draft.job["deadline_s"] = 300
+    draft.summary["late"] = 1
+
+
+def blame(draft: Draft, at_s: float, node: str, kind: str = "silent") -> None:
+    draft.log(at_s, "alpha", "failure", kind=kind, about=[node], jobs=["j"])
+
+
+def test_late_with_no_failure(draft: Draft) -> None:
+    make_late(draft)
+    draft.fault(20, "blackout", CAMERA, 20)
+    draft.breaks(Rule.LATE, "no failure event names it")
+
+
+@pytest.mark.parametrize(
+    ("faulty", "blamed", "noticed_s", "objection"),
+    [
+        (CAMERA, CAMERA, 60, None),
+        ("gamma", "gamma", 60, NO_OVERLAP),
+        (SPARE, SPARE, 60, "names no faulty node that the job relied on"),
+        (SPARE, CAMERA, 60, "names no node that had had a fault"),
+        (CAMERA, CAMERA, 400, "came after the end"),
+        (CAMERA, CAMERA, 324, "was logged only once the job was late"),
+    ],
+)
+def test_a_failure_excuses_only_if_real_relied_on_and_in_time(
+    draft: Draft, faulty: str, blamed: str, noticed_s: float, objection: str | None
+) -> None:
+    make_late(draft)
+    draft.fault(20, "blackout", faulty, 20)
+    blame(draft, noticed_s, blamed)
+    if objection:
+        draft.breaks(Rule.LATE, f"silent about {blamed} at {noticed_s:.1f} s {objection}")
+    else:
+        assert draft.passes().figures["late"] == 1
+
+
+def test_a_fault_that_was_over_before_the_job_came_is_no_excuse(draft: Draft) -> None:
+    make_late(draft)
+    draft.fault(1, "blackout", CAMERA, 2)
+    blame(draft, 60, CAMERA)
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
+def test_a_fault_after_the_plan_has_done_with_a_node_is_no_excuse(draft: Draft) -> None:
+    make_late(draft)
+    booked = draft.event("booked")
+    booked["nodes"].append(SPARE)
+    draft.fault(200, "blackout", SPARE, 20)
+    blame(draft, 230, SPARE)
+    booked["spans"] = {SPARE: [50, 210]}
+    draft.passes()
+    booked["spans"] = {SPARE: [50, 90]}
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
+def test_a_fault_before_a_booking_counts_only_if_the_booking_was_given_up_for_it(draft: Draft) -> None:
+    make_late(draft)
+    booked = draft.event("booked")
+    booked |= {"nodes": [*booked["nodes"], SPARE], "spans": {SPARE: [250, 300]}}
+    draft.fault(20, "blackout", SPARE, 20)
+    blame(draft, 45, SPARE)
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+    draft.log(46, "alpha", "replanned", job="j", about=[SPARE])
+    draft.passes()
+
+
+def test_a_fault_at_a_holder_of_the_data_is_an_excuse(draft: Draft) -> None:
+    make_late(draft)
+    draft.event("booked")["spans"] = {CAMERA: [10, 205]}
+    draft.fault(250, "blackout", CAMERA, 20)
+    blame(draft, 280, CAMERA)
+    draft.passes()
+
+
+def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: Draft) -> None:
+    make_late(draft)
+    draft.fault(1, "pause", "gamma", 100)
+    blame(draft, 10.5, "gamma", "admission_held_up")
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+    draft.call(9, "submit", None, site="gamma")
+    draft.workload[0]["at"] = 9
+    draft.summary |= dict.fromkeys(("wait_p50_s", "wait_p95_s", "wait_p99_s"), 316)
+    draft.passes()
+
+
+@pytest.mark.parametrize(
+    ("node", "at_s", "jobs", "touched"),
+    [
+        (CAMERA, 100, ["j"], True),
+        (WORKER, 100, [], True),
+        (SPARE, 100, [], False),
+        (SPARE, 100, ["j"], False),
+        ("gamma", 100, [], False),
+        (CAMERA, 2, [], False),
+    ],
+)
+def test_an_overrun_may_cost_time_to_a_job_that_it_touched(
+    draft: Draft, node: str, at_s: float, jobs: list[str], touched: bool
+) -> None:
+    make_late(draft)
+    draft.summary["simulated"] = True
+    draft.log(at_s, node, "failure", kind="overrun", about=[node], jobs=jobs)
+    if touched:
+        assert draft.passes().figures["late_through_overrun"] == 1
+    else:
+        draft.breaks(Rule.LATE, "no failure event")
+
+
+def test_an_overrun_may_cost_nothing_else(draft: Draft) -> None:
+    draft.drop("delivered")
+    del draft.history[2:]
+    draft.log(325, "alpha", "failed", job="j", reason="too slow")
+    draft.call(400, "status", 200, status="failed", reason="too slow")
+    draft.summary |= {"delivered": 0, "failed": 1, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
+    draft.log(100, "alpha", "failure", kind="overrun", about=[CAMERA], jobs=["j"])
+    draft.breaks(Rule.FAILED, "overrun about e-001")

@@ -1,0 +1,90 @@
+"""Promise 5: a failure event names a job when a fault sets it back, and at no other time."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.network.notes import Arrival, Landed
+from overfly.model.job import Delivery
+from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain
+from tests.swarm.trial import Event
+
+
+def naming(stage: Stage, key: str = "a") -> list[Event]:
+    return [event for event in stage.all("failure") if key in event["jobs"]]
+
+
+def test_a_late_job_is_named_when_it_is_set_back_and_not_when_it_ends(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=700))
+    lost = stage.until("captured")["node"]
+    stage.strike("dropout", lost)
+    assert stage.keeps_every_promise().figures["late"] == 1
+    assert lost in naming(stage)[0]["about"]
+    assert naming(stage)[-1]["t"] <= stage.all("replanned")[-1]["t"]
+
+
+@pytest.mark.parametrize(("deadline_s", "is_at_risk"), [(3000, True), (20_000, False)])
+def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_make_up_for_it(
+    tmp_path: Path, deadline_s: float, is_at_risk: bool
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=deadline_s))
+    stage.run(SUBMITTED_S - 10)
+    leader = stage.leader()
+    stage.strike("reboot", leader, for_s=300)
+    booked = stage.until("booked")
+    stage.keeps_every_promise()
+    entries = [(event["kind"], event["t"], leader in event["about"]) for event in naming(stage)]
+    assert entries == [("admission_held_up", booked["t"], True)] * is_at_risk
+
+
+def test_a_product_that_waits_for_a_leader_is_logged_before_its_deadline(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    stage.until("computed", step="ortho")
+    landings = {shipment.destination for shipment in stage.plan("a").shipments}
+    stopped = [site for site in stage.world.fleet.sites if site not in landings][:3]
+    stage.strike("pause", *stopped, for_s=7200)
+    assert stage.keeps_every_promise().figures["late"] == 1
+    first = naming(stage)[0]
+    assert first["kind"] == "delivery_held_up"
+    assert first["t"] < stage.record("a").due_s
+    assert set(stopped) <= set(first["about"])
+
+
+def test_a_satellite_logs_a_step_that_a_pause_has_suspended(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    worker = stage.until("captured")["node"]
+    stage.run(30)
+    stage.strike("pause", worker, for_s=20)
+    failure = stage.until("failure", kind="step_suspended")
+    assert (failure["about"], failure["jobs"]) == ([worker], ["a"])
+
+
+@pytest.mark.parametrize("kind", ["pause", "reboot"])
+def test_no_client_sees_a_late_delivery_before_its_failure_is_logged(tmp_path: Path, kind: str) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
+    stage.until("saved")
+    while not stage.record("a").ended:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+    assert not stage.all("delivered")
+    leader, *others = stage.world.fleet.sites
+    stage.strike("pause", *others, for_s=900)
+    stage.strike(kind, leader, for_s=1500 if kind == "pause" else 890)
+    stage.run(900)
+    while stage.ask(others[0], "status", "a").code != 200:
+        stage.run(5)
+    assert stage.now_s > stage.record("a").due_s
+    assert any(leader in event["about"] for event in naming(stage))
+    assert stage.keeps_every_promise().figures["late"] == 1
+
+
+def test_word_from_a_depot_that_was_overtaken_does_not_hold_up_a_delivery(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stage.until("booked")
+    leader, product = stage.world.machines[stage.leader()].core, stage.plan("a").tasks[-1].output
+    whole = Arrival(product, (0, 1), 2, Delivery("ortho", {"ortho": 1}, "", 1))
+    first, second = stage.world.fleet.depots[:2]
+    leader.heed(Landed(first, "a", stage.now_s, (whole,)))
+    leader.heed(Landed(first, "a", stage.now_s - 0.1, (Arrival(product, (0,), 2, None),)))
+    leader.heed(Landed(second, "a", stage.now_s, (whole,)))
+    stage.run(5)
+    assert stage.record("a").ended

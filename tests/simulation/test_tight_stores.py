@@ -11,7 +11,7 @@ from overfly.planning.planner import Planner
 from overfly.planning.situation import usable_storage_mb
 from overfly.planning.timeline import END, FULL, PARTS, START, WHERE
 from overfly.satellite.core import SatelliteCore
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 
 
 def booked_mb(stage: Stage, node: str) -> float:
@@ -71,3 +71,20 @@ def test_a_job_outlasts_a_store_that_is_full_for_a_while(
         stage.run(3000)
     assert len(stage.all("failure", kind="store_full")) > MOST_RERUNS + 1
     assert stage.judge().figures["delivered"] == 1
+
+
+def test_data_that_overstays_after_a_fault_does_not_make_an_untouched_job_late(tmp_path: Path) -> None:
+    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), lon=20)
+    waits["steps"][1] |= {"lat": 20, "lon": 80, "size_mb": 300}
+    untouched = chain("b", size_mb=1600, lon=170, not_before_s=2500, deadline_s=700)
+    stage = Stage(tmp_path, waits, untouched, shape="tight", gap_s=10)
+    stage.run(260)
+    far = next(task for task in stage.plan("a").tasks if task.output.step == "far")
+    worker = stage.plan("b").tasks[0].node
+    assert far.node not in stage.plan("b").nodes()
+    stage.run(far.start_s - stage.now_s - 1)
+    stage.strike("dropout", far.node)
+    stage.until("captured", job="b")
+    assert worker in stage.holders("a", "cap")  # It was to be gone long before.
+    assert stage.keeps_every_promise().figures["late"] == 0
+    assert not stage.all("replanned", job="b")

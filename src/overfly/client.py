@@ -30,7 +30,7 @@ from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.job import Complaint, JobRecord, Quote
 from overfly.model.job_format import job_to_json, product_file
-from overfly.model.listing import Change, Page, Query
+from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.principal import Principal, QuotaChange
 from overfly.model.story import Story
@@ -46,6 +46,13 @@ class Files(NamedTuple):
     product: Path
     quicklook: Path
     stac: Path
+
+
+class Update(NamedTuple):
+    """A job's record after a change, and the cursor from which to ask for the changes after that."""
+
+    cursor: Cursor
+    job: JobRecord
 
 
 def files_for(key: str, to: Path) -> Files:
@@ -160,7 +167,7 @@ class Client:
                 return
             query = replace(query, after=page.next)
 
-    def changes(self, after: int | None = None, *, key: str | None = None) -> Iterator[Change]:
+    def changes(self, after: Cursor | None = None, *, key: str | None = None) -> Iterator[Update]:
         """Without end, from that cursor or from now. If a site goes, the next carries on where it stopped."""
         cursor = after
         while True:
@@ -171,9 +178,9 @@ class Client:
                 try:
                     for line in response.iter_lines():
                         if line.startswith("id: "):
-                            event = int(line[4:])
+                            event = int(line[4:]) if line[4:].isdigit() else line[4:]
                         elif line.startswith("data: "):
-                            yield Change(event, msgspec.json.decode(line[6:], type=JobRecord))
+                            yield Update(event, msgspec.json.decode(line[6:], type=JobRecord))
                             cursor = event
                         elif not line:
                             cursor = event

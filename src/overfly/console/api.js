@@ -37,6 +37,6 @@ export async function* events(path) {
   for (let chunk; !(chunk = await reader.read()).done; ) {
     const blocks = (rest + chunk.value).split("\n\n");
     rest = blocks.pop();
-    for (const block of blocks) yield { id: block.match(/(?:^|\n)id: (\d+)/)?.[1], data: block.match(/\ndata: ([^\n]*)/)?.[1] };
+    for (const block of blocks) yield { id: block.match(/(?:^|\n)id: (\S+)/)?.[1], data: block.match(/\ndata: ([^\n]*)/)?.[1] };
   }
 }

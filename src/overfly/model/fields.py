@@ -4,6 +4,7 @@ A JSON object and a TOML table are read alike. Only the words of a complaint fol
 """
 
 import difflib
+import heapq
 import reprlib
 from collections.abc import Callable, Collection
 from datetime import date
@@ -12,6 +13,7 @@ from typing import NamedTuple
 from overfly.model.errors import InputError
 
 MAX_NAME_CHARS = 256
+_SUGGESTED_CHARS, _COMPARED = 40, 24
 _UNBOUNDED = 1e300
 """Short of infinity, which no field takes."""
 
@@ -56,10 +58,23 @@ TABLE = Wording(
 
 
 def suggestion(word: object, choices: Collection[str], wording: Wording = JSON) -> str:
-    close = difflib.get_close_matches(word[:MAX_NAME_CHARS], choices, n=1) if isinstance(word, str) else []
-    if close:
+    if close := _closest(word, choices):
         return f"did you mean {wording.name.format(close[0])}?"
     return f"use one of: {', '.join(list(choices)[:12])}{', ...' if len(choices) > 12 else ''}"
+
+
+def _closest(word: object, choices: Collection[str]) -> list[str]:
+    """The choice that is most like the word, if any is. difflib can take cubic time, so it gets few and short ones."""
+    if not isinstance(word, str) or len(word) > _SUGGESTED_CHARS:
+        return []
+    letters = set(word)
+    short = (choice for choice in choices if len(choice) <= 2 * _SUGGESTED_CHARS)
+    likely = heapq.nsmallest(
+        _COMPARED,
+        short,
+        key=lambda choice: len(letters.symmetric_difference(choice)) + abs(len(choice) - len(word)),
+    )
+    return difflib.get_close_matches(word, likely, n=1)
 
 
 def is_name(value: object) -> bool:

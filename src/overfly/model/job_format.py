@@ -105,13 +105,13 @@ def _parse_step(fields: Fields, fleet: Fleet) -> Step:
     if op == CAPTURE:
         return _parse_capture(step_id, fields)
     fields.allow(("id", "op", "inputs"))
-    inputs: list[str] = []
+    inputs: dict[str, None] = {}
     for source in fields.items("inputs", "step ids", MAX_STEPS):
         if not isinstance(source, str):
             raise fields.error(f"`inputs` must hold step ids in quotes, not {shown(source)}")
         if source in inputs:
             raise fields.error(f"`inputs` repeats {shown(source)}; name it once")
-        inputs.append(source)
+        inputs[source] = None
     if op == DOWNLINK and len(inputs) != 1:
         raise fields.error("`inputs` of a downlink must name one step, the product; join the others first")
     return Step(step_id, op, tuple(inputs))

@@ -9,6 +9,9 @@ from overfly.model.job import JobRecord, Status
 MOST_PER_PAGE = 1000
 _END_OF_TIME_MS = 10**15
 
+Cursor = int | str
+"""A place in the stream of changes, to be given back as it is: a number for an operator, and text for an analyst."""
+
 
 class Query(Struct, frozen=True):
     """A job is listed if it passes every filter that is set."""
@@ -38,7 +41,7 @@ class Page(Struct, frozen=True):
     """Newest first."""
     next: str | None
     """None on the last page. An earlier one may be short, or empty, if few jobs pass the filters."""
-    cursor: int
+    cursor: Cursor
     """The stream of changes goes on from here, at any site."""
 
 

@@ -49,8 +49,8 @@ class Tile(NamedTuple):
 def tiles_of(geojson: object) -> list[Tile]:
     """South to north, and west to east. Takes decoded JSON, whatever it holds."""
     parts = _on_one_side([_checked(part) for part in _parts(geojson) if not part.is_empty])
-    area = shapely.union_all(parts)
-    west, south, east, north = area.bounds
+    # The parts are never joined: the union of lines that cross has a point for every crossing.
+    west, south, east, north = map(float, shapely.total_bounds(parts))
     nearest_equator = min(max(south, 0), north)
     across_km = _KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
     if across_km > MOST_ACROSS_KM and lon_stretch(nearest_equator) == lon_stretch(90):
@@ -63,7 +63,7 @@ def tiles_of(geojson: object) -> list[Tile]:
             f"area: is too large, at {across_km:,.0f} km across when the most is {MOST_ACROSS_KM}; {_SPLIT}"
             + (", or in two at the antimeridian if it crosses there" if east - west > 180 else "")
         )
-    tiles = [tile for lat in _centres(south, north, PITCH_DEG) for tile in _row(area, lat)]
+    tiles = [tile for lat in _centres(south, north, PITCH_DEG) for tile in _row(parts, lat)]
     if len(tiles) > MOST_TILES:
         raise InputError(
             f"area: is too large, at {len(tiles)} tiles of 20 km when the most is {MOST_TILES}; {_SPLIT}"
@@ -137,16 +137,17 @@ def _width_deg(parts: list[BaseGeometry]) -> float:
     return float(east - west)
 
 
-def _row(area: BaseGeometry, lat: float) -> Iterator[Tile]:
+def _row(parts: list[BaseGeometry], lat: float) -> Iterator[Tile]:
     # The slack keeps rounding from losing a point that lies on the edge of a tile.
     half_lat, pitch_lon = PITCH_DEG / 2 + 1e-6, PITCH_DEG * lon_stretch(lat)
-    strip = area.intersection(shapely.box(-181, lat - half_lat, 541, lat + half_lat))
-    if strip.is_empty:
+    south, north = lat - half_lat, lat + half_lat
+    strip = shapely.clip_by_rect(parts, -181, south, 541, north)
+    if shapely.is_empty(strip).all():
         return
-    west, _, east, _ = strip.bounds
+    west, _, east, _ = map(float, shapely.total_bounds(strip))
     half_lon = pitch_lon / 2 + 1e-6
     for lon in _centres(west, east, pitch_lon):
-        if strip.intersects(shapely.box(lon - half_lon, -91, lon + half_lon, 91)):
+        if shapely.intersects(shapely.box(lon - half_lon, south, lon + half_lon, north), parts).any():
             yield Tile(round(lat, 4), round(wrap_lon(lon), 4))
 
 

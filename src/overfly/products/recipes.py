@@ -4,6 +4,7 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 """
 
 import secrets
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
@@ -55,8 +56,13 @@ def write_job(recipe: str, area: object, terms: Terms = USUAL_TERMS) -> Job:
 
     if recipe not in RECIPES:
         raise InputError(f"there is no recipe {recipe!r}; {suggestion(recipe, RECIPES)}")
+    return job_over(tiles_of(area), recipe, terms)
+
+
+def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) -> Job:
+    """The same, for an area that is cut into tiles already. Each is a latitude and a longitude."""
     steps, ends = [], []
-    for number, (lat, lon) in enumerate(tiles_of(area)):
+    for number, (lat, lon) in enumerate(tiles):
         steps.append(Step(f"cap{number}", CAPTURE, (), lat, lon, terms.tile_mb, terms.min_sun_elevation_deg))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))

@@ -1,6 +1,7 @@
 """The stream of changes, in front of a desk that has a list of them."""
 
 import asyncio
+import json
 from collections.abc import AsyncIterator
 
 import pytest
@@ -12,6 +13,7 @@ from overfly.model.listing import Change, Changes
 from overfly.model.principal import FOUNDER, Principal
 from overfly.runtime.api import changes
 from overfly.runtime.api.changes import _Feed, _Stretch
+from overfly.runtime.api.cursors import Cursors
 
 
 class Desk:
@@ -38,7 +40,7 @@ async def cursors_in(stream: AsyncIterator[bytes], count: int) -> list[int]:
     cursors: list[int] = []
     while len(cursors) < count:
         events = (await anext(stream)).split(b"\n\n")
-        cursors += [int(event.split()[1]) for event in events if b"data:" in event]
+        cursors += [int(json.loads(event.split()[-1])["key"][1:]) for event in events if b"data:" in event]
     return cursors
 
 
@@ -47,7 +49,7 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
 
     async def story() -> None:
         desk = Desk()
-        feed, start = _Feed(desk), _Stretch(0, 0, False, [])
+        feed, start = _Feed(desk, Cursors(bytes(32))), _Stretch(0, 0, False, [])
         slow, ada = (feed.watch(start, who, None) for who in (FOUNDER, Principal("ada", "analyst")))
         crowd = [asyncio.create_task(cursors_in(feed.watch(start, FOUNDER, None), 6)) for _ in range(200)]
         hers = asyncio.create_task(cursors_in(ada, 2))

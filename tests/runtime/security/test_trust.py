@@ -190,6 +190,18 @@ async def test_on_loopback_a_stranger_gains_nothing_by_listening_for_a_node_that
     assert rejections(b) == {f"SESS_INIT: 'dtn://{A}/' calls with an old proof"}
 
 
+@on_bench((10, 100))
+async def test_silent_callers_at_a_radio_are_few_and_keep_no_peer_out(bench: Bench) -> None:
+    b = await bench.node(B)
+    silent = [await asyncio.open_connection(*bench.addresses[B]) for _ in range(300)]
+    a = await bench.node(A)
+    await bench.run_to(11)
+    assert a.story == b.story == [(10, "up")]
+    assert sum(not writer.is_closing() for _, writer in silent) <= 128
+    for _, writer in silent:
+        writer.close()
+
+
 def test_only_stations_are_heard_between_stations_and_by_their_certified_names(tmp_path: Path) -> None:
     fleet, keys = small(), tmp_path / "keys"
     issue_credentials(fleet, dict.fromkeys(("oregon", "svalbard", "a-000"), LOOPBACK), keys)

@@ -70,6 +70,8 @@ class Catalogue:
     def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
         first = bisect_right(self._places, after, key=lambda pair: pair[0])
         recent = ((place, self._latest[key].job) for place, key in islice(self._places, first, None))
+        if query.owner is not None:  # Or a page's `next` could name somebody else's job.
+            recent = (pair for pair in recent if pair[1].owner == query.owner)
         if query.statuses and query.statuses.issubset(UNDER_WAY):
             return recent
         return heapq.merge(self._archive.newest_first(query.owner, after), recent, key=lambda pair: pair[0])

@@ -1,5 +1,6 @@
 """Who may come in at the API, and the calls with which operators decide that."""
 
+from contextlib import suppress
 from typing import Any, cast
 from urllib.parse import unquote
 
@@ -7,7 +8,7 @@ import msgspec
 from fastapi import APIRouter, Request
 from starlette.exceptions import HTTPException
 from starlette.responses import JSONResponse
-from starlette.types import ASGIApp, Receive, Scope, Send
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.principal import Principal, QuotaChange
@@ -15,27 +16,64 @@ from overfly.runtime.api.replies import json_body
 from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.tokens import Tokens
 
+ON_TOKEN = "on token"
+"""In a request's scope: what the server wants called with the holder's name, if the token is valid."""
+
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
 
 
-def guard(app: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
+class _Revoked(Exception):
+    pass
+
+
+def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
+    """Pass requests with a valid token to `app`, and those that need none to `public`."""
+
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
-        scope["path"] = scope["raw_path"].decode("latin-1")
-        answer = app
-        if scope["path"].startswith(("/v1", "/metrics")):
-            scheme, _, token = dict(scope["headers"]).get(b"authorization", b"").partition(b" ")
-            try:
-                scope["holder"] = await tokens.holder(token.strip() if scheme.lower() == b"bearer" else b"")
-            except Unavailable:
-                answer = JSONResponse({"reason": _UNSURE}, 503)
-            else:
-                if scope["holder"] is None:
-                    reject("api", (scope.get("client") or ("?",))[0], "no valid token")
-                    answer = JSONResponse({"reason": _HOW}, 401, {"WWW-Authenticate": "Bearer"})
-        await answer(scope, receive, send)
+        scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
+        if not scope["path"].startswith(("/v1", "/metrics")):
+            return await public(scope, receive, send)
+        scheme, _, token = dict(scope["headers"]).get(b"authorization", b"").partition(b" ")
+        token = token.strip() if scheme.lower() == b"bearer" else b""
+        try:
+            holder = scope["holder"] = await tokens.holder(token)
+        except Unavailable:
+            return await JSONResponse({"reason": _UNSURE}, 503)(scope, receive, send)
+        if holder is None:
+            reject("api", (scope.get("client") or ("?",))[0], "no valid token")
+            return await JSONResponse({"reason": _HOW}, 401, {"WWW-Authenticate": "Bearer"})(
+                scope, receive, send
+            )
+        on_token(holder.name)
+        with suppress(_Revoked):
+            await app(scope, receive, _while_valid(token, tokens, send))
 
     return guarded
+
+
+def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
+    """A `send` that checks the token again before each part of a streamed answer, and ends it if that fails."""
+    has_length = False
+
+    async def checked(message: Message) -> None:
+        nonlocal has_length
+        if "headers" in message:
+            has_length = b"content-length" in dict(message["headers"])
+        elif message.get("more_body") and not await _is_valid(token, tokens):
+            if not has_length:  # Otherwise the server hangs up, and the client sees that the body is short.
+                await send({**message, "body": b"", "more_body": False})
+            raise _Revoked
+        await send(message)
+
+    return checked
+
+
+async def _is_valid(token: bytes, tokens: Tokens) -> bool:
+    try:
+        return await tokens.holder(token) is not None
+    except Unavailable:
+        return False
 
 
 def holder_of(request: Request) -> Principal:

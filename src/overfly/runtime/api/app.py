@@ -1,4 +1,4 @@
-"""Puts the API together: the guard and the statuses in a site's porter, and the routers behind them in the site.
+"""Puts the API together: the guard, the limits and the statuses in a site's porter, and the routers in the site.
 
 - Everything under /v1 needs a bearer token. `holder_of` gives a route the principal that it stands for.
 - An error is JSON with a `reason`. Whatever a client sends gets a 4xx.
@@ -17,10 +17,13 @@ from overfly.model.job import JobRecord
 from overfly.model.ports import Records
 from overfly.runtime.api.access import guard, token_routes
 from overfly.runtime.api.changes import change_routes
+from overfly.runtime.api.cursors import Cursors
 from overfly.runtime.api.description import described_app
 from overfly.runtime.api.jobs import job_routes
+from overfly.runtime.api.limits import with_limits
 from overfly.runtime.api.lists import list_routes
 from overfly.runtime.api.products import product_routes
+from overfly.runtime.api.public import public_pages
 from overfly.runtime.api.replies import as_json
 from overfly.runtime.api.stapi import with_stapi
 from overfly.runtime.api.statuses import with_statuses
@@ -36,17 +39,17 @@ def make_front(
     reject: Rejections,
 ) -> ASGIApp:
     """What the porter serves. `site` leads to `make_api`'s."""
-    return guard(with_statuses(site, records, archived), tokens, reject)
+    return guard(with_statuses(with_limits(site), records, archived), public_pages(site), tokens, reject)
 
 
 def make_api(desk: Desk, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     """`more` is for the areas that need something besides the desk."""
-    app = described_app()
+    app, cursors = described_app(), Cursors(tokens.derived_key("cursors"))
     for routes in (
         job_routes(desk),
         product_routes(desk),
-        list_routes(desk),
-        change_routes(desk),
+        list_routes(desk, cursors),
+        change_routes(desk, cursors),
         token_routes(tokens),
         *more,
     ):
@@ -58,7 +61,7 @@ def make_api(desk: Desk, tokens: Tokens, *more: APIRouter) -> ASGIApp:
 
     @app.exception_handler(RequestValidationError)
     async def explain_invalid(_: Request, error: RequestValidationError) -> Response:
-        faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors())
+        faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors()[:10])
         return as_json(422, {"reason": "; ".join(faults)})
 
     return with_stapi(app, desk)

@@ -1,12 +1,14 @@
 """Passes requests from a site's porter to the site, as ASGI messages on a Unix socket.
 
-Each request has a connection to itself, so a slow client holds up only its own answer. The messages are pickles:
-the socket must lie in a folder that no other user can enter.
+Each request has a connection to itself, so a slow client holds up only its own answer. The messages are pickles,
+so the site reads nothing until the kernel has told it that the caller is in its own process group.
 """
 
 import asyncio
+import os
 import pickle
 import socket
+import struct
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -19,6 +21,8 @@ from overfly.runtime.api.replies import respond
 from overfly.runtime.frames import frame, read_frame
 
 _DISCONNECT = "http.disconnect"
+_PEER = struct.Struct("iII")
+"""A process, its user and its group."""
 
 
 def relay_to(path: Path) -> ASGIApp:
@@ -62,6 +66,8 @@ async def answer_relayed(
             return pickle.loads(message) if message else {"type": _DISCONNECT}
 
         with closing(writer):
+            if not _is_own_process(writer):
+                return
             if (scope := await receive())["type"] != _DISCONNECT:
                 try:
                     await api(scope, receive, partial(_write, writer))
@@ -73,6 +79,15 @@ async def answer_relayed(
                 pass
 
     return await asyncio.start_unix_server(answer, sock=listener, backlog=socket.SOMAXCONN)
+
+
+def _is_own_process(writer: asyncio.StreamWriter) -> bool:
+    try:
+        peer = writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)
+        pid: int = _PEER.unpack(peer)[0]
+        return pid > 0 and os.getpgid(pid) == os.getpgrp()
+    except (OSError, AttributeError):  # The caller has gone already.
+        return False
 
 
 async def _write(writer: asyncio.StreamWriter, message: Message | None) -> None:

@@ -1,6 +1,7 @@
 """From a request's path and body to a key and JSON, and from the desk's answers to HTTP."""
 
 from collections.abc import Mapping
+from itertools import accumulate
 from urllib.parse import unquote_to_bytes
 
 import msgspec
@@ -12,6 +13,12 @@ from overfly.model.job import Answer, Complaint
 
 BODY_BYTES = 1024 * 1024
 """The largest job. One of a thousand steps takes a tenth of it."""
+TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most"
+MOST_VALUES = 20_000
+"""In one body. What a body costs to decode and to check follows from this, more than from its size."""
+MOST_NESTING = 32
+
+_NOT_STRUCTURE = bytes(set(range(256)) - set(b"[]{},"))
 
 
 def key_in(segment: str) -> str:
@@ -23,17 +30,32 @@ def key_in(segment: str) -> str:
 
 
 async def json_body(request: Request) -> object:
-    body = bytearray()
+    """The decoded body, whose size the porter has checked."""
     try:
-        async for chunk in request.stream():
-            body += chunk
-            if len(body) > BODY_BYTES:
-                raise HTTPException(413, f"a request may take {BODY_BYTES} bytes at most")
+        _check_shape(body := await request.body())
         return msgspec.json.decode(body)
     except ClientDisconnect:
         raise HTTPException(400, "the body was cut short") from None
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise HTTPException(422, f"the body must be JSON: {error}") from None
+
+
+def _check_shape(body: bytes) -> None:
+    """Refuse JSON with too many values or too deep a nesting, without decoding it."""
+    most_quotes = 4 * MOST_VALUES
+    between_quotes = body.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', most_quotes)
+    structure = b"".join(between_quotes[::2]).translate(None, _NOT_STRUCTURE)
+    brackets = structure.replace(b",", b"")
+    if (
+        max(accumulate(1 if mark in b"[{" else -1 for mark in brackets[: 2 * MOST_VALUES]), default=0)
+        > MOST_NESTING
+    ):
+        raise HTTPException(422, f"the body may nest lists and objects {MOST_NESTING} deep at most")
+    if len(between_quotes) > most_quotes or len(structure) - len(brackets) // 2 > MOST_VALUES:
+        raise HTTPException(
+            422,
+            f"the body may hold {MOST_VALUES:,} values at most; simplify its `geometry`, or split the job",
+        )
 
 
 def respond(answer: Answer | msgspec.Struct) -> Response:

@@ -77,7 +77,7 @@ def host(kit_folder: Path, data: Path, options: HostOptions, on_ready: Callable[
     faults = read_faults(options.faults_path, kit.fleet)
     folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
-        claim(data, held)
+        claim(data, folders, held)
         start_s = max(_left_at_s(data / STATUS, kit), kit.cluster.mission_s(time.time()))
         deployment = _deploy(kit, folders, names)
         supervisor = Supervisor(deployment, names, kit.cluster.speed, start_s)

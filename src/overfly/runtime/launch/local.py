@@ -10,7 +10,7 @@ import signal
 import sys
 import threading
 from collections.abc import Coroutine
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from overfly.imaging.imager import check_ops
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.runtime.etcd.binary import find_etcd
-from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
 from overfly.runtime.security.tokens import new_token
 from overfly.runtime.security.trust import issue_credentials
 
@@ -74,8 +74,12 @@ def renew_credentials(deployment: Deployment) -> None:
     issue_credentials(deployment.fleet, deployment.layout.hosts, deployment.credentials)
 
 
-def claim(folder: Path, held: ExitStack) -> None:
-    """Keep any other fleet out of the folder while `held` is open."""
+def claim(folder: Path, folders: Folders, held: ExitStack) -> None:
+    """Keep any other fleet out of the folder while `held` is open, and other users out of what is written there.
+
+    Nodes inherit the mask, and so do their etcd members.
+    """
+    held.callback(os.umask, os.umask(0o077))
     try:
         folder.mkdir(parents=True, exist_ok=True)
         descriptor = os.open(folder, os.O_RDONLY)
@@ -86,6 +90,15 @@ def claim(folder: Path, held: ExitStack) -> None:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise OverflyError(f"{folder}: a fleet is running there; stop it, or name another folder") from None
+    for older in (
+        folders.work,
+        folders.events,
+        folders.logs,
+        folders.meters,
+        (folders.record or folder) / ARCHIVE,
+    ):
+        with suppress(OSError):
+            older.chmod(0o700)
 
 
 def until_signalled(work: Coroutine[Any, Any, None]) -> bool:

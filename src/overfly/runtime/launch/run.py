@@ -53,7 +53,7 @@ class _Run:
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
         deployment = deploy_locally(fleet, folders, held, tls=tls, stand_ins=True)
-        claim(out, held)
+        claim(out, folders, held)
         self._record = Record.create(out, scenario.fleet_path, scenario.workload_path, scenario.faults_path)
         for stale in (folders.work, folders.logs):
             shutil.rmtree(stale, ignore_errors=True)

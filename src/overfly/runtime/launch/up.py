@@ -54,7 +54,7 @@ def up(
     data = data.absolute()
     folders = _folders(data)
     with ExitStack() as held:
-        claim(data, held)
+        claim(data, folders, held)
         authority = [folders.credentials / name for name in (AUTHORITY, AUTHORITY_KEY) if tls]
         mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
         mend_from_spare(data / _RESUME)  # This one is written so often that a kill can leave the two apart.

@@ -29,6 +29,9 @@ from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.radio.rig import SKEW_S, Rig, Vigil
 from overfly.runtime.security.identity import Identity
 
+MOST_CALLERS = 128
+"""Of those that have yet to say who they are. A new one takes the place of the oldest."""
+
 _READ_AHEAD_S = 300
 
 
@@ -156,6 +159,10 @@ class Radio:
     # Until a caller has said who it is, the radio itself owns the line.
 
     def _pick_up(self) -> Line:
+        if len(self._callers) >= MOST_CALLERS:
+            oldest = next(iter(self._callers))
+            del self._callers[oldest]
+            oldest.cut()
         line = self._rig.line(self, to=None)
         self._callers[line] = self._clock.now()
         return line

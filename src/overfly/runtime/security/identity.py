@@ -8,17 +8,19 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Collection
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from urllib.parse import unquote
 
 from overfly.model.errors import InputError
+from overfly.runtime.security.crowd import Crowd, accept_for_ever
 from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.trust import AUTHORITY, certified_node_id, read_letter_key
 
 HANDSHAKE_WALL_S = 5.0
 _STREAM_BYTES = 2**20
-_CROWDED_PAUSE_WALL_S = 0.1
+MOST_HANDSHAKES = 128
+"""At one port at a time."""
 
 Address = tuple[str, int]
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -68,21 +70,18 @@ class Identity:
     async def answer(
         self, door: str, listener: socket.socket, welcome: Collection[str], handle: Handler
     ) -> None:
-        """Until cancelled. asyncio's own server would not tell of a handshake that fails."""
-        loop = asyncio.get_running_loop()
-        listener.setblocking(False)
-        with listener:
-            async with asyncio.TaskGroup() as callers:
-                while True:
-                    try:
-                        line, address = await loop.sock_accept(listener)
-                    except OSError:  # Such as too many open files.
-                        await asyncio.sleep(_CROWDED_PAUSE_WALL_S)
-                    else:
-                        callers.create_task(self._admit(door, line, address[0], welcome, handle))
+        """Until cancelled, hand each connection from a node in `welcome` to `handle`."""
+        strangers = Crowd(MOST_HANDSHAKES)
+        await accept_for_ever(listener, strangers, partial(self._admit, door, welcome, handle, strangers))
 
     async def _admit(
-        self, door: str, line: socket.socket, caller: str, welcome: Collection[str], handle: Handler
+        self,
+        door: str,
+        welcome: Collection[str],
+        handle: Handler,
+        strangers: Crowd,
+        line: socket.socket,
+        caller: str,
     ) -> None:
         loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_STREAM_BYTES)
         protocol = asyncio.StreamReaderProtocol(reader)
@@ -98,6 +97,7 @@ class Identity:
             line.close()
             self.reject(door, caller, f"TLS: {error or 'it hung up'}")
             return
+        strangers.discard(line)
         try:
             if (name := peer_name(transport.get_extra_info("ssl_object"))) in welcome:
                 await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))

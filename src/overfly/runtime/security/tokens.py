@@ -60,6 +60,10 @@ class Tokens:
         await self._read(FRESH_WALL_S if digest in self._table else 0.0)
         return self._table.get(digest)
 
+    def derived_key(self, purpose: str) -> bytes:
+        """A key that is the same at every site and across restarts, and that no analyst can know."""
+        return hmac.digest(self._founders, purpose.encode(), "sha256")
+
     async def holders(self) -> list[Principal]:
         await self._read()
         return sorted(self._table.values(), key=lambda holder: holder.name)

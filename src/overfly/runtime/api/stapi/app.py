@@ -12,15 +12,20 @@ from stapi_fastapi.models.product import Product
 from stapi_fastapi.routers.root_router import RootRouter
 from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
-from starlette.types import ASGIApp, Message, Receive, Scope, Send
+from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.ground.desk import Desk
 from overfly.products.recipes import RECIPES
 from overfly.runtime.api.description import MEANINGS, offline_app, with_token
+from overfly.runtime.api.limits import replaying
 from overfly.runtime.api.replies import as_json, json_body
+from overfly.runtime.api.stapi.geometry import GeometryWorker
 from overfly.runtime.api.stapi.opportunities import Opportunities, Outlook
 from overfly.runtime.api.stapi.orders import Orders
 from overfly.runtime.api.stapi.requests import FILTER, Constraints, Parameters
+
+MOST_POSITIONS = 2000
+"""In a request's geometry. The library checks them, and writes them back, on the site's loop."""
 
 _INTRODUCTION = """An order's `datetime` is the time in which it is to be both captured and delivered, on the fleet's
 clock. Its geometry, in answers, is that of the tiles that cover what was asked for.
@@ -35,7 +40,8 @@ def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
     # The library logs a traceback for each bad page token that a client sends, and warns of odd boxes.
     logging.getLogger("stapi_fastapi").setLevel(logging.CRITICAL)
     warnings.filterwarnings("ignore", module="geojson_pydantic")
-    orders, opportunities = Orders(desk), Opportunities(desk)
+    geometry = GeometryWorker()
+    orders, opportunities = Orders(desk, geometry), Opportunities(desk, geometry)
     root = RootRouter(orders.page, orders.find, orders.statuses, docs_endpoint_name="custom_swagger_ui_html")
     for name, recipe in RECIPES.items():
         if recipe.ops <= desk.fleet.ops.keys():
@@ -63,7 +69,7 @@ def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
 
     @app.exception_handler(RequestValidationError)
     async def explain_invalid(_: Request, error: RequestValidationError) -> Response:
-        faults = [{field: fault[field] for field in ("loc", "msg", "type")} for fault in error.errors()]
+        faults = [{field: fault[field] for field in ("loc", "msg", "type")} for fault in error.errors()[:10]]
         return as_json(422, {"detail": faults})
 
     @app.exception_handler(HTTPException)
@@ -75,12 +81,7 @@ def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
             body = await _vet(Request(scope, receive))
         except HTTPException as error:
             return await _explained(error)(scope, receive, send)
-        unread: list[Message] = [{"type": "http.request", "body": body}]
-
-        async def again() -> Message:
-            return unread.pop() if unread else await receive()
-
-        await app(scope, again, send)
+        await app(scope, replaying(body, receive), send)
 
     return vetted
 
@@ -104,4 +105,19 @@ async def _vet(request: Request) -> bytes:
     body = await json_body(request)
     if isinstance(body, dict):
         request.scope[FILTER] = body.pop("filter", None)
+        if (count := _positions_in(body.get("geometry"))) > MOST_POSITIONS:
+            raise HTTPException(
+                422,
+                f"geometry: has {count:,} positions when the most is {MOST_POSITIONS:,}; simplify it, "
+                "or give the polygon that encloses it",
+            )
     return msgspec.json.encode(body)
+
+
+def _positions_in(value: object) -> int:
+    """Counts the innermost lists, whatever they hold, and whatever stands in the place of one."""
+    if isinstance(value, dict):
+        return max(1, _positions_in(value.get("coordinates", value.get("geometries"))))
+    if isinstance(value, list) and (len(value) > 3 or any(isinstance(item, list | dict) for item in value)):
+        return sum(map(_positions_in, value))
+    return 1

@@ -18,10 +18,13 @@ from overfly.ground.desk import Desk
 from overfly.model.job import Answer, Quote
 from overfly.model.job_format import job_to_json
 from overfly.runtime.api.access import holder_of
+from overfly.runtime.api.stapi.geometry import GeometryWorker
 from overfly.runtime.api.stapi.requests import Parameters, date_of, failure, job_for, seconds_of, timed
 from overfly.runtime.bridge import awaited
 
 MOST_PER_PAGE = 10
+_PAGE_BYTES = 32_000
+"""Each opportunity repeats the geometry, so a page holds fewer of them if that is large."""
 _OVERFLIGHT_S = 600
 """Longer than a satellite in low orbit has a target in view."""
 
@@ -33,8 +36,8 @@ class Outlook(OpportunityProperties):
 
 
 class Opportunities:
-    def __init__(self, desk: Desk) -> None:
-        self._desk = desk
+    def __init__(self, desk: Desk, geometry: GeometryWorker) -> None:
+        self._desk, self._geometry = desk, geometry
 
     async def search(
         self,
@@ -44,14 +47,15 @@ class Opportunities:
         limit: int,
         request: Request,
     ) -> ResultE[tuple[list[Opportunity[Any, Any]], Maybe[str]]]:
-        job = await job_for(router.product.id, asked, Parameters(key=None), request)
+        job = await job_for(router.product.id, asked, Parameters(key=None), request, self._geometry)
         from_s, until_s = (seconds_of(self._desk, date) for date in asked.datetime)
         if after is not None:
             if not (after.isascii() and after.isdigit() and len(after) < 12):
                 raise HTTPException(422, "`next` must be as the page before gave it")
             from_s = max(from_s, int(after))
         found: list[Opportunity[Any, Any]] = []
-        while len(found) < min(max(limit, 1), MOST_PER_PAGE):
+        room = _PAGE_BYTES // len(asked.geometry.model_dump_json())
+        while len(found) < max(1, min(limit, room, MOST_PER_PAGE)):
             raw = job_to_json(timed(job, self._desk, from_s, until_s))
             quote = await awaited(self._desk.quote(raw, holder_of(request)))
             if isinstance(quote, Answer):

@@ -1,6 +1,5 @@
 """Orders and their statuses, read from jobs' stories. Every job that ends in a mosaic or a change is an order."""
 
-import asyncio
 from typing import Any
 from urllib.parse import quote
 
@@ -14,15 +13,17 @@ from stapi_pydantic import OrderStatusCode as Code
 from overfly.ground.desk import Desk
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer
 from overfly.model.job_format import job_to_json
-from overfly.model.listing import Query
+from overfly.model.listing import Query, place_of
 from overfly.model.story import Story
-from overfly.products.areas import Tile, footprint
+from overfly.products.areas import Tile
 from overfly.products.recipes import recipe_of
 from overfly.products.stac import COG_TYPE
 from overfly.runtime.api.access import holder_of
 from overfly.runtime.api.replies import key_in
+from overfly.runtime.api.stapi.geometry import GeometryWorker
 from overfly.runtime.api.stapi.requests import (
     Parameters,
+    as_http_errors,
     date_of,
     failure,
     job_for,
@@ -33,19 +34,21 @@ from overfly.runtime.api.stapi.requests import (
 from overfly.runtime.bridge import awaited
 
 MOST_PER_PAGE = 50
+_PAGE_STEPS = 1000
+"""A page ends early once its jobs have this many steps, since the work of writing it grows with them."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
 _ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "image/png"}
 
 
 class Orders:
-    def __init__(self, desk: Desk) -> None:
-        self._desk = desk
+    def __init__(self, desk: Desk, geometry: GeometryWorker) -> None:
+        self._desk, self._geometry = desk, geometry
 
     async def create(
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
     ) -> ResultE[Order[Any]]:
-        job = await job_for(router.product.id, asked, asked.order_parameters, request)
+        job = await job_for(router.product.id, asked, asked.order_parameters, request, self._geometry)
         # The same order, sent later, makes a job with other times. So a repeat is known by its steps.
         story = await self._story(job.key, request) if asked.order_parameters.key else None
         if story is None or (story.job.steps, story.job.priority) != (job.steps, job.priority):
@@ -56,7 +59,7 @@ class Orders:
             if answer.record is None or answer.code >= 300:
                 raise failure(answer)
             story = Story(answer.record, job, revisions=(), tasks=(), shipments=())
-        return Success(await asyncio.to_thread(self._order, story, request))
+        return Success(await self._order(story, request))
 
     async def page(
         self, after: str | None, limit: int, request: Request
@@ -65,13 +68,18 @@ class Orders:
         page = await awaited(self._desk.list_jobs(query, holder_of(request)))
         if isinstance(page, Answer):
             raise failure(page)
-        stories = [await self._story(job.key, request) for job in page.jobs]
-        orders = await asyncio.to_thread(lambda: [self._order(story, request) for story in stories if story])
+        orders, steps = [], 0
+        for job in page.jobs:
+            if story := await self._story(job.key, request):
+                orders.append(await self._order(story, request))
+                steps += len(story.job.steps)
+            if steps >= _PAGE_STEPS and job is not page.jobs[-1]:
+                return Success((orders, Some(place_of(job)), Nothing))
         return Success((orders, Maybe.from_optional(page.next), Nothing))
 
     async def find(self, order_id: str, request: Request) -> ResultE[Maybe[Order[OrderStatus]]]:
         story = await self._story(key_in(order_id), request)
-        return Success(Some(await asyncio.to_thread(self._order, story, request)) if story else Nothing)
+        return Success(Some(await self._order(story, request)) if story else Nothing)
 
     async def statuses(
         self, order_id: str, after: str | None, limit: int, request: Request
@@ -88,7 +96,7 @@ class Orders:
             raise failure(story)
         return None
 
-    def _order(self, story: Story, request: Request) -> Order[OrderStatus]:
+    async def _order(self, story: Story, request: Request) -> Order[OrderStatus]:
         record, captures = story.record, [step for step in story.job.steps if step.op == CAPTURE]
         # The library puts ids into links as they are, and URL parsers would tidy "." and ".." away.
         order_id = quote(record.key, safe="").replace(".", "%2E")
@@ -96,7 +104,8 @@ class Orders:
         links = [Link(job_url, rel="alternate", type="application/json", title="The job in the native API")]
         if record.delivery:
             links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in _ASSETS.items()]
-        geometry = footprint([Tile(step.lat, step.lon) for step in captures])
+        with as_http_errors():
+            geometry = await self._geometry.footprint([Tile(step.lat, step.lon) for step in captures])
         properties = {
             "product_id": recipe_of(story.job),
             "created": date_of(self._desk, record.submitted_s),

@@ -1,6 +1,7 @@
 """From what a STAPI client asks for to a job, and between its dates and mission seconds."""
 
-import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import datetime, timedelta
 from typing import Literal
 
@@ -10,10 +11,11 @@ from pydantic import Field
 from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Queryables
 
 from overfly.ground.desk import Desk
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.job import Answer, Job
 from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S
-from overfly.products.recipes import Terms, write_job
+from overfly.products.recipes import Terms, job_over
+from overfly.runtime.api.stapi.geometry import GeometryWorker
 
 SUN = "view:sun_elevation"
 FILTER = "stapi filter"
@@ -51,15 +53,27 @@ def sun_filter(least_deg: float) -> dict[str, object]:
 
 
 async def job_for(
-    recipe: str, asked: OpportunityPayload | OrderPayload[Parameters], how: Parameters, request: Request
+    recipe: str,
+    asked: OpportunityPayload | OrderPayload[Parameters],
+    how: Parameters,
+    request: Request,
+    geometry: GeometryWorker,
 ) -> Job:
     """Its times are left to `timed`, since they count from the moment of submission."""
     asked.filter = request.scope[FILTER]
     terms = Terms(key=how.key, priority=how.priority, min_sun_elevation_deg=_least_sun_deg(asked.filter))
+    with as_http_errors():
+        return job_over(await geometry.tiles_of(asked.geometry.model_dump(mode="json")), recipe, terms)
+
+
+@contextmanager
+def as_http_errors() -> Iterator[None]:
     try:
-        return await asyncio.to_thread(write_job, recipe, asked.geometry.model_dump(mode="json"), terms)
+        yield
     except InputError as error:
         raise HTTPException(422, str(error)) from None
+    except Unavailable as error:
+        raise HTTPException(503, str(error)) from None
 
 
 def timed(job: Job, desk: Desk, from_s: float, until_s: float) -> Job:

@@ -1,0 +1,44 @@
+"""Cursors as clients see them.
+
+Within a site a cursor is a revision of the records, which counts everybody's writes. An operator gets that number.
+An analyst gets it encrypted, with a new nonce each time, so two cursors do not even show whether anything happened
+between them. All sites have the same key, so a cursor can be taken to any of them.
+"""
+
+import base64
+import secrets
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from starlette.exceptions import HTTPException
+
+from overfly.model.listing import Cursor
+from overfly.model.principal import Principal
+
+_NONCE_BYTES = 12
+_REVISION_BYTES = 8
+
+
+class Cursors:
+    def __init__(self, key: bytes) -> None:
+        self._cipher = AESGCM(key)
+
+    def write(self, revision: int, who: Principal) -> Cursor:
+        if who.is_operator:
+            return revision
+        nonce = secrets.token_bytes(_NONCE_BYTES)
+        hidden = self._cipher.encrypt(nonce, revision.to_bytes(_REVISION_BYTES), who.name.encode())
+        return base64.urlsafe_b64encode(nonce + hidden).decode()
+
+    def read(self, cursor: str, who: Principal) -> int:
+        """The revision. An analyst may give no number but 0: by trying numbers, one could find a revision."""
+        if cursor == "0" or (who.is_operator and cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
+            return int(cursor)
+        try:
+            data = base64.urlsafe_b64decode(cursor)
+            nonce, hidden = data[:_NONCE_BYTES], data[_NONCE_BYTES:]
+            return int.from_bytes(self._cipher.decrypt(nonce, hidden, who.name.encode()))
+        except (ValueError, InvalidTag):
+            raise HTTPException(
+                422, "after: give 0, the `cursor` of a list, or an event's id, as it was sent to this token"
+            ) from None

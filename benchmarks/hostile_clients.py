@@ -21,7 +21,7 @@ import numpy as np
 from overfly.client import Client
 from overfly.model.principal import Principal
 from tests.cluster.fleets import events, eventually, family, overfly, three_site_fleet
-from tests.cluster.test_hostile_clients import DAYS, SEARCH, crossing_lines
+from tests.cluster.test_hostile_clients import DAYS, SEARCH, SITE, crossing_lines
 
 FLOOD_WALL_S = 6
 CONNECTIONS = 200
@@ -96,7 +96,7 @@ def main(folder: Path) -> None:
         endpoints = json.loads((data / "endpoints.json").read_text())
         with Client.from_folder(data) as operator:
             token = operator.add_token(Principal("mallory", "analyst"))
-        site = next(process for process in family(launcher) if process.name() == "oregon")
+        site = next(process for process in family(launcher) if process.name() == SITE)
         porter = next(process for process in site.children() if "porter" in process.name())
         url, headers = endpoints["urls"][0], {"Authorization": f"Bearer {endpoints['token']}"}
         with httpx.Client(base_url=url, headers=headers, timeout=60) as probe:

@@ -28,6 +28,8 @@ from tests.fleets import EXAMPLES
 JOB = json.loads((EXAMPLES / "job.json").read_text()) | {"deadline_s": 86_400}
 SEARCH = "/v1/stapi/products/mosaic/opportunities"
 DAYS = "2027-01-04T00:00:00Z/2027-01-09T00:00:00Z"
+SITE = "svalbard"
+"""The one at the first URL, which leads."""
 SILENCE_WALL_S = 90
 """A socket that is still open and silent after this long would stay so."""
 
@@ -53,7 +55,7 @@ class Fleet:
 
         return eventually(sure)
 
-    def dial(self, service: str, node: str = "oregon") -> socket.socket:
+    def dial(self, service: str, node: str = SITE) -> socket.socket:
         return socket.create_connection(("127.0.0.1", self.ports[node][service]), timeout=SILENCE_WALL_S)
 
     def process(self, name: str) -> psutil.Process:
@@ -118,13 +120,13 @@ def is_open(line: socket.socket) -> bool:
 
 def test_junk_at_any_port_crashes_nothing(fleet: Fleet) -> None:
     junk = [
-        framed(b"svalbard", b"junk"),
+        framed(b"puertollano", b"junk"),
         b"dtn!\x04\x00" + b"\x07" * 300,
         b"\x16\x03\x01\xff\xff",
         b"\xff" * 99,
     ]
     junk += [random.Random(size).randbytes(size) for size in (1, 50, 5000, 2_000_000)]
-    doors = [(service, "oregon") for service in ("api", "radio", "terrestrial")]
+    doors = [(service, SITE) for service in ("api", "radio", "terrestrial")]
     for door in (*doors, ("terrestrial", "singapore"), ("radio", "a-000")):
         for data in junk:
             with fleet.dial(*door) as line, suppress(ConnectionError):
@@ -133,7 +135,7 @@ def test_junk_at_any_port_crashes_nothing(fleet: Fleet) -> None:
 
 def test_only_a_sites_own_porter_is_heard_at_its_relay_socket(fleet: Fleet, tmp_path: Path) -> None:
     [path] = {
-        line.laddr for line in fleet.process("oregon").net_connections("unix") if line.laddr.endswith("relay")
+        line.laddr for line in fleet.process(SITE).net_connections("unix") if line.laddr.endswith("relay")
     }
     makes_a_folder = b"cos\nmkdir\n(V%b\ntR." % bytes(tmp_path / "unpickled")
     line = socket.socket(socket.AF_UNIX)
@@ -191,7 +193,7 @@ def crossing_lines(count: int) -> dict[str, object]:
 
 
 def test_a_search_over_crossing_lines_takes_no_memory_of_the_site(fleet: Fleet) -> None:
-    token, site = fleet.analyst("geometer"), fleet.process("oregon")
+    token, site = fleet.analyst("geometer"), fleet.process(SITE)
 
     def search(count: int) -> httpx.Response:
         return fleet.ask(token, "POST", SEARCH, json={"datetime": DAYS, "geometry": crossing_lines(count)})

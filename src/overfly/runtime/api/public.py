@@ -70,6 +70,7 @@ async def _get(site: ASGIApp, path: str) -> list[Message]:
         "type": "http",
         "method": "GET",
         "path": path,
+        "root_path": "",
         "query_string": b"",
         "headers": [(b"host", b"site")],
     }

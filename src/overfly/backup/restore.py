@@ -27,7 +27,7 @@ from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, pro
 from overfly.ground.control.outages import key_of
 from overfly.ground.delivery.vault import put_product
 from overfly.ground.network.roll import depots_in_order
-from overfly.ground.records.archive import Filed, Segment, shelve
+from overfly.ground.records.archive import Filed, Segment, append_segment
 from overfly.ground.records.archivist import SEGMENT_JOBS
 from overfly.ground.records.restored import leave_initial_records
 from overfly.ground.records.schema import HEAD, Head, encode, pack
@@ -38,7 +38,6 @@ from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job, JobRecord
-from overfly.model.ports import Disk
 from overfly.model.story import Story
 from overfly.runtime.cluster import kits
 from overfly.runtime.cluster.host import host_folders
@@ -193,7 +192,7 @@ def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
 class _Sites:
     """The control sites' new disks."""
 
-    def __init__(self, backup: Backup, fleet: Fleet, disks: Mapping[str, Disk]) -> None:
+    def __init__(self, backup: Backup, fleet: Fleet, disks: Mapping[str, SqliteDisk]) -> None:
         self._backup, self._fleet, self._disks = backup, fleet, disks
         self.segments = self.products = self.last_cursor = 0
 
@@ -203,11 +202,12 @@ class _Sites:
         self.segments, self.last_cursor = self.segments + 1, jobs[-1].cursor
         filed = tuple(Filed(job.cursor, job.story.record, pack(job.story)) for job in jobs)
         for disk in self._disks.values():
-            shelve(disk, Segment(self.segments, filed))
+            append_segment(disk, Segment(self.segments, filed))
 
     def finish(self, records: Mapping[str, bytes]) -> None:
         for disk in self._disks.values():
             leave_initial_records(disk, records)
+            disk.close()
 
     def _put_product(self, record: JobRecord) -> None:
         if record.delivery is None or (path := self._backup.product(record.delivery)) is None:

@@ -108,8 +108,7 @@ class Archive:
             await breathe(self._host)
         else:
             segment = await self._fetch(number)
-        self._disk.put(_COUNT, _COUNT, str(number).encode(), b"")
-        shelve(self._disk, segment)
+        append_segment(self._disk, segment)
         self.count = number
 
     def record(self, key: str) -> JobRecord | None:
@@ -126,7 +125,7 @@ class Archive:
         segment = _opened(self.lend(number), number)
         if segment is None:
             segment = await self._fetch(number)
-            shelve(self._disk, segment)
+            _shelve(self._disk, segment)
             self._on_damage(
                 f"Segment {number} of the archive did not match its checksum, and was copied again."
             )
@@ -177,7 +176,13 @@ class Archive:
         return segment
 
 
-def shelve(disk: Disk, segment: Segment) -> None:
+def append_segment(disk: Disk, segment: Segment) -> None:
+    """Add the next segment to a disk that has all those before it."""
+    disk.put(_COUNT, _COUNT, str(segment.number).encode(), b"")
+    _shelve(disk, segment)
+
+
+def _shelve(disk: Disk, segment: Segment) -> None:
     """One sync covers it all, so a crash or a rollback leaves a segment and its indexes, or neither."""
     for filed in segment.jobs:
         record = filed.record

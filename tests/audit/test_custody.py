@@ -1,5 +1,6 @@
 """Promise 2: saved data survives the loss of any one satellite."""
 
+from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
@@ -42,6 +43,17 @@ def test_a_destroyed_copy_counts_until_word_of_it_arrives(draft: Draft) -> None:
     draft.passes()
     draft.event("failure")["node"] = SPARE
     draft.breaks(Rule.TWO_HOLDERS, "e-023 let go")
+
+
+def test_no_length_of_time_is_word_of_a_loss_to_a_satellite(draft: Draft) -> None:
+    make_a_third_copy(draft)
+    draft.fault(255, "dropout", CAMERA)
+    draft.drop("released", node=CAMERA)
+    draft.event("released", node=SPARE)["t"] = 270
+    draft.postpone(260, 7200)
+    assert Rule.TWO_HOLDERS not in check(draft.write()).counts
+    draft.log(7400, SPARE, "failure", kind="silent", about=[CAMERA], jobs=[])
+    assert Rule.TWO_HOLDERS in check(draft.write()).counts
 
 
 def test_an_order_from_a_repair_is_word_from_the_ground(draft: Draft) -> None:

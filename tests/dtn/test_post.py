@@ -21,10 +21,10 @@ def hop(to: str, opens_s: float = 0) -> Hop:
     return Hop(to, opens_s, opens_s, opens_s + 600)
 
 
-def play(later: Route | None) -> tuple[int, list[Letter]]:
+def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[Letter]]:
     """Two relays, each with a window to the ground that is dead. `later` is a way that uses neither.
 
-    Gives how often the letter crossed between them, and what then waits.
+    The network repeats every so many letters. Gives how often the letter crossed between them, and what then waits.
     """
 
     def route(source: str, _: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
@@ -44,6 +44,8 @@ def play(later: Route | None) -> tuple[int, list[Letter]]:
         crossings += 1
         peer, letter = air.popleft()
         posts[peer].receive(letter)
+        if repeat_every and crossings % repeat_every == 0:
+            posts[peer].receive(letter)
     return crossings, [letter for post in posts.values() for letter in post.waiting]
 
 
@@ -55,6 +57,11 @@ def test_a_letter_tries_each_dead_window_once_and_then_waits_for_another() -> No
 
 def test_a_letter_with_no_other_way_is_dropped_in_the_end() -> None:
     assert play(None) == (MOST_REROUTES + 1, [])
+
+
+def test_a_letter_that_goes_in_a_circle_is_dropped_before_its_repeats_flood_the_link() -> None:
+    crossings, _ = play(None, repeat_every=4)
+    assert crossings < 100
 
 
 @pytest.mark.parametrize(("booked_s", "waits_for_s"), [(900, 900), (0, 610)], ids=["early", "late"])

@@ -133,7 +133,12 @@ class Nemesis:
         age_s = chance.choice((10, 200, 900, 2500)) if kind == "rollback" else None
         for_good = kind in ("reboot", "dropout", "pause") and chance.random() < 0.12 and self._can_spare(node)
         for_s = None if for_good or kind in STRIKES else chance.choice(DURATIONS_S)
-        fault = Fault(now_s + (age_s or 0), kind, node, for_s=for_s, age_s=age_s)
+        self.offer(Fault(now_s + (age_s or 0), kind, node, for_s=for_s, age_s=age_s))
+
+    def offer(self, fault: Fault) -> None:
+        """Inject a fault on one node, unless it would do more harm than the promises cover."""
+        node, kind, for_s = fault.node, fault.kind, fault.for_s
+        for_good = for_s is None and kind not in STRIKES
         if not self._trial.is_free(node) or fault in self._trial.faults:
             return
         if node in self._fleet.sites and self._would_strand_the_records(fault):

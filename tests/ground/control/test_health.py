@@ -56,3 +56,11 @@ def test_it_is_remembered_when_it_was_out() -> None:
     health = with_x_down()
     health.hear("x", boot_s=400, at_s=410)
     assert [health.was_out("x", at_s, at_s) for at_s in (50, 200, 450)] == [False, True, False]
+
+
+def test_a_restart_that_no_neighbour_noticed_is_taken_to_have_been_brief() -> None:
+    """Otherwise the ground would give up the copies that the satellite had sent just before."""
+    health = Health({})
+    health.hear("x", boot_s=2000, at_s=2010)
+    assert health.was_out("x", 1990, 2000)
+    assert not health.was_out("x", 0, 1900)

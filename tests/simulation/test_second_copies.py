@@ -1,0 +1,147 @@
+"""A piece that is left with one holder gets a second, even when no plan will make one."""
+
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from overfly.dtn.store import cut
+from overfly.model.bundles import Parcel, Waybill
+from overfly.model.fleet import GROUND
+from overfly.model.future import Future
+from overfly.model.messages import decode_dispatch
+from overfly.model.plan import Hop, Plan, Refusal
+from overfly.orbits.routes import Router
+from overfly.satellite.core import SatelliteCore
+from overfly.simulation.planners import TimedPlanners
+from tests.simulation.stage import Stage, chain, job, slow_join
+from tests.swarm.jobs import Json
+
+HOUR_S = 3600
+
+
+def long_wait(size_mb: float = 1200) -> Json:
+    """Both captures need daylight. The sun is setting on the first, and rises on the second five hours later."""
+    waits = job(
+        "a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), size_mb=size_mb
+    )
+    waits["steps"][0] |= {"min_sun_elevation_deg": 20}
+    waits["steps"][1] |= {"lon": 40, "min_sun_elevation_deg": 30}
+    return waits | {"deadline_s": 12 * HOUR_S}
+
+
+def let_no_repair_be_found(patch: pytest.MonkeyPatch) -> None:
+    refusal: Future[Plan | Refusal] = Future()
+    refusal.resolve(Refusal("the stores are full"))
+    patch.setattr(TimedPlanners, "plan", lambda *_: refusal)
+
+
+def test_while_no_repair_can_be_found(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stage = Stage(tmp_path, long_wait())
+    maker = stage.until("saved", step="cap")["node"]
+    stage.run(stage.plan("a").delivery_s - 1.2 * HOUR_S - stage.now_s)
+    let_no_repair_be_found(monkeypatch)
+    stage.strike("dropout", *stage.holders("a", "cap") - {maker})
+    stage.run(HOUR_S)
+    assert len(stage.holders("a", "cap")) >= 2
+
+
+def test_of_an_output_that_was_only_half_shipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stage = Stage(tmp_path, long_wait())
+    maker = stage.until("captured", step="cap")["node"]
+    neighbour = stage.until("stored", step="cap", **{"from": maker})["node"]
+    stage.run(2)  # The maker hears that the first of its pieces has a second holder.
+    let_no_repair_be_found(monkeypatch)
+    stage.strike("dropout", neighbour)
+    stage.strike("blackout", maker, for_s=HOUR_S)  # It gives up trying to send the rest.
+    stage.run(HOUR_S)
+    assert stage.holders("a", "cap") == {maker} and not stage.all("saved")
+    stage.run(1.5 * HOUR_S)
+    assert len(stage.holders("a", "cap")) >= 2
+
+
+def test_while_a_repair_is_hours_from_its_end_and_a_copy_has_gone_without_a_word(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, long_wait())
+    maker = stage.until("saved", step="cap")["node"]
+    stage.run(600)
+    later = next(task.node for task in stage.plan("a").tasks if task.output.step == "far")
+    stage.strike("reboot", later, for_s=1)
+    stage.until("replanned")
+    stage.run(600)
+    for holder in stage.holders("a", "cap") - {maker}:
+        store = stage.world.machines[holder].core.store
+        store.release(store.of_job("a"))
+    stage.run(1.5 * HOUR_S)
+    assert not stage.all("captured", step="far") and len(stage.all("replanned")) == 1
+    assert len(stage.holders("a", "cap")) >= 2
+
+
+def test_at_once_if_the_other_holder_is_silent_and_the_ground_is_far(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=40_000), shape="sparse")
+    stage.until("booked")
+    fleet, contacts = stage.world.fleet, stage.world.contacts
+    router = Router(fleet, contacts)
+    # The holder's next crosslink is with somebody else, and for now its reports take long to get down.
+    holder, first, second = next(
+        (satellite.name, first, second)
+        for satellite in fleet.satellites
+        for links in [[c for c in contacts.of(satellite.name, 1000, 30_000) if not fleet.is_station(c.peer)]]
+        for first, second in pairwise(links)
+        if first.start_s > 1000 and second.peer != first.peer and second.end_s < first.start_s + HOUR_S
+        if router.route(satellite.name, GROUND, first.start_s)[-1].end_s > first.start_s + 1200
+    )
+    stage.run(first.start_s + 10 - stage.now_s)
+    ((piece, data),) = cut(stage.plan("a").tasks[0].output, b"1", 1, 10, {"cap": 1}, 9e4)
+    route = (Hop(holder, first.start_s, stage.now_s, stage.now_s),)
+    waybill = Waybill(first.peer, holder, route, stage.now_s, first.start_s)
+    stage.world.machines[holder].core.receive(first.peer, Parcel(piece, waybill, data, 0))
+    stage.strike("dropout", first.peer)
+    stage.run(second.end_s - stage.now_s)
+    assert stage.holders("a", "cap") == {holder, second.peer}
+
+
+def test_the_next_leader_supersedes_an_attempt_that_the_last_one_replaced(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, slow_join())
+    stage.strike("dropout", stage.until("saved", step="cap")["node"])
+    first_leader = stage.until("replanned")["node"]
+    assert stage.plan("a").tasks[0].output.attempt > 1
+    stage.strike("dropout", first_leader)
+    stage.keeps_every_promise()
+    assert [event["node"] != first_leader for event in stage.all("superseded", step="cap", attempt=1)] == [
+        True
+    ]
+
+
+def test_a_satellite_that_made_a_second_copy_forgets_the_job_once_its_own_is_gone(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, long_wait(size_mb=100))
+    maker = stage.until("saved", step="cap")["node"]
+    stage.run(600)
+    [holder] = stage.holders("a", "cap") - {maker}
+    let_no_repair_be_found(monkeypatch)
+    stage.strike("reboot", holder, for_s=1)  # It forgets any order that it had.
+    stage.strike("dropout", maker)
+    stage.until("stored", step="cap", attempt=1, **{"from": holder})
+    stage.run(5)
+    stage.strike("corrupt", holder)
+    stage.until("released", node=holder, why="corrupt")
+    stage.strike("blackout", holder, for_s=14 * HOUR_S)  # It never hears that the job has failed.
+    stage.keeps_every_promise()
+
+
+def test_the_orders_of_a_repair_tell_relays_not_to_count_on_the_lost_holder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read, orders = SatelliteCore.read_letter, []
+
+    def overhear(satellite: SatelliteCore, body: bytes) -> None:
+        orders.append(decode_dispatch(body).order)
+        read(satellite, body)
+
+    monkeypatch.setattr(SatelliteCore, "read_letter", overhear)
+    stage = Stage(tmp_path, chain())
+    lost = stage.until("captured")["node"]
+    stage.strike("dropout", lost)
+    stage.until("ordered", revision=2)
+    assert lost in next(order for order in orders if order and order.revision == 2).blamed

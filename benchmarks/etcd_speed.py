@@ -4,7 +4,6 @@ python -m benchmarks.etcd_speed --seconds 60
 """
 
 import argparse
-import asyncio
 import itertools
 import signal
 import statistics
@@ -14,18 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from overfly.runtime.etcd.client import Client
 from tests.cluster.etcd_sites import Sites
-
-
-async def leader(sites: Sites) -> str:
-    while True:
-        for name in sites.names:
-            client = Client(Path(sites.etcds(name)[0].cwd()), [])
-            _, leads = await client.standing()
-            await client.close()
-            if leads:
-                return name
 
 
 def steady(sites: Sites, seconds: float) -> None:
@@ -74,7 +62,7 @@ def faults(sites: Sites, rounds: int) -> None:
 
     for _ in range(rounds):
         for fault in ("leader killed", "leader paused"):
-            victim, struck_s = asyncio.run(leader(sites)), time.monotonic()
+            victim, struck_s = sites.leader(sites.names), time.monotonic()
             rest = sites.names.replace(victim, "")
             sites.kill(victim) if fault == "leader killed" else sites.signal(victim, signal.SIGSTOP)
             sites.wait_for_writes(rest, 20)

@@ -3,10 +3,12 @@
     python -m benchmarks.etcd_torture --seed 1 --minutes 10 --sites 5
 
 Faults come a second or so apart, so most strike in the middle of a join or a recovery. The only limit is the
-contract's: fewer than half of the disks are erased or rolled back and not yet repaired.
+contract's: fewer than half of the disks are erased, rolled back or damaged, and not yet repaired. The database
+files of running members are damaged without any limit, since nothing may depend on them.
 """
 
 import argparse
+import os
 import random
 import shutil
 import signal
@@ -32,7 +34,7 @@ class Torture:
         sites, pick = self.sites, self.random.choice
         site = pick(sites.names)
         weights = {"kill": 4, "start": 8, "pause": 1, "wake": 3, "cut": 1, "heal": 3, "back up": 1}
-        weights |= {"kill etcd": 1, "kill all": 1}
+        weights |= {"kill etcd": 1, "kill all": 1, "damage database": 2}
         (fault,) = self.random.choices(list(weights), list(weights.values()))
         match fault:
             case "kill" if site in sites.processes:
@@ -44,6 +46,8 @@ class Torture:
                 for etcd in sites.etcds(site):
                     with suppress(psutil.NoSuchProcess):
                         etcd.kill()
+            case "damage database":
+                self.damage(site, "db", flips=200)
             case "start":
                 sites.start([name for name in sites.names if name not in sites.processes])
             case "pause" if site in sites.processes:
@@ -71,9 +75,25 @@ class Torture:
         for name in self.random.sample(names, len(names)):
             if 2 * len({*self.spoiled_s, name}) < len(sites.names) and self.random.random() < 0.7:
                 self.spoiled_s[name] = time.monotonic()
-                fault = self.random.choice(["erase", "roll back"])
-                (sites.erase if fault == "erase" else sites.roll_back)(name)
+                spoil = {"erase": sites.erase, "roll back": sites.roll_back, "damage": self.damage}
+                fault = self.random.choice([*spoil, "damage"])
+                spoil[fault](name)
                 self.struck[fault] += 1
+
+    def damage(self, site: str, pattern: str = "*", flips: int = 1) -> None:
+        """Flip bits in, cut off or delete about half of the site's files, in the part that has been written."""
+        for path in (self.sites.root / site).rglob(pattern):
+            with suppress(OSError), path.open("r+b") as file:
+                written = len(file.read().rstrip(b"\0"))
+                (harm,) = self.random.choices(["flip", "cut", "delete", "none"], [4, 1, 1, 4])
+                if harm == "delete":
+                    path.unlink()
+                elif harm == "cut":
+                    file.truncate(self.random.randint(0, written))
+                elif harm == "flip" and written:
+                    for at in self.random.choices(range(written), k=flips):
+                        byte = int.from_bytes(os.pread(file.fileno(), 1, at)) ^ 1 << self.random.randrange(8)
+                        os.pwrite(file.fileno(), bytes([byte]), at)
 
     def wake(self) -> None:
         self.sites.signal(self.paused, signal.SIGCONT)

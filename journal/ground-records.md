@@ -1,6 +1,7 @@
 # Ground records: etcd on disks that may be old or empty
 
 The rules and the safety argument are in `src/overfly/runtime/etcd/rules.py`. This page says how they came about.
+A recovery no longer writes etcd's log, and etcd no longer holds the records: see [damaged records](damaged-records.md).
 
 ## The problem
 

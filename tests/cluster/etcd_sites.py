@@ -1,5 +1,6 @@
 """Control sites as real processes under load, the faults to put them through, and the check of the result."""
 
+import asyncio
 import bisect
 import itertools
 import json
@@ -108,6 +109,10 @@ class Sites:
     def etcds(self, name: str) -> list[psutil.Process]:
         return psutil.Process(self.processes[name].pid).children()
 
+    def leader(self, names: str) -> str:
+        """The one of these running sites whose etcd leads."""
+        return next(name for name in itertools.cycle(names) if asyncio.run(_leads(self.etcds(name)[0])))
+
     def isolate(self, names: Iterable[str]) -> None:
         with (self.root / "sides").open("r+b") as file:
             file.write(bytes(name in names for name in self.names))
@@ -182,3 +187,13 @@ def is_alive(process: psutil.Process) -> bool:
         return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
+
+
+async def _leads(etcd: psutil.Process) -> bool:
+    from overfly.runtime.etcd.client import Client
+
+    client = Client(Path(etcd.cwd()), [])
+    try:
+        return (await client.standing(PATIENCE_S))[1]
+    finally:
+        await client.close()

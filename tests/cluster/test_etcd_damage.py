@@ -1,7 +1,6 @@
 """Promise 1 on damaged disks: no answer changes, nothing spreads, and a damaged site heals by itself."""
 
 import os
-import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,8 +14,13 @@ SNAPSHOT_SENT_AFTER = 6100
 """etcd sends its database to a member that lacks this many entries: a snapshot's 1,000, and 5,000 more."""
 
 
-def writes(sites: Sites) -> int:
-    return len(sites.events(sites.names, "wrote"))
+def make_the_log_long(sites: Sites, names: str) -> None:
+    for _ in range(10):
+        since_s = time.monotonic()
+        wait_until(
+            lambda s=since_s: len(sites.events(names, "wrote", since_s=s)) > SNAPSHOT_SENT_AFTER / 10,
+            "writes",
+        )
 
 
 def busy_sites(root: Path, count: int, writers: int) -> Iterator[Sites]:
@@ -43,15 +47,15 @@ def files(sites: Sites, name: str, pattern: str = "*") -> list[Path]:
     return [path for path in (sites.root / name).rglob(pattern) if path.is_file()]
 
 
-def miswrite(sites: Sites, name: str, right: bytes, wrong: bytes, pattern: str = "*") -> None:
-    """In place, wherever the site's files have those bytes."""
+def miswrite(sites: Sites, name: str, right: bytes, wrong: bytes, pattern: str = "*") -> int:
+    """In place, wherever the site's files have those bytes. Returns how many places that was."""
     struck = 0
     for path in files(sites, name, pattern):
         with path.open("r+b") as file:
             content, at = file.read(), -1
             while (at := content.find(right, at + 1)) >= 0:
                 struck += bool(os.pwrite(file.fileno(), wrong, at))
-    assert struck
+    return struck
 
 
 def assert_all_is_well(sites: Sites) -> None:
@@ -84,7 +88,8 @@ def test_the_newest_copies_are_damaged_and_all_restart_together(
     five.kill(five.names)
     five.isolate("")
     for name in "ab":
-        miswrite(five, name, right, wrong)
+        assert miswrite(five, name, right, wrong)
+    miswrite(five, "c", right, wrong, "db")  # Whoever wins has it wrong in etcd's database, if it is there.
     five.start(five.names)
     assert_all_is_well(five)
     assert alarmed(five) == "ab"
@@ -96,8 +101,8 @@ def test_the_newest_copies_are_damaged_and_all_restart_together(
 
 def test_a_running_site_is_damaged_and_all_restart_in_turn(three: Sites) -> None:
     """The damaged site goes last, so that the others catch up from it. Their own copies then stand alone."""
-    wait_until(lambda: writes(three) > SNAPSHOT_SENT_AFTER, "a long log")
-    miswrite(three, "c", b"job/port-17", b"job/qort-17")
+    make_the_log_long(three, "abc")
+    assert miswrite(three, "c", b"job/port-17", b"job/qort-17")
     for name in "abc":
         three.kill(name)
         three.start(name)
@@ -111,7 +116,7 @@ def test_a_running_site_is_damaged_and_all_restart_in_turn(three: Sites) -> None
 
 def test_running_sites_find_damage_that_nothing_has_read(five: Sites) -> None:
     wait_for_checkpoints(five, "a")
-    miswrite(five, "a", b"delivered", b"deliveree", "checkpoint")
+    assert miswrite(five, "a", b"delivered", b"deliveree", "checkpoint")
     for path in files(five, "b", "*.wal"):
         path.unlink()
     wait_until(lambda: alarmed(five) == "ab" and (five.root / "b/damaged").is_dir(), "both to notice")
@@ -138,16 +143,22 @@ def test_a_cut_log_and_a_bad_generation_and_ruined_etcd_files_lose_nothing(five:
     assert alarmed(five) == "ab"
 
 
-def test_a_voter_that_is_far_behind_takes_no_database_and_keeps_its_copy(three: Sites) -> None:
-    three.signal("a", signal.SIGSTOP)
+def test_a_site_that_is_far_behind_does_not_catch_a_damaged_leaders_database(three: Sites) -> None:
     three.isolate("a")
-    before = writes(three)
-    wait_until(lambda: writes(three) > before + SNAPSHOT_SENT_AFTER, "a long log")
+    make_the_log_long(three, "bc")
+    leader = three.leader("bc")
     three.isolate("")
-    three.signal("a", signal.SIGCONT)
+
+    def handed_over() -> bool:
+        """The damage is repeated, since etcd soon drops old commits from its database."""
+        miswrite(three, leader, b"\x0a\x03log\x10", b"\xff" * 6, "db")
+        return bool(three.events(leader, "etcd_handing_over"))
+
+    wait_until(handed_over, "the leader to hand over")
     assert_all_is_well(three)
     assert "too far behind" in three.events("a", "etcd_standing_down")[0]["reason"]
-    assert not three.events(three.names, "failure")
+    kept = {idle["index"] for idle in three.events("a", "etcd_idle")}
+    assert min(kept) > 0  # It had its own copy all along.
 
 
 def test_a_lone_site_with_no_good_copy_answers_nothing_rather_than_start_empty(tmp_path: Path) -> None:

@@ -125,16 +125,20 @@ class Copies:
         return found[newest]
 
     def keep_only(self, label: str) -> None:
-        """Drop the other copies. Of damaged ones, the latest stays in `damaged/` for an operator to look at."""
         for other in self.labels():
             if other != label:
                 _sync(self._folder)  # The copy that stays must outlast a power cut first.
-                folder = self[other].folder
-                target = self._aside if folder in self._damaged else self._scrap
-                self._damaged.discard(folder)
-                shutil.rmtree(target, ignore_errors=True)
-                folder.rename(target)
-                shutil.rmtree(self._scrap, ignore_errors=True)
+                self.drop(other)
+
+    def drop(self, label: str) -> None:
+        """Delete a copy. Of the damaged ones, the latest stays in `damaged/` for an operator to look at."""
+        folder = self[label].folder
+        target = self._aside if folder in self._damaged else self._scrap
+        self._damaged.discard(folder)
+        shutil.rmtree(target, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            folder.rename(target)
+        shutil.rmtree(self._scrap, ignore_errors=True)
 
     def create(self, label: str, snapshot: Snapshot | None) -> None:
         """Make a seat's folder: with the records that a new etcd's log starts from, or empty for a joiner."""

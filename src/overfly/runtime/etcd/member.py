@@ -39,6 +39,8 @@ HOPELESS_FOR_S = 1.0
 DOUBTFUL_FOR_S = 30.0
 """Doubles each time that it runs out, so that even a long catch-up gets to finish."""
 FAILED_START_PAUSE_S = 1.0
+HAND_OVER_EVERY_S = 60.0
+"""At most. It costs the writes that are under way, and the fault may be the joiner's own."""
 REFUSE_AFTER_S = 3.0
 """Without a quorum for this long, calls fail at once instead of waiting for an election."""
 
@@ -71,7 +73,7 @@ class Member:
             self._leave_seat()
         self._tenure: Tenure | None = None
         self._etcd: EtcdProcess | None = None
-        self._patience_s = DOUBTFUL_FOR_S
+        self._patience_s, self._may_hand_over_s = DOUBTFUL_FOR_S, 0.0
         self._sockets = make_socket_folder()
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -124,7 +126,8 @@ class Member:
 
     def _leave_seat(self) -> None:
         self.replica = None
-        self._card = Card(Phase.LOOKING, fresh_label(self._me.name), generation=self._card.generation)
+        was, label = self._card, fresh_label(self._me.name)
+        self._card = Card(Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot)
 
     async def _live(self) -> None:
         if self._founding:
@@ -165,6 +168,8 @@ class Member:
         self._card = replace(self._card, phase=Phase.VOTING)
         progress = Progress(generation, revision=records.progress.revision)
         await self._hold_seat([label], replace(records, progress=progress))
+        if not self._card.seats:  # It never ran, so nobody has joined it, and it must not win next time.
+            await asyncio.to_thread(self._copies.drop, label)
 
     async def _hold_seat(self, labels: Sequence[str], start: Snapshot | None) -> None:
         """Run etcd until it dies or should stand down: a new cluster from `start`, or else as a joiner."""
@@ -191,7 +196,8 @@ class Member:
             self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
         finally:
             self.replica = self._tenure = None
-            self._card = replace(self._card, quorate=False)
+            bad_snapshot = tenure.took_snapshot and tenure.replica is None
+            self._card = replace(self._card, quorate=False, bad_snapshot=bad_snapshot)
             etcd.kill()
             watching.cancel()
             keeping.cancel()
@@ -252,13 +258,13 @@ class Member:
         await tenure.replica.current(CHECK_TIMEOUT_S)
         seats = await client.seats()
         first = not self._card.seats
-        self._card = replace(self._card, phase=Phase.VOTING, quorate=True, seats=seats)
+        self._card = replace(self._card, phase=Phase.VOTING, quorate=True, seats=seats, bad_snapshot=False)
         if first:
             await in_thread(lambda: self._copies.keep_only(self._card.label))
         if leads:
             with suppress(Unavailable):  # Such as a learner that lags again. The next check tries anew.
                 await self._mend(client, seats)
-                await tenure.compact(joining=any(seat.learner for seat in self._card.seats))
+                await tenure.compact([seat.label for seat in self._card.seats if seat.learner])
 
     async def _mend(self, client: Client, seats: tuple[Seat, ...]) -> None:
         while change := rules.next_change(seats, self._cards, len(self._sites)):
@@ -273,13 +279,17 @@ class Member:
             self._log("etcd_membership", change=change.verb, site=change.seat.site)
             seats = await client.seats()
             self._card = replace(self._card, seats=seats)
-            if change.verb == "remove" and change.seat.learner and change.seat.site in self._gate.cards:
-                await self._after_failed_join(client, seats)
+            card = self._gate.cards.get(change.seat.site)
+            if change.verb == "remove" and card is not None and card.bad_snapshot:
+                await self._hand_over(client, seats)
 
-    async def _after_failed_join(self, client: Client, seats: tuple[Seat, ...]) -> None:
-        """The fault may be in this leader's database, which joiners are sent. So let another member lead."""
+    async def _hand_over(self, client: Client, seats: tuple[Seat, ...]) -> None:
+        """Let another member lead, since this one's database may be damaged and joiners are sent the leader's."""
         running = {card.label for card in self._gate.cards.values() if card.quorate}
-        if heirs := [seat for seat in seats if seat.label in running]:
+        heirs = [seat for seat in seats if seat.label in running]
+        if heirs and time.monotonic() > self._may_hand_over_s:
+            self._may_hand_over_s = time.monotonic() + HAND_OVER_EVERY_S
+            self._log("etcd_handing_over")
             await client.hand_lead_to(random.choice(heirs))
             raise Unavailable("another member leads now")
 

@@ -90,6 +90,8 @@ class Card(Struct, frozen=True):
     """The membership as it last saw it."""
     damaged: bool = False
     """It has found a damaged copy on its disk, while idle."""
+    bad_snapshot: bool = False
+    """In its last seat it took the leader's database, and could not catch up from it."""
 
 
 Cards = Mapping[str, Card]

@@ -4,6 +4,7 @@ A running site reads nothing from its copy, so damage would otherwise lie unnoti
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
@@ -15,7 +16,9 @@ from overfly.runtime.etcd.wal import Bookmark
 
 T = TypeVar("T")
 
-SCRUB_EVERY_S = 5.0
+SHORTEST_REST_S, LONGEST_REST_S = 5.0, 60.0
+REST_PER_WORK = 20
+"""Large records are read back less often, so that this takes a small share of the disk's time."""
 CHECKPOINT_AFTER_BYTES = 16 << 20
 CHECKPOINT_AFTER_COMMITS = 1000
 
@@ -41,9 +44,12 @@ class Scrubber:
 
     async def run(self) -> None:
         """Until the log is found to be damaged: only a new seat can mend that. Then raises `Damaged`."""
+        worked_s = 0.0
         while True:
-            await asyncio.sleep(SCRUB_EVERY_S)
+            await asyncio.sleep(min(LONGEST_REST_S, max(SHORTEST_REST_S, REST_PER_WORK * worked_s)))
+            began_s = time.monotonic()
             await self._scrub()
+            worked_s = time.monotonic() - began_s
 
     async def _scrub(self) -> None:
         snapshot, applied_bytes = self._replica.state.snapshot(), self._replica.applied_bytes

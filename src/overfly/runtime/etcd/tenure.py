@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
@@ -30,14 +30,17 @@ class Tenure:
         """Set once the copy on disk is whole."""
         self.answers, self.votes = asyncio.Event(), asyncio.Event()
         """For the member to set, once etcd has caught up and once it is a voter."""
-        self.too_far_behind = False
+        self.took_snapshot = self.too_far_behind = False
         self._copy = copy
         self._to_compact = 0, time.monotonic()
         """A revision, and when this site had applied it."""
+        self._joined_at: dict[str, int] = {}
+        """By label, the revision at which each recent learner appeared."""
 
     def takes_snapshot(self) -> bool:
         """Rule 8. Whoever refuses a snapshot cannot catch up, and must take another seat."""
         self.too_far_behind = self.replica is not None or self.answers.is_set()
+        self.took_snapshot |= not self.too_far_behind
         return not self.too_far_behind
 
     async def run(self, fetch: Callable[[], Awaitable[bytes]], alarm: Callable[[Damaged], None]) -> None:
@@ -64,14 +67,16 @@ class Tenure:
         snapshot = self.replica.state.snapshot()
         return await asyncio.to_thread(lambda: with_checksum(snapshot.encode()))
 
-    async def compact(self, *, joining: bool) -> None:
+    async def compact(self, learners: Collection[str]) -> None:
         """For the leader's site: keep only a few seconds of commits in etcd, and all that a joiner may need."""
-        (revision, since_s), now_s = self._to_compact, time.monotonic()
-        if joining or self.replica is None:
-            self._to_compact = 0, now_s
-        elif now_s - since_s > COMPACT_EVERY_S:
-            applied = self.replica.state.progress.applied
-            self._to_compact = applied, now_s
+        if self.replica is None:
+            return
+        (earlier, since_s), applied = self._to_compact, self.replica.state.progress.applied
+        self._joined_at = dict.fromkeys(learners, applied) | self._joined_at
+        if time.monotonic() - since_s > COMPACT_EVERY_S:
+            revision = min([earlier, *self._joined_at.values()])
+            self._to_compact = applied, time.monotonic()
+            self._joined_at = {label: self._joined_at[label] for label in learners}
             if 0 < revision < applied:
                 await self.client.compact(revision)
 

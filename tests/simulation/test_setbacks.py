@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.notes import Arrival, Landed
+from overfly.ground.records.schema import Pen
 from overfly.model.job import Delivery
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain
 from tests.swarm.trial import Event
@@ -88,3 +89,17 @@ def test_word_from_a_depot_that_was_overtaken_does_not_hold_up_a_delivery(tmp_pa
     leader.heed(Landed(second, "a", stage.now_s, (whole,)))
     stage.run(5)
     assert stage.record("a").ended
+
+
+def test_a_new_leader_does_not_name_a_job_whose_delivery_was_logged_long_ago(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    with monkeypatch.context() as patch:
+        # The job stays among the live ones after its end, as one does whose pieces are still under way.
+        patch.setattr(Pen, "close", Pen.logged)
+        stage.until("delivered")
+        stage.run(10)
+    stage.strike("reboot", stage.leader(), for_s=300)
+    stage.until("delivered")
+    assert naming(stage) == []

@@ -26,7 +26,9 @@ WHOLE_FRESH_WALL_S = 0.5
 
 
 class Case:
-    def __init__(self, office: Office, record: JobRecord, live: Live) -> None:
+    def __init__(self, office: Office, record: JobRecord, live: Live, *, is_unlogged: bool = True) -> None:
+        """`is_unlogged` says of a job that is delivered already whether its delivery has yet to be logged."""
+        self._is_logged = record.ended and not is_unlogged
         self._office = office
         self._host = office.host
         self.record = record
@@ -258,7 +260,8 @@ class Case:
         """The live record goes last, so a leader that dies here leaves its successor to do this again."""
         office, record, plan = self._office, self.record, self.live.plan
         if record.delivery is not None:
-            self._setbacks.notice_wait_for_log(record, self.live)
+            if not self._is_logged:
+                self._setbacks.notice_wait_for_log(record, self.live)
             self._host.log(
                 "delivered",
                 job=record.key,

@@ -93,12 +93,13 @@ class Leader:
             lives.append(decode_live(entry.value))
             self.office.booker.book(lives[-1].plan)
         records = await self._registry.records([live.job.key for live in lives])
+        unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
             self.office.outages.add(outage)
         self.office.since_s = self._host.now()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
-            self.cases[record.key] = Case(self.office, record, live)
+            self.cases[record.key] = Case(self.office, record, live, is_unlogged=record.key in unlogged)
         self._start(self._inherit)
         self._start(self._watch)
 

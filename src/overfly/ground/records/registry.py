@@ -60,11 +60,19 @@ class Registry:
 
     async def check_logged(self, records: Sequence[JobRecord]) -> None:
         """Raises `Unavailable` if one of these is a delivery that may be late, and that no leader has logged yet."""
-        keys = [UNLOGGED + record.key for record in records if record.delivery]
+        if any(self._host.now() > due_s for due_s in (await self.unlogged(records)).values()):
+            raise Unavailable("ground control has yet to log a delivery")
+
+    async def unlogged(self, records: Sequence[JobRecord]) -> dict[str, float]:
+        """The deliveries among these that no leader is known to have logged, each with its earliest deadline."""
+        keys, found = [record.key for record in records if record.delivery], {}
         for first in range(0, len(keys), MOST_PER_READ):
-            for entry in await self._host.records.get_many(keys[first : first + MOST_PER_READ]):
-                if entry is not None and self._host.now() > msgpack.decode(entry.value, type=float):
-                    raise Unavailable("ground control has yet to log a delivery")
+            some = keys[first : first + MOST_PER_READ]
+            entries = await self._host.records.get_many([UNLOGGED + key for key in some])
+            for key, entry in zip(some, entries, strict=True):
+                if entry is not None:
+                    found[key] = msgpack.decode(entry.value, type=float)
+        return found
 
     async def story(self, key: str) -> Story | tuple[JobRecord, Live] | None:
         """The story of a job that has ended, or what the records have of one that has not."""

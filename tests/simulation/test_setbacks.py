@@ -103,3 +103,13 @@ def test_a_new_leader_does_not_name_a_job_whose_delivery_was_logged_long_ago(
     stage.strike("reboot", stage.leader(), for_s=300)
     stage.until("delivered")
     assert naming(stage) == []
+
+
+def test_a_leader_that_was_briefly_cut_off_from_a_landing_is_named(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    plan, leader = stage.plan("a"), stage.leader()
+    assert leader not in {shipment.destination for shipment in plan.shipments}
+    stage.run(plan.delivery_s - stage.now_s - 15)
+    stage.isolate(leader, for_s=100)  # Too short for any station to count as silent.
+    assert leader in stage.until("failure", jobs=["a"])["about"]

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from overfly.ground.records.registry import MOST_PER_READ
-from overfly.ground.records.schema import JOB, encode
+from overfly.ground.records.schema import JOB, UNLOGGED, encode
 from overfly.model.future import Future
-from overfly.model.job import JobRecord
+from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import Entry
 from overfly.model.principal import FOUNDER, Principal
 from overfly.runtime.api.statuses import with_statuses
@@ -50,6 +50,18 @@ def test_it_answers_for_what_it_finds_and_leaves_every_refusal_to_the_site() -> 
         assert await porter.ask("unknown") == await porter.ask("k/story") == (418, None)
         porter.records.down = True
         assert await porter.ask("k") == await porter.ask("old") == (503, None)
+
+    uvloop.run(story())
+
+
+def test_a_delivery_that_no_leader_has_logged_is_left_to_the_site() -> None:
+    async def story() -> None:
+        porter = Porter(MemoryRecords())
+        porter.write(replace(RECORD, status="delivered", delivery=Delivery("ortho", {}, "", 1)))
+        porter.records.entries[UNLOGGED + "k"] = Entry(UNLOGGED + "k", encode(10800.0), 1)
+        assert await porter.ask("k") == (418, None)
+        del porter.records.entries[UNLOGGED + "k"]
+        assert await porter.ask("k") == (200, "delivered")
 
     uvloop.run(story())
 

@@ -48,8 +48,8 @@ class Setbacks:
         office, missed = self._office, self._news.missed
         since_s = live.chapters[0].at_s
         about = belief.blamed | (missed & office.troubled_since(frozenset(missed), since_s)) or set(missed)
-        if not about.isdisjoint(office.cut_off()):
-            about.add(self._host.name)  # It may be this site that is cut off.
+        if any(map(office.fleet.is_station, about)):
+            about.add(self._host.name)  # It may be this site that was cut off from that station.
         return about
 
     def notice_slip(self, belief: Belief, live: Live) -> None:

@@ -31,8 +31,14 @@ class File:
     """Its path within the node's folder."""
 
     @property
+    def is_set_aside(self) -> bool:
+        return "damaged" in self.name
+
+    @property
     def kind(self) -> str:
         """Its name, with `*` for each number or random part."""
+        if self.is_set_aside:
+            return "what was set aside"
         return re.sub(r"\*[-*]+", "*", re.sub(r"[0-9a-f]{6,}(-first)?|\d+", "*", self.name))
 
 
@@ -68,6 +74,9 @@ class Vandal:
 
     def damage_one_of(self, files: list[File]) -> Damage | None:
         """None if there is no file, or all that were tried had just been removed by their node."""
+        # Files that were set aside after earlier damage would otherwise draw most of it.
+        if self._chance.random() < 0.85:
+            files = [file for file in files if not file.is_set_aside]
         for _ in range(10 if files else 0):
             with suppress(FileNotFoundError):
                 aimed = self._chance.random() < AIMED_SHARE

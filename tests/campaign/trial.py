@@ -146,7 +146,10 @@ class Trial:
     def _pick_satellites(self) -> list[str]:
         """The one with the most files, which holds job data if any does, and one at random."""
         shuffled = self._chance.sample(SATELLITES, len(SATELLITES))
-        return [shuffled[0], max(shuffled[1:], key=lambda satellite: len(self._files(satellite)))]
+        return [shuffled[0], max(shuffled[1:], key=self._count_files)]
+
+    def _count_files(self, node: str) -> int:
+        return sum(not file.is_set_aside for file in self._files(node))
 
     async def _restart(self, restart: str, damaged: list[str], *, frozen: bool) -> None:
         fleet = self._fleet

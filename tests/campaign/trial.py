@@ -192,6 +192,7 @@ class Trial:
             if not (flaw := await self._flaw(damaged, sites)):
                 delivered = {key for key, status in self._clients.statuses.items() if status == "delivered"}
                 self._may_be_lost &= {key for key in delivered if not self._holders.get(key)}
+                self._outcome.counts["products lost with both their stores"] = len(self._may_be_lost)
                 return
             if time.monotonic() > give_up_s:
                 raise NotHealed(f"after {self._patience_s:.0f} s, {flaw}")
@@ -259,8 +260,6 @@ class Trial:
         outcome.counts["calls"] = len(clients.history)
         outcome.counts["calls with no answer or 503"] = sum(call.code in UNSURE for call in clients.history)
         outcome.counts["crashes"] = self._fleet.crashes.total()
-        lost = [key for key in self._may_be_lost if clients.statuses[key] == "delivered"]
-        outcome.counts["products lost with both their stores"] = len(lost)
         with (self._folder / "history.jsonl").open("w") as history:
             history.writelines(json.dumps(vars(call)) + "\n" for call in clients.history)
         (self._folder / "problems.txt").write_text("".join(f"{problem}\n" for problem in outcome.problems))

@@ -42,8 +42,6 @@ PLAYS = (
 )
 """The state of the nodes when they are damaged, and what is restarted afterwards."""
 TWO_STORES_SHARE = 0.15
-CRASHES_PER_DAMAGE = 2
-"""A node may end itself to get rid of damage. More often than this is a crash loop, or damage that has spread."""
 STEADY_S = 2.0
 """A node counts as running once its process is this old."""
 
@@ -137,6 +135,7 @@ class Trial:
             await self._clients.sweep(sites)
         await self._restart(restart, nodes, frozen=state == "down")
         await self._heal(nodes, sites, both_stores=stores == sites)
+        self._judge_crashes([node for node, _ in parts])
         self._outcome.healing_s.append(time.monotonic() - began_s)
         self._outcome.counts[f"rounds: damaged while {state}, restarting {restart}"] += 1
 
@@ -243,23 +242,26 @@ class Trial:
         if undelivered := [key for key in fresh if clients.statuses.get(key) != "delivered"]:
             raise NotHealed(f"new jobs were refused or failed: {undelivered}")
         await self._heal(NODES, SITES)
+        self._judge_crashes([])
+
+    def _judge_crashes(self, just_damaged: list[str]) -> None:
+        """A node may end itself to get rid of damage: twice for each of this round, and once for older damage."""
+        crashes, ever_damaged = self._fleet.crashes, {damage.node for damage in self._outcome.damages}
+        for node, number in crashes.items():
+            if number > 2 * just_damaged.count(node) + (node in ever_damaged):
+                self._outcome.problems.append(f"round {self._clients.round}: {node} crashed {number} times")
+        self._outcome.counts["crashes"] += crashes.total()
+        crashes.clear()
 
     def _judge(self) -> None:
         outcome, clients = self._outcome, self._clients
         outcome.problems += wrong_answers(clients.history)
-        damages = Counter(damage.node for damage in outcome.damages)
-        for node, crashes in self._fleet.crashes.items():
-            if crashes > CRASHES_PER_DAMAGE * damages[node]:
-                outcome.problems.append(
-                    f"{node} crashed {crashes} times, and was damaged {damages[node]} times"
-                )
         outcome.counts.update(f"jobs {status}" for status in clients.statuses.values())
         alarms = self._fleet.events("failure")
         outcome.counts.update(f"alarms: {alarm['kind']}" for alarm in alarms)
         outcome.problems += [f"a loss was reported: {alarm}" for alarm in alarms if self._is_loss(alarm)][:3]
         outcome.counts["calls"] = len(clients.history)
         outcome.counts["calls with no answer or 503"] = sum(call.code in UNSURE for call in clients.history)
-        outcome.counts["crashes"] = self._fleet.crashes.total()
         with (self._folder / "history.jsonl").open("w") as history:
             history.writelines(json.dumps(vars(call)) + "\n" for call in clients.history)
         (self._folder / "problems.txt").write_text("".join(f"{problem}\n" for problem in outcome.problems))

@@ -36,6 +36,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
 | [security](security.md) | what closes each door, and what it costs |
+| [request limits](request-limits.md) | what a stranger or an analyst could make the leader do, and what stops it |
 | [quotas](quotas.md) | keeping room for a modest analyst beside a greedy one |
 | [plug-ins](plug-ins.md) | running the user's code so that it can fail only its own job |
 | [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it |

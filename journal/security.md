@@ -33,6 +33,34 @@ The small fleet with 60 jobs at speed 120, both runs at the same time, and both 
 
 Kestrel has not been measured with TLS here.
 
+## Loopback: credentials always, and an HMAC for contacts
+
+Loopback used to be trusted. Junk at a station's port crashed it, and any user of the machine could pass for a node.
+Now every fleet has credentials, and the code for plain connections between stations is gone. Contacts were the hard
+part, since the main job has to keep its speed:
+
+| for each contact, both ends together (`benchmarks/tls.py`) | | on paper, for Kestrel at speed 120 |
+|---|---|---|
+| a TLS handshake | 7.7 to 8.6 ms | over 2 cores |
+| an HMAC in each `SESS_INIT` | 14 µs | 0.004 cores |
+
+Python 3.11 has no TLS with pre-shared keys. Unix sockets would have shut strangers out for nothing, but a contact would
+no longer be TCPCL on TCP. Nobody but root can read or change a connection on loopback, so it is enough to authenticate
+its start. The attack that remains is to listen on the port of a node that is down and replay what its callers send,
+which the time in a proof defeats (`runtime/radio/proofs.py`).
+
+The small fleet with 60 jobs at speed 120, both runs at the same time, at a load of about 110:
+
+| | before | with credentials |
+|---|---|---|
+| wait, p50 and p95 | 809.7 s, 4,840.9 s | 810.7 s, 4,840.2 s |
+| processor time of the 40 satellites | 22.2 s | 22.0 s |
+| of the five porters, which carry etcd's peer traffic | 36.0 s | 47.9 s |
+| of everything, in 92 s | 112.2 s | 125.6 s |
+| control bytes a contact | 948 | 1,037 |
+
+So the cost is about 0.15 cores, and it is at the five sites, not at each satellite. Kestrel was not measured.
+
 ## Letters: a seal from end to end
 
 TLS ends at each relay, and an order crosses several. Any satellite could have ended another's job, or reported

@@ -27,7 +27,7 @@ class Site:
         self.answered = 0
         self.may_answer = asyncio.Event()
         self.may_answer.set()
-        self.respond: ASGIApp = Response(b"fine")
+        self.respond: ASGIApp = Response(b"{}", media_type="application/json")
         self.tokens = Tokens(MemoryRecords(), "secret")
         self.door = socket.create_server((LOOPBACK, 0))
         self.address = self.door.getsockname()
@@ -88,8 +88,14 @@ def test_an_analysts_requests_take_turns_at_the_site_and_keep_no_other_waiting()
     with_site(story)
 
 
-def test_large_bodies_use_up_an_analysts_share_but_not_an_operators(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setitem(ALLOWANCES, "analyst", ALLOWANCES["analyst"]._replace(body_bytes_per_s=1000))
+@pytest.mark.parametrize(
+    ("rate", "method"),
+    [("body_bytes_per_s", "POST"), ("json_bytes_per_s", "POST"), ("reading_s_per_s", "GET")],
+)
+def test_costly_requests_use_up_an_analysts_share_but_not_an_operators(
+    monkeypatch: pytest.MonkeyPatch, rate: str, method: str
+) -> None:
+    monkeypatch.setitem(ALLOWANCES, "analyst", ALLOWANCES["analyst"]._replace(**{rate: 1e-9}))
     monkeypatch.setattr(limits, "TURN_WALL_S", 0.1)
 
     async def story(site: Site, session: aiohttp.ClientSession) -> None:
@@ -98,7 +104,9 @@ def test_large_bodies_use_up_an_analysts_share_but_not_an_operators(monkeypatch:
             ({"Authorization": "Bearer secret"}, [200, 200]),
         ):
             for code in codes:
-                async with session.post(f"{site.url}/v1/jobs", data=bytes(900_000), headers=who) as response:
+                async with session.request(
+                    method, f"{site.url}/v1/jobs", data=b"{}", headers=who
+                ) as response:
                     assert response.status == code
 
     with_site(story)

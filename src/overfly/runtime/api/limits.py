@@ -2,8 +2,8 @@
 
 The site's loop is also ground control's. So a request reaches it only once its body is whole and of a legal size.
 An analyst has only a few requests there at a time, and they start at a pace that falls with the size of their
-bodies and of their answers, because the site's work grows with those. The others wait here for their turn. Beyond
-the limits the answer is 503, which tells a client to ask again.
+bodies and answers, and with the time that reads take, because those show the site's work. The others wait here for
+their turn. Beyond the limits the answer is 503, which tells a client to ask again.
 """
 
 import asyncio
@@ -25,15 +25,19 @@ class Allowance(NamedTuple):
     requests_per_s: float = math.inf
     body_bytes_per_s: float = math.inf
     json_bytes_per_s: float = math.inf
-    """Of answers. The three rates draw on the same second."""
+    """Of answers."""
+    reading_s_per_s: float = math.inf
+    """Of the time from a GET's turn until its answer begins. All four rates draw on the same second."""
 
 
-ALLOWANCES = {"analyst": Allowance(128, 8, 200, 400e3, 4e6), "operator": Allowance(4096, 4096)}
+ALLOWANCES = {"analyst": Allowance(128, 8, 200, 400e3, 4e6, 0.5), "operator": Allowance(4096, 4096)}
 BURST_WALL_S = 1.0
 """How much of the rates can be saved up."""
 TURN_WALL_S = 5.0
 """The longest wait for a turn."""
 
+_LONGEST_READ_WALL_S = 0.1
+"""A read that takes longer is waiting for another site, which costs this one nothing."""
 _BUSY = "this token is asking too much of this site at once; ask again in a second"
 
 
@@ -87,10 +91,13 @@ class _Account:
         return True
 
     async def _use_turn(self, scope: Scope, receive: Receive, send: Send) -> None:
-        has_turn = True
+        has_turn, began_wall_s = True, time.monotonic()
 
         async def watched(message: Message) -> None:
             nonlocal has_turn
+            if "status" in message and scope["method"] == "GET":
+                took_wall_s = min(time.monotonic() - began_wall_s, _LONGEST_READ_WALL_S)
+                self._charge(took_wall_s / self._allowance.reading_s_per_s)
             headers = dict(message.get("headers", ()))
             media_type = headers.get(b"content-type", b"")
             if media_type.startswith(b"text/event-stream"):

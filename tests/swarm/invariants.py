@@ -1,10 +1,12 @@
 """What must hold inside the nodes, where the record of a run cannot see. This looks at private state on purpose."""
 
+import hashlib
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
+from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
     HEAD,
     JOB,
@@ -51,6 +53,8 @@ class Invariants:
         for machine in self._world.machines.values():
             if machine.alive:
                 self._watch_store(machine)
+            if machine.alive and isinstance(machine.core, SiteCore):
+                self._watch_archive(machine)
             if machine.running and isinstance(machine.core, SiteCore) and machine.core.leader:
                 self._watch_leader(machine)
 
@@ -66,6 +70,14 @@ class Invariants:
             self._flag("store", f"{machine.name} has lost count of what it holds")
         if isinstance(machine.core, SatelliteCore) and store.used_mb > self._world.fleet.satellite.storage_mb:
             self._flag("store", f"{machine.name} holds {store.used_mb} MB")
+
+    def _watch_archive(self, machine: Machine) -> None:
+        """A site that takes its archive to be whole says 404 for any job that it does not find there."""
+        cluster, archive = self._world.cluster, machine.core.archive
+        if archive.count and archive.count == head_of(cluster.get(HEAD)).count:
+            for key, record in self.records.items():
+                if cluster.get(JOB + key) is None and archive.record(key) != record:
+                    self._flag("archive", f"that of {machine.name} has {archive.record(key)} for {key}")
 
     def _watch_leader(self, machine: Machine) -> None:
         office = machine.core.leader.office
@@ -133,6 +145,11 @@ class Invariants:
         self._booked[job] = bookings
 
 
+def has_intact_segments(archive: Archive) -> bool:
+    sealed = (archive.lend(number) or b"" for number in range(1, archive.count + 1))
+    return all(hashlib.sha256(segment[32:]).digest() == segment[:32] for segment in sealed)
+
+
 def leftovers(world: World) -> Iterator[str]:
     """All that remembers a job, but for archives and products. Once faults stop, that must come to nothing."""
     for prefix in (LIVE, JOB, STORY, SEGMENT):
@@ -142,6 +159,8 @@ def leftovers(world: World) -> Iterator[str]:
         machine = world.machines[site]
         if machine.running and machine.core.archive.count != head_of(world.cluster.get(HEAD)).count:
             yield f"the archive of {site} is not whole"
+        elif machine.running and not has_intact_segments(machine.core.archive):
+            yield f"the archive of {site} has a damaged segment"
     for name, machine in world.machines.items():
         if machine.running and name not in world.air.blacked_out:
             for what, things in _memory(machine).items():

@@ -12,9 +12,10 @@ from random import Random
 from overfly.ground.records.schema import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
 from overfly.traffic.faults import STRIKES, Fault, Kind
+from tests.swarm.invariants import has_intact_segments
 from tests.swarm.trial import Event, Trial
 
-KINDS: tuple[Kind, ...] = ("reboot", "dropout", "rollback", "pause", "blackout", "miss", "corrupt")
+KINDS: tuple[Kind, ...] = ("reboot", "dropout", "rollback", "pause", "blackout", "miss", "corrupt", "damage")
 DURATIONS_S = (1, 20, 100, 300, 300, 900, 900, 2400, 7200)
 CUES = (
     "booked",
@@ -29,7 +30,8 @@ CUES = (
     "archived",
 )
 """A node may be struck just as it logs one of these."""
-WIPES = ("dropout", "rollback")
+WIPES = ("dropout", "rollback", "damage")
+"""A site's simulated replica of the records catches up after each of these as it does on an empty disk."""
 REPAIR_S = 1800
 """For a product that was being delivered as a site was lost to reach the records."""
 LOOK_S = 10
@@ -46,7 +48,7 @@ class Nemesis:
         self._site_harmed_until_s = -math.inf
         self._gone: set[str] = set()
         self._wiped: set[str] = set()
-        """Control sites that were erased or rolled back, and have not caught up since."""
+        """Control sites that were erased, rolled back or damaged, and have not caught up since."""
         # Each seed has only some of the kinds and aims: a few of them, often, find more than all of them, thinly.
         self._kinds = chance.sample(KINDS, chance.randint(1, len(KINDS)))
         aims = (
@@ -167,7 +169,8 @@ class Nemesis:
     def _await_repair(self, site: str) -> None:
         """Time alone repairs nothing: without a majority, a site cannot copy the records or the archive."""
         cluster, archive = self._world.cluster, self._world.machines[site].core.archive
-        if cluster.answers(site) and archive.count == head_of(cluster.get(HEAD)).count:
+        is_whole = archive.count == head_of(cluster.get(HEAD)).count and has_intact_segments(archive)
+        if cluster.answers(site) and is_whole:
             self._wiped.discard(site)
         else:
             self._world.timeline.after(LOOK_S, lambda: self._await_repair(site))

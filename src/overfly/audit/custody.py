@@ -138,7 +138,7 @@ def overdue(case: Case, gap: Gap) -> bool:
     if end_s - start_s <= SINGLE_LIMIT_S or end_s > outages.records_lost_s:
         return False
     excused_s = outages.seconds(gap.survivor, start_s, end_s, SILENCES | {"isolate"})
-    excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback",))
+    excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback", "damage"))
     excused_s += sum(
         max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in outages.without_control
     )

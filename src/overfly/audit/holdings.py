@@ -167,7 +167,7 @@ def _lose(case: Case, holding: Holding, since: PieceEvent) -> None:
 def _corrupted(case: Case, holdings: Iterable[Holding], time_s: float) -> bool:
     """Whether bytes can have flipped by then. Saying `corrupt` is no excuse otherwise."""
     return any(
-        outage.kind == "corrupt" and outage.begin_s <= time_s + case.tolerance.act_s
+        outage.kind in ("corrupt", "damage") and outage.begin_s <= time_s + case.tolerance.act_s
         for holding in holdings
         for outage in case.outages.of(holding.node)
     )

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from overfly.audit.record import Record
 from overfly.audit.tolerance import SKEW_S
 
-KILLS = frozenset({"reboot", "dropout", "rollback"})
+KILLS = frozenset({"reboot", "dropout", "rollback", "damage"})
 STOPS = KILLS | {"pause"}
 SILENCES = STOPS | {"blackout"}
 STRIKES = frozenset({"miss", "corrupt"})
@@ -89,7 +89,7 @@ class Outages:
         kills = [o for o in self.of(node) if o.kind in KILLS and born_s - SKEW_S < o.begin_s < next_s]
         kills = [o for o in kills if o.end_s > born_s + SKEW_S]
         # Of several kills with no start in between, the one that does most harm to the disk counts.
-        for kind in ("dropout", "rollback", "reboot"):
+        for kind in ("dropout", "rollback", "damage", "reboot"):
             for kill in kills:
                 if kill.kind == kind and (next_s < math.inf or kind == "dropout" or kill.for_good):
                     return kill.begin_s, kind
@@ -106,7 +106,7 @@ class Outages:
         for time_s in sorted({t for o in faults for t in (o.begin_s, o.end_s)}):
             holding = [o for o in faults if o.begin_s <= time_s < o.end_s]
             stopped = {o.nodes[0] for o in holding if o.kind in STOPS}
-            wiped = {o.nodes[0] for o in holding if o.kind in ("dropout", "rollback")}
+            wiped = {o.nodes[0] for o in holding if o.kind in KILLS - {"reboot"}}
             cuts = [o.nodes for o in holding if o.kind == "isolate"]
             sides = [tuple(site in cut for cut in cuts) for site in sites if site not in stopped]
             if 2 * len(wiped) >= len(sites):

@@ -17,6 +17,8 @@ from typing import NamedTuple, Self
 
 from msgspec import msgpack
 
+from overfly.model.ports import DAMAGE
+
 RANGE_ROWS = 16
 """A range is split once it has twice as many. Proving a key absent reads one range."""
 
@@ -44,6 +46,12 @@ class Row(NamedTuple):
 
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self[:4])
+
+
+def damage_note(finding: str, kept: int) -> Row:
+    """The row that a salvaged disk has for its node."""
+    reason = f"The disk was damaged: {finding}. It has been set aside, and {kept} intact rows were kept."
+    return Row.of(DAMAGE, DAMAGE, reason.encode())
 
 
 def _checksum(fields: tuple[object, ...]) -> int:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from random import Random
 
+from overfly.model.inventory import Damaged, Inventory, Row, damage_note
 from overfly.model.ports import PARTS, PIECES, PRODUCTS
 
 _Blob = tuple[bytes, bytes]
@@ -57,6 +58,30 @@ class MemoryDisk:
                 disk._shelves[shelf][key] = blob
         return disk
 
+    def after_damage(self, chance: Random) -> "MemoryDisk":
+        """What a node finds after rows on any of its shelves were flipped, cut or lost.
+
+        The rows pass through the checksums of a real disk, and are salvaged by the same rule.
+        """
+        stored = [
+            (Row.of(shelf, key, label), data)
+            for shelf, blobs in sorted(self._shelves.items())
+            for key, (label, data) in sorted(blobs.items())
+        ]
+        total = sum(row.checksum for row, _ in stored)
+        for _ in range(chance.choice((1, 1, 3, 10))):
+            if stored:
+                _spoil(stored, chance)
+        try:
+            Inventory((row for row, _ in stored), total)
+        except Damaged as finding:
+            stored = [(row, data) for row, data in stored if row.is_intact()]
+            stored.append((damage_note(str(finding), len(stored)), b""))
+        disk = MemoryDisk()
+        for row, data in stored:
+            disk._shelves[row.shelf][row.key] = row.label, data
+        return disk
+
     def corrupt(self, chance: Random) -> bool:
         """Flip a byte in one piece of job data. False if there is none."""
         places = [
@@ -66,7 +91,32 @@ class MemoryDisk:
             return False
         shelf, key = chance.choice(places)
         label, data = self._shelves[shelf][key]
-        flipped = bytearray(data)
-        flipped[chance.randrange(len(data))] ^= 0xFF
-        self._shelves[shelf][key] = label, bytes(flipped)
+        self._shelves[shelf][key] = label, _flipped(data, chance)
         return True
+
+
+def _spoil(stored: list[tuple[Row, bytes]], chance: Random) -> None:
+    """Each shelf is as likely to be struck as another, however few its rows."""
+    shelf = chance.choice(sorted({row.shelf for row, _ in stored}))
+    place = chance.choice([place for place, (row, _) in enumerate(stored) if row.shelf == shelf])
+    row, data = stored[place]
+    match chance.choice(("key", "label", "data", "cut", "row", "page")):
+        case "key":
+            stored[place] = row._replace(key=row.key[:-1] + chr(ord(row.key[-1]) ^ 1)), data
+        case "label":
+            stored[place] = row._replace(label=_flipped(row.label, chance)), data
+        case "data":
+            stored[place] = row, _flipped(data, chance)
+        case "cut":
+            stored[place] = row, data[: chance.choice((0, len(data) // 2))]
+        case "row":
+            del stored[place]
+        case "page":
+            del stored[place : place + chance.randint(2, 20)]
+
+
+def _flipped(data: bytes, chance: Random) -> bytes:
+    flipped = bytearray(data)
+    if data:
+        flipped[chance.randrange(len(data))] ^= 0xFF
+    return bytes(flipped)

@@ -1,4 +1,4 @@
-"""The contract's eight faults, on virtual time."""
+"""The contract's eight faults and disk damage, on virtual time."""
 
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -62,7 +62,9 @@ class Injector:
             machine.pause()
             return machine.resume
         machine.kill()
-        if fault.kind != "reboot":
+        if fault.kind == "damage":
+            machine.disk = machine.disk.after_damage(world.luck.chance)
+        elif fault.kind != "reboot":
             machine.disk = self._snapshots.pop(fault, MemoryDisk())
         return partial(world.restart, node, machine.disk)
 

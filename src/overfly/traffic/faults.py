@@ -11,7 +11,7 @@ from overfly.model.fields import Fields, shown, suggestion
 from overfly.model.fleet import Fleet
 from overfly.traffic.lines import MAX_TIME_S, read_timed, write_timed
 
-Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt"]
+Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt", "damage"]
 STRIKES: tuple[Kind, ...] = ("miss", "corrupt")
 """These have no duration: they wait for their moment and strike once."""
 

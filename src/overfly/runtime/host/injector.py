@@ -23,7 +23,7 @@ import psutil
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
 from overfly.runtime.bridge import awaited
 from overfly.runtime.host.supervisor import Supervisor
-from overfly.runtime.node.disk import copy_synced, corrupt, holds
+from overfly.runtime.node.disk import copy_synced, corrupt, damage, holds
 from overfly.traffic.events import EventLog, skim_file
 from overfly.traffic.faults import Fault
 
@@ -65,7 +65,7 @@ class Injector:
                     self._log(fault, "end")
             elif phase == "begin":
                 self._begun.add(fault)
-                if fault.kind in ("reboot", "dropout", "rollback"):
+                if fault.kind in ("reboot", "dropout", "rollback", "damage"):
                     await self._supervisor.kill(node)
 
     async def play(self) -> None:
@@ -115,7 +115,8 @@ class Injector:
             self._log(fault, "begin")
             await self._supervisor.gone(node)
             if fault.kind != "reboot" and folder.exists() and fault not in self._begun:
-                await asyncio.to_thread(shutil.rmtree, folder)
+                harm = partial(damage, chance=self._chance) if fault.kind == "damage" else shutil.rmtree
+                await asyncio.to_thread(harm, folder)
             if fault.kind == "rollback":
                 self._rolled_back.add(node)
                 if snapshot.exists():

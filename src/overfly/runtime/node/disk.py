@@ -337,10 +337,12 @@ def holds(folder: Path, shelf: str) -> bool:
     if not (folder / DATABASE).exists():
         return False
     try:
-        with closing(visit(folder, "rw")) as db:
+        with closing(visit(folder)) as db:
             return db.execute("SELECT 1 FROM blobs WHERE shelf = ?", (shelf,)).fetchone() is not None
-    except sqlite3.OperationalError as error:
-        return error.sqlite_errorcode != sqlite3.SQLITE_ERROR  # Killed before it had made its table.
+    except ERRORS as error:
+        return (
+            getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_ERROR
+        )  # Killed before it had made its table.
 
 
 def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool:
@@ -363,8 +365,26 @@ def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool
                 blob.write(flipped)
             db.commit()
             return True
-    except sqlite3.OperationalError:
+    except (OSError, *ERRORS):
         return False
+
+
+def damage(folder: Path, chance: random.Random) -> None:
+    """Flip a bit in one file of a disk whose node is down, or cut that file off, or delete it."""
+    paths = [folder / DATABASE, folder / WAL, *sorted(folder.glob(f"{BLOBS}/*"))[:1]]
+    if not (paths := [path for path in paths if path.exists() and path.stat().st_size]):
+        return
+    path = chance.choice(paths)
+    offset = chance.randrange(path.stat().st_size)
+    match chance.choice(("flip", "flip", "cut", "delete")):
+        case "flip":
+            with path.open("r+b") as file:
+                (byte,) = os.pread(file.fileno(), 1, offset)
+                os.pwrite(file.fileno(), bytes([byte ^ 1 << chance.randrange(8)]), offset)
+        case "cut":
+            os.truncate(path, offset)
+        case "delete":
+            path.unlink()
 
 
 def copy_synced(folder: Path, copy: Path) -> bool:
@@ -376,7 +396,7 @@ def copy_synced(folder: Path, copy: Path) -> bool:
         with closing(visit(copy, "rw")) as db:
             for (file,) in db.execute("SELECT file FROM blobs WHERE file IS NOT NULL").fetchall():
                 shutil.copyfile(folder / BLOBS / file, copy / BLOBS / file)
-    except (sqlite3.OperationalError, FileNotFoundError):
+    except (FileNotFoundError, *ERRORS):
         shutil.rmtree(copy)
         return False
     return True

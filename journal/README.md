@@ -35,6 +35,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [elections](elections.md) | waiting for a winner for as long as it needs, and no longer |
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
+| [damaged disks](damaged-disks.md) | proving that a key is absent; why damage restarts a node |
 | [security](security.md) | what closes each door, and what it costs |
 | [request limits](request-limits.md) | what a stranger or an analyst could make the leader do, and what stops it |
 | [quotas](quotas.md) | keeping room for a modest analyst beside a greedy one |

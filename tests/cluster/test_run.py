@@ -60,6 +60,7 @@ def test_every_promise_holds_under_every_kind_of_fault(tmp_path: Path, options: 
         Fault(700, "blackout", "b-011", for_s=500),
         Fault(800, "rollback", "b-018", for_s=100, age_s=300),
         Fault(1000, "isolate", nodes=("oregon", "singapore"), for_s=300),
+        *(Fault(1200, "damage", f"a-{i:03d}", for_s=100) for i in (1, 2)),
         Fault(1500, "rollback", "puertollano", for_s=100, age_s=900),
         Fault(1900, "dropout", "oregon", for_s=60),
     ]

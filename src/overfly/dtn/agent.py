@@ -37,6 +37,7 @@ class Agent(ABC):
         if (reason := self.host.disk.label(DAMAGE, DAMAGE)) is not None:
             self.report_damage(reason.decode())
             self.host.disk.delete(DAMAGE, DAMAGE)
+            self.host.disk.sync()
 
     def report_damage(self, reason: str) -> None:
         """Raise the alarm. Satellites and stations also pass it on to ground control, for the operators to see."""

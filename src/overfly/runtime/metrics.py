@@ -59,6 +59,11 @@ class Metrics:
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),
             ("jobs_under_way", "Admitted and not yet wound up.", of_leader(lambda leader: len(leader.cases))),
+            (
+                "damage_reports",
+                "Damaged disks that any node has reported in this term.",
+                of_leader(lambda leader: leader.office.logbook.damage_reports),
+            ),
             ("nodes_down", "Nodes believed to be down.", of_leader(lambda leader: len(leader.office.down()))),
         ):
             Gauge(name, words, **own).set_function(read)

@@ -20,6 +20,7 @@ class Logbook:
         self._host = host
         self._serial = 0
         self.entries: deque[Failure] = deque(maxlen=KEPT)
+        self.damage_reports = 0
 
     def conclude(self, kind: str, about: list[str], jobs: list[str]) -> None:
         """A finding of the leader's own, which also goes into its events."""
@@ -30,6 +31,7 @@ class Logbook:
         self._add("missed_contact", [silence.peer], [], witness, silence.at_s)
 
     def finding(self, finding: Finding) -> None:
+        self.damage_reports += finding.kind == "damaged"
         self._add(finding.kind, finding.about, finding.jobs, finding.station, finding.at_s)
 
     def restart(self, node: str, boot_s: float) -> None:

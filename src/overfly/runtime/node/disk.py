@@ -59,7 +59,7 @@ LARGE_BYTES = 256 * 1024
 _FILES_AT_ONCE = 16
 """More are removed on a thread: freeing a gigabyte can take the file system over a second."""
 _SCRUB_RANGES = 32
-"""In one step of a scrub, which then takes about two milliseconds."""
+"""In one step of a scrub, which then takes a few milliseconds."""
 _ONE = "FROM blobs WHERE shelf = ? AND key = ?"
 _TABLE_WITHOUT_CHECKSUMS = """CREATE TABLE blobs (
     shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,

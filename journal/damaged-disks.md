@@ -34,6 +34,9 @@ A salvage copies the database, gives the copy a fresh first page, and scans the 
 stops at the first bad page. Damage to the table's root page loses all rows. Reading the pages without SQLite would do better
 there, but would also bring back deleted rows from free pages, and the promises allow for a lost disk.
 
+A satellite first told the ground of damage in one letter. A reboot before that letter had left lost the alarm, so the time of the
+damage is now on its disk, and in every letter for six hours.
+
 ## What it costs
 
 One process stored 2.5 KB, deleted an older row and synced, 3,000 times. Medians of three runs each, taken in turn on a machine

@@ -49,7 +49,7 @@ def test_a_satellite_reports_its_damage_to_the_ground_once(tmp_path: Path) -> No
     satellite = stage.until("saved")["node"]
     restart_without(stage, satellite, PIECES)
     stage.until("delivered")
-    stage.strike("reboot", satellite, for_s=20)
+    stage.strike("reboot", satellite, for_s=20)  # Its first letter has not left yet.
     stage.run(7200)
     assert [alarm["about"] for alarm in stage.all("failure", kind="damaged")] == [[satellite]]
     assert alarms_at_the_leader(stage) == [(satellite,)]

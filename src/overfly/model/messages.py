@@ -116,8 +116,8 @@ class Bulletin(Struct, frozen=True, array_like=True, omit_defaults=True):
     at_s: float
     reports: tuple[Report, ...]
     silences: tuple[Silence, ...]
-    damaged: bool = False
-    """Whether it has found damage on its disk since its last letter."""
+    damaged_s: float | None = None
+    """When it last found damage on its disk, if that is recent. Every letter says so, since any may be lost."""
     crowded: bool = False
     """What its store holds and what its tasks will add comes to more than plans may book."""
 

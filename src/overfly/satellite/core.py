@@ -51,6 +51,9 @@ NEAR_GROUND_S = 600
 ERROR_CHARACTERS = 300
 GATHER_NEWS_S = 2
 """News that comes together leaves in one letter."""
+REPEAT_ALARM_S = 6 * 3600
+
+_ALARMS = "alarms"
 
 
 class SatelliteCore(Agent):
@@ -66,7 +69,7 @@ class SatelliteCore(Agent):
         self._news: dict[str, None] = {}
         self._silences: list[Silence] = []
         self._writing = False
-        self._damaged = False
+        self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
         self._spooling: set[Output] = set()
 
     def start(self) -> None:
@@ -338,7 +341,8 @@ class SatelliteCore(Agent):
 
     def report_damage(self, reason: str) -> None:
         super().report_damage(reason)
-        self._damaged = True
+        self._damaged_s = self.host.now()
+        self.host.disk.put(_ALARMS, "damaged", str(self._damaged_s).encode(), b"")
         self._write_soon()
 
     def behind(self, job: str) -> None:
@@ -363,10 +367,10 @@ class SatelliteCore(Agent):
             self.host.now(),
             reports,
             tuple(self._silences),
-            self._damaged,
+            self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
             self._is_crowded(),
         )
-        self._writing, self._news, self._silences, self._damaged = False, {}, [], False
+        self._writing, self._news, self._silences = False, {}, []
         self.post.send(GROUND, self._seals.seal(self.host.name, bulletin))
 
     def _report(self, job: str, *, overdue: bool) -> Report:

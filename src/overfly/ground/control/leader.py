@@ -270,8 +270,8 @@ class Leader:
         """Silences first: a report may start a repair at once, which must know whom to blame and to avoid."""
         changed = [bulletin.node] if self._hear(bulletin.node, bulletin.boot_s, bulletin.at_s) else []
         changed += [silence.peer for silence in bulletin.silences if self._accuse(bulletin.node, silence)]
-        if bulletin.damaged:
-            self.office.logbook.finding(Finding(bulletin.node, "damaged", [bulletin.node], [], bulletin.at_s))
+        if bulletin.damaged_s is not None:
+            self.office.logbook.damage(bulletin.node, bulletin.damaged_s)
         unknown = []
         for report in bulletin.reports:
             case = self.cases.get(report.job)

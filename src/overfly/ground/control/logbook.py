@@ -21,6 +21,7 @@ class Logbook:
         self._serial = 0
         self.entries: deque[Failure] = deque(maxlen=KEPT)
         self.damage_reports = 0
+        self._damaged_s: dict[str, float] = {}
 
     def conclude(self, kind: str, about: list[str], jobs: list[str]) -> None:
         """A finding of the leader's own, which also goes into its events."""
@@ -33,6 +34,12 @@ class Logbook:
     def finding(self, finding: Finding) -> None:
         self.damage_reports += finding.kind == "damaged"
         self._add(finding.kind, finding.about, finding.jobs, finding.station, finding.at_s)
+
+    def damage(self, satellite: str, found_s: float) -> None:
+        """A satellite repeats this in every letter for some hours."""
+        if found_s > self._damaged_s.get(satellite, -1.0):
+            self._damaged_s[satellite] = found_s
+            self.finding(Finding(satellite, "damaged", [satellite], [], found_s))
 
     def restart(self, node: str, boot_s: float) -> None:
         self._add("restarted", [node], [], node, boot_s)

@@ -43,7 +43,7 @@ class Clients:
         self.tokens: dict[str, str] = {}
         """By name, whether revoked or not."""
 
-    async def order(self, *, plain: bool = False) -> str:
+    async def order(self, *, plain: bool = False, size_mb: int = 0) -> str:
         """Submit a new job, from two clients at once. Unless `plain`, it may wait for hours or be cancelled."""
         chance, key = self._chance, f"job-{len(self._jobs):04d}"
         place = {"lat": chance.uniform(-60, 60), "lon": chance.uniform(-180, 180)}
@@ -52,7 +52,7 @@ class Clients:
             "deadline_s": 12 * 3600,
             "not_before_s": 0 if plain else chance.choice([0, 0, 0, 20 * SPEED]),
             "steps": [
-                {"id": "cap", "op": "capture", **place, "size_mb": chance.choice([20, 20, 500])},
+                {"id": "cap", "op": "capture", **place, "size_mb": size_mb or chance.choice([20, 20, 500])},
                 {"id": "mask", "op": "cloud_mask", "inputs": ["cap"]},
                 {"id": "out", "op": "downlink", "inputs": ["mask"]},
             ],

@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -93,7 +94,8 @@ class Vandal:
         self._hits[kind] += 1
         file = self._chance.choice(by_kind[kind])
         used = _used_part(file.path)
-        name = self._chance.choice(list(AT_RANDOM)) if used else "delete file"
+        names = [name for name in AT_RANDOM if name != "delete folder" or self._chance.random() < 0.4]
+        name = self._chance.choice(names) if used else "delete file"
         return Damage(file.node, file.name, file.kind, name, AT_RANDOM[name](file.path, used, self._chance))
 
     def _aimed(self, files: list[File]) -> Damage | None:
@@ -187,6 +189,11 @@ def _delete_file(path: Path, used: bytes, chance: random.Random) -> str:
     return f"{len(used)} bytes"
 
 
+def _delete_folder(path: Path, used: bytes, chance: random.Random) -> str:
+    shutil.rmtree(path.parent, ignore_errors=True)
+    return "the one that holds this file"
+
+
 AT_RANDOM: dict[str, Callable[[Path, bytes, random.Random], str]] = {
     "flip bit": _flip_bit,
     "flip header": _flip_in_header,
@@ -194,4 +201,5 @@ AT_RANDOM: dict[str, Callable[[Path, bytes, random.Random], str]] = {
     "cut off": _cut_off,
     "delete bytes": _delete_bytes,
     "delete file": _delete_file,
+    "delete folder": _delete_folder,
 }

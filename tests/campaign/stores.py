@@ -1,13 +1,14 @@
 """Reads what a running node really has on disk, which its own caches might hide from it.
 
 It reads a copy, so the node is neither disturbed nor helped. It knows only that a store is a SQLite database whose
-rows hold a job's key and either its bytes or the name of a file with them. A copy that is torn by a write looks
-unsound, and is taken again later.
+rows hold a job's key and either its bytes or the name of a file with them, and that a very large product has a
+further row `NUMBER/KEY` for each part. A copy that is torn by a write looks unsound, and is taken again later.
 """
 
 import shutil
 import sqlite3
 import tempfile
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
@@ -24,19 +25,26 @@ class Unsound(Exception):
 def products_held(process: psutil.Process, folder: Path, products: Mapping[str, bytes]) -> set[str]:
     """The keys of those products of which this node has a good copy. Raises `Unsound`."""
     files = {file.path.name: file.path for file in files_in("", folder)}
-    held = set()
+    parts = defaultdict[str, dict[int, bytes]](dict)
+    held, listed = set(), set()
     try:
         for row in _rows(_open_database(process, folder)):
             texts = [value for value in row if isinstance(value, str)]
-            for key in products.keys() & texts:
+            for number, _, key in (text.rpartition("/") for text in texts):
+                if key not in products:
+                    continue
                 contents = [value for value in row if isinstance(value, bytes)]
                 with suppress(FileNotFoundError):
                     contents += [files[text].read_bytes() for text in texts if text in files]
-                if any(products[key] in content for content in contents):
-                    held.add(key)
+                if number.isdecimal():
+                    parts[key][int(number)] = contents[-1]
+                elif not number:
+                    listed.add(key)
+                    held.update([key] if products[key] in contents else [])
     except (sqlite3.Error, OSError, UnicodeDecodeError, psutil.Error) as error:
         raise Unsound(str(error)) from None
-    return held
+    joined = {key: b"".join(part for _, part in sorted(parts[key].items())) for key in listed & parts.keys()}
+    return held | {key for key, data in joined.items() if data == products[key]}
 
 
 def _open_database(process: psutil.Process, folder: Path) -> Path:

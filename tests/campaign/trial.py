@@ -42,6 +42,8 @@ PLAYS = (
 )
 """The state of the nodes when they are damaged, and what is restarted afterwards."""
 TWO_STORES_SHARE = 0.15
+IN_PARTS_MB = 28_000
+"""A capture whose product is kept in parts. Their files outnumber the rest, so only every other fleet has one."""
 STEADY_S = 2.0
 """A node counts as running once its process is this old."""
 
@@ -107,6 +109,8 @@ class Trial:
     async def _warm_up(self) -> None:
         """Go on until etcd has made a snapshot at every site, and some jobs are archived."""
         fleet = self._fleet
+        if self._outcome.seed % 2 == 0:
+            await self._clients.order(plain=True, size_mb=IN_PARTS_MB)
         writing = asyncio.create_task(self._clients.keep_changing_tokens(0))
         try:
             await fleet.until(
@@ -168,16 +172,17 @@ class Trial:
                     await self._await_answers()
                     fleet.kill([site])
 
-    async def _await_answers(self) -> None:
-        """Wait until every site can answer for the newest job."""
-        give_up_s = time.monotonic() + self._patience_s
-        for site in SITES:
-            while (
-                call := await self._clients.ask("status", max(self._clients.statuses), site)
-            ).code in UNSURE:
+    async def _await_answers(self, kind: str = "status", key: str = "") -> None:
+        """Wait until every site has answered for a job, by default the newest."""
+        give_up_s, key = time.monotonic() + self._patience_s, key or max(self._clients.statuses)
+
+        async def at(site: str) -> None:
+            while (call := await self._clients.ask(kind, key, site)).code in UNSURE:
                 if time.monotonic() > give_up_s:
                     raise NotHealed(f"after {self._patience_s:.0f} s, a site does not answer: {call}")
                 await asyncio.sleep(0.2)
+
+        await asyncio.gather(*map(at, SITES))
 
     async def _heal(self, damaged: Iterable[str], sites: Iterable[str], *, both_stores: bool = False) -> None:
         """Wait until the fleet is whole, and raise `NotHealed` if that does not come."""
@@ -242,6 +247,8 @@ class Trial:
         if undelivered := [key for key in fresh if clients.statuses.get(key) != "delivered"]:
             raise NotHealed(f"new jobs were refused or failed: {undelivered}")
         await self._heal(NODES, SITES)
+        for key in list(clients.statuses):  # For a story, a site reads the archive itself and not an index.
+            await self._await_answers("story", key)
         self._judge_crashes([])
 
     def _judge_crashes(self, just_damaged: list[str]) -> None:

@@ -134,7 +134,7 @@ class Trial:
             files = [file for file in self._files(node) if file.name.startswith("etcd/") == of_etcd]
             if damage := await asyncio.to_thread(self._vandal.damage_one_of, files):
                 self._outcome.damages.append(damage)
-                self._log(state=state, restart=restart, **asdict(damage))
+                self._log("damages", state=state, restart=restart, **asdict(damage))
         if state == "running":  # Clients meet the damage before a restart can clear it.
             await self._clients.sweep(sites)
         await self._restart(restart, nodes, frozen=state == "down")
@@ -198,6 +198,7 @@ class Trial:
                 self._may_be_lost &= {key for key in delivered if not self._holders.get(key)}
                 self._outcome.counts["products lost with both their stores"] = len(self._may_be_lost)
                 return
+            self._log("flaws", flaw=flaw)
             if time.monotonic() > give_up_s:
                 raise NotHealed(f"after {self._patience_s:.0f} s, {flaw}")
             await asyncio.sleep(1)
@@ -280,9 +281,9 @@ class Trial:
             return not self._ever_at_risk.issuperset(alarm["jobs"])
         return alarm["kind"] in ("archive_lost", "records_lost")
 
-    def _log(self, **fields: object) -> None:
+    def _log(self, name: str, **fields: object) -> None:
         line = {"round": self._clients.round, "at_s": time.monotonic(), "unix_s": time.time(), **fields}
-        with (self._folder / "damages.jsonl").open("a") as log:
+        with (self._folder / f"{name}.jsonl").open("a") as log:
             log.write(json.dumps(line) + "\n")
 
 

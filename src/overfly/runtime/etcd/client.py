@@ -89,6 +89,10 @@ class Client:
     async def seats(self) -> tuple[Seat, ...]:
         """The membership, no older than this call: the read makes the member catch up first."""
         await self.last_revision(_UPKEEP_TIMEOUT_S)
+        return await self.known_seats()
+
+    async def known_seats(self) -> tuple[Seat, ...]:
+        """The membership as far as this member has caught up."""
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest(), _UPKEEP_TIMEOUT_S)
         labels = ((label_of(member.peerURLs[0]), member) for member in reply.members)
         return tuple(

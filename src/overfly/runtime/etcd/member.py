@@ -256,7 +256,7 @@ class Member:
             return
         tenure.votes.set()
         await tenure.replica.current(CHECK_TIMEOUT_S)
-        seats = await client.seats()
+        seats = await client.known_seats()
         first = not self._card.seats
         self._card = replace(self._card, phase=Phase.VOTING, quorate=True, seats=seats, bad_snapshot=False)
         if first:

@@ -1,0 +1,71 @@
+# Damaged records: etcd orders the commits, and the sites keep the records
+
+The rules and the safety argument are in `src/overfly/runtime/etcd/rules.py`. This page says how 7 and 8 came about.
+
+## The problem
+
+etcd's write-ahead log has checksums, but its database file has none. With one bit of a job's key flipped in one
+site's database, and the sites restarted in turn, the others copied that database and deleted their own. Every site
+then had `job/qort-17` and no `job/port-17`. A flipped value, `deliveree`, spread in the same way.
+`tests/cluster/test_etcd_damage.py` has both. A recovery also wrote etcd's private log format, for any version.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| option | why not |
+|---|---|
+| a checksum in each value | It cannot show that a key is missing. And each member judges a transaction's expectations by the revisions in its own file, so one wrong revision makes that member skip a write, and then serve old values whose checksums are good. |
+| the same, with a digest of all keys that each commit updates | Every commit would have to expect the digest. A distant site could then lose to a busy leader every time that it tried to write. |
+| etcd's own corruption check | It compares members at start-up or now and then, so wrong answers come first. It does nothing when there is no quorum. |
+| records in etcd, with a verified index of them in each site's memory | It works while the sites run. In a recovery, etcd would have to be started on each doubtful copy to verify it, and a start that fails does not say whether the copy is to blame. |
+| **etcd as a log of commits, applied by each site** | Chosen. |
+
+## What it is now
+
+A commit is one value under one key, with a checksum. Each site follows that key, and judges the expectations itself.
+A read asks etcd only for its revision, and is answered from memory. So no answer depends on the database file.
+
+On disk, a copy is a checkpoint and the write-ahead log after it. Both can be verified without running etcd. A recovery
+applies the log to the checkpoint and starts an empty etcd by ordinary flags, so the code that wrote etcd's log is gone.
+The code that reads it stays, because the last acknowledged commits may be nowhere else. A journal of our own would
+have cost every commit a second round of syncs. So only etcd 3.4 and 3.5 are accepted. Each joiner also finds a known
+commit in its own log before it votes, which would expose a change of format before anything depended on it.
+
+The price is that every site holds the records in memory, and that `etcdctl` no longer shows them. The archive keeps
+them small. With 10,000 jobs under way at 8 KB each, writing a checkpoint took 0.67 s of a thread, verifying it 0.13 s,
+and loading it 0.24 s.
+
+## What was not obvious
+
+- **The log's CRC leaves out a record's type.** One wrong bit turns a vote into an entry whose term is a member's id,
+  and that log would win any election. The reader checks the type against the contents. A test flips every bit of a log.
+- **A voter that is far behind is sent the leader's database,** and its own log then has a gap. It now refuses, and
+  joins again as a learner with its old copy in hand.
+- **A leader can run for long on a database that kills every joiner.** After such a join it hands over the lead.
+- **Compaction first waited until there was no learner.** A site that kept failing to join would have let every
+  database grow to its quota. It now holds back only what the present learner may need.
+- **With no good copy anywhere, the sites wait.** Starting empty, as they do when every disk is blank, would deny jobs.
+
+## Measured
+
+`python -m benchmarks.etcd_torture --minutes 5`, etcd 3.4.23, on 32 cores at a load average near 100. Damage is
+flipped bits, cuts and deletions in about half of a stopped site's files, or in the database of a running one.
+
+| seed | sites | acknowledged writes | stopped disks damaged | databases damaged | erased or rolled back | recoveries | lost or stale |
+|---|---|---|---|---|---|---|---|
+| 1 | 5 | 2,504 | 9 | 10 | 6 | 8 | 0 |
+| 2 | 3 | 2,657 | 10 | 18 | 3 | 15 | 0 |
+
+`python -m benchmarks.etcd_speed --seconds 40`, with the old and the new code side by side at a load average of 105 to
+120. Only the ratios mean anything. The links between sites became mutual TLS by default at the same time, which is most
+of the difference. Figures are the medians of the second 20 s, in ms.
+
+| against | write, old | write, new | read, old | read, new |
+|---|--:|--:|--:|--:|
+| the old code with plain links | 153 | 207 | 202 | 270 |
+| the old code with TLS links | 111 | 116 | 148 | 159 |
+
+In the first 20 s of the second row, the new code was 18% and 14% slower. We guessed that reads would gain from sharing
+their question to etcd. They took 166 ms against the old code's 122 with plain links, the same ratio as before, so
+that was taken out again.

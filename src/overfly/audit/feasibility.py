@@ -24,8 +24,6 @@ from overfly.audit.verdict import Rule
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.job import CAPTURE, DOWNLINK
 
-RECOVERY_ACTS = 10
-"""After a fault on the ground, a restart, catching up, an election and word from the stations each take time."""
 OVERRUN_REACH_S = 600
 """A node does not log every lag. So if it is blamed for a job's setback, one entry stands for this long either way."""
 
@@ -127,7 +125,7 @@ def _faults(case: Case, failure: Failure) -> Iterator[tuple[str, Outage]]:
 def _in_time(case: Case, story: Story, stakes: Stakes, failure: Failure, outage: Outage) -> bool:
     if failure.t <= story.due_s + SKEW_S or failure.t < stakes.left_orbit_s:
         return True
-    recovery_s = RECOVERY_ACTS * case.tolerance.act_s
+    recovery_s = case.tolerance.recovery_s
     if outage.nodes[0] not in case.stations or outage.kind not in STOPS | {"isolate"}:
         return failure.t <= min(outage.end_s, outage.begin_s + recovery_s) + case.tolerance.act_s
     return failure.t <= outage.end_s + recovery_s or case.outages.control_is_out(failure.t, recovery_s)

@@ -39,6 +39,7 @@ class Stakes:
 
     def hit(self, node: str, outage: Outage, by_s: float) -> bool:
         """Whether this fault overlapped something that the job had at the node by that time."""
+        by_s += self._case.tolerance.act_s
         from_s, until_s = outage.end_s if outage.kind in STRIKES else outage.begin_s, outage.end_s
         if not self._case.record.summary.simulated:
             # On real processes, a fault is logged only once it holds, and a restart takes time.
@@ -49,22 +50,21 @@ class Stakes:
             # A partition harms the stations on both of its sides.
             kinds = self._booked, self._held, self._served
             spans = [span for kind in kinds for station in self._case.stations for span in kind[station]]
-        elif outage.kind in STOPS:
-            spans = spans + self._served[node]
-            if node in self._case.fleet.sites:
-                # A site is of no use until it has caught up, which it cannot do without the others.
-                ends_s = (end_s for _, end_s in self._case.outages.without_control if from_s <= end_s)
-                until_s = max(until_s, next(ends_s, until_s)) if self._is_out(outage) else until_s
-                until_s += 2 * self._case.tolerance.act_s
-        return self._overlap(spans, from_s, min(until_s, by_s + self._case.tolerance.act_s))
+        elif outage.kind in STOPS and self._overlap(
+            self._served[node], from_s, min(self._back_s(outage), by_s)
+        ):
+            return True
+        return self._overlap(spans, from_s, min(until_s, by_s))
 
     def touched(self, node: str, from_s: float, until_s: float) -> bool:
         """Whether the job had anything at the node at some time in this span."""
         return self._overlap(self._booked[node] + self._held[node] + self._served[node], from_s, until_s)
 
-    def _is_out(self, outage: Outage) -> bool:
+    def _back_s(self, outage: Outage) -> float:
+        """When a station serves again. A control site must catch up first, which it cannot do without the others."""
         spells = self._case.outages.without_control
-        return any(start_s <= outage.end_s and outage.begin_s <= end_s for start_s, end_s in spells)
+        ends_s = (end_s for start_s, end_s in spells if start_s <= outage.end_s and outage.begin_s <= end_s)
+        return max([outage.end_s, *ends_s]) + self._case.tolerance.recovery_s
 
     def _overlap(self, spans: list[Span], from_s: float, until_s: float) -> bool:
         return any(span.from_s - SKEW_S <= until_s and from_s <= span.until_s + SKEW_S for span in spans)

@@ -15,6 +15,11 @@ class Tolerance(NamedTuple):
     act_s: float
     """For a client, the injector or a restart to act."""
 
+    @property
+    def recovery_s(self) -> float:
+        """From the end of a fault on the ground until control works: a restart, catching up and an election."""
+        return 10 * self.act_s
+
     @classmethod
     def at(cls, speed: float) -> "Tolerance":
         return cls(max(10, speed / 4) + SKEW_S, max(60, speed * 2) + SKEW_S)

@@ -240,8 +240,8 @@ class StationCore(Agent):
             whole = {job for job, outputs in self.store.jobs.items() if any(map(self.store.label, outputs))}
             if jobs := sorted(whole - self._held_up):
                 self._held_up.update(jobs)
-                about = {site for site in self.fleet.sites if not roll.hears(site)} | {self.host.name}
-                about.update([roll.lead.station] if roll.lead else [])
+                silent = {site for site in self.fleet.sites if not roll.hears(site)}
+                about = (silent or set(self.fleet.sites)) | {self.host.name}
                 self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
 
     def _beat(self) -> None:

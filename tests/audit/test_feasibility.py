@@ -84,6 +84,13 @@ def test_a_fault_at_a_holder_of_the_data_is_an_excuse(draft: Draft) -> None:
     draft.passes()
 
 
+def test_a_fresh_fault_at_a_holder_is_no_excuse_once_the_product_is_down(draft: Draft) -> None:
+    make_late(draft)
+    draft.fault(300, "blackout", CAMERA, 30)
+    blame(draft, 324, CAMERA, "late")
+    draft.breaks(Rule.LATE, "was logged only once the job was late")
+
+
 def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: Draft) -> None:
     make_late(draft)
     draft.fault(1, "pause", "gamma", 100)

@@ -7,7 +7,9 @@ import pytest
 from overfly.ground.network.notes import Arrival, Landed
 from overfly.ground.records.schema import Pen
 from overfly.model.job import Delivery
-from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain
+from overfly.planning.ledger import decode
+from overfly.planning.timeline import PARTS, START
+from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
 from tests.swarm.trial import Event
 
 
@@ -113,3 +115,20 @@ def test_a_leader_that_was_briefly_cut_off_from_a_landing_is_named(tmp_path: Pat
     stage.run(plan.delivery_s - stage.now_s - 15)
     stage.isolate(leader, for_s=100)  # Too short for any station to count as silent.
     assert leader in stage.until("failure", jobs=["a"])["about"]
+
+
+def test_a_repair_keeps_the_slots_of_pieces_that_a_radio_has_queued(tmp_path: Path) -> None:
+    """They cannot be called back. In slots that were given away, they would hold up a job that no fault touched."""
+    stage = Stage(
+        tmp_path, job("a", ("cap", "capture"), size_mb=3000, lon=20, deadline_s=30_000), shape="slow"
+    )
+    stage.until("captured")
+    old = stage.plan("a")
+    last = max(old.shipments, key=lambda shipment: shipment.route[0].start_s - shipment.route[0].opens_s)
+    stage.run(max(1, last.route[0].opens_s + 1 - stage.now_s))
+    stage.strike("dropout", last.route[1].to, for_s=9000)
+    stage.until("replanned")
+    new, slot_s = stage.plan("a"), int(last.route[0].start_s)
+    assert last not in new.shipments and new.orders[last.source].route[-1].end_s < slot_s
+    rows = [row for row in decode(old.bookings).tolist() if row[START] == slot_s and not row[PARTS]]
+    assert rows and all(row in decode(new.bookings).tolist() for row in rows)

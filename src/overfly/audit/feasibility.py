@@ -127,5 +127,5 @@ def _in_time(case: Case, story: Story, stakes: Stakes, failure: Failure, outage:
         return True
     recovery_s = case.tolerance.recovery_s
     if outage.nodes[0] not in case.stations or outage.kind not in STOPS | {"isolate"}:
-        return failure.t <= min(outage.end_s, outage.begin_s + recovery_s) + case.tolerance.act_s
+        return False
     return failure.t <= outage.end_s + recovery_s or case.outages.control_is_out(failure.t, recovery_s)

@@ -97,10 +97,17 @@ class Remains:
 
     def _departs(self, shipment: Shipment) -> bool:
         """Whether it leaves before its source could be told not to send it."""
+        return shipment.route[0].start_s < self._told_s(shipment.source)
+
+    def _is_past_recall(self, shipment: Shipment) -> bool:
+        """Whether it leaves, or is queued in the radio, by then. A radio is given pieces once their contact opens."""
+        queued_s = max(shipment.route[0].opens_s, self.tasks[shipment.output.step].end_s)
+        return self._departs(shipment) or queued_s < self._told_s(shipment.source)
+
+    def _told_s(self, node: str) -> float:
         situation = self._situation
-        source = situation.fleet.index[shipment.source]
-        told_s = situation.ordered_s[source] if situation.usable[source] else situation.now_s
-        return bool(shipment.route[0].start_s < told_s)
+        index = situation.fleet.index[node]
+        return float(situation.ordered_s[index] if situation.usable[index] else situation.now_s)
 
     def _holders(self) -> dict[str, list[Holders]]:
         situation = self._situation
@@ -150,7 +157,7 @@ class Remains:
         standing = (task for step, task in self.tasks.items() if step in self._progress.sound - self.again)
         slots = {(index[task.node], int(task.start_s)) for task in standing}
         relayed: set[tuple[int, int]] = set()
-        for shipment in (*self.shipments, *filter(self._departs, self.plan.shipments)):
+        for shipment in (*self.shipments, *filter(self._is_past_recall, self.plan.shipments)):
             senders = (shipment.source, *(hop.to for hop in shipment.route[:-1]))
             slots.update((index[s], int(hop.start_s)) for s, hop in zip(senders, shipment.route, strict=True))
             relayed.update((index[a.to], int(b.end_s) + RELEASE_S) for a, b in pairwise(shipment.route))

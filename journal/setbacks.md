@@ -1,0 +1,60 @@
+# Naming a job only when a fault sets it back
+
+## The problem
+
+Promise 5 wants a `failure` event before a job ends late. At `1170729` the leader made sure of that as the job ended: it logged
+`late` or `maybe_late` about every node of the job that had had or seen any trouble. The check asked only that one of those nodes
+had had a fault at some earlier time. Under churn that is true of half of all jobs, so a bug that made jobs late would have passed.
+
+Measured on hours 13 to 16 of the reference day under its churn, simulated, with `benchmarks.main_job` and `benchmarks.excuses`.
+For the old code, the entry that a late job would have got was logged for every job.
+
+| code | check | jobs never planned again | would pass had they been late |
+|---|---|---|---|
+| old | old | 1,526 | 828 (54%) |
+| old | new, with a grace for any fault of the last 11 minutes | 1,526 | 156 (10%) |
+| old | new | 1,526 | 2 (0.1%) |
+| **new** | **new** | 1,529 | 3 (0.2%) |
+
+Those three had each missed a booked contact, and were named then.
+
+## What is logged now
+
+`ground/control/setbacks.py` starts each entry from something that the job has lost. `docs/promises.md` lists the kinds.
+
+- **Trouble before admission** cannot be seen: a try at a frozen site leaves no trace. Naming every job that is admitted after trouble
+  would be the old list again. So a job is named, at admission, only if its plan would miss the deadline as counted from the
+  earliest possible first try. The check looks in the clients' history for a try that really failed.
+- **A delivery that is seen before it is logged.** Logging before the write would let a client see `downlinking` after the `delivered`
+  event, which breaks promise 4. Hiding every delivery until a second write would give 503s in a calm run. So the write leaves a
+  marker, which is deleted once the delivery is logged, and a site answers 503 only if it finds the marker after the deadline.
+
+## What the stricter check found
+
+Few jobs in the swarm are late by a small margin, so a late job says little about small setbacks. We therefore also judged every job
+as if its deadline had been 60 s after its first plan's delivery, which is the least margin that admission keeps.
+
+| seed | what was wrong | the rule now |
+|---|---|---|
+| 557 | With no fault, a depot's older word overtook its newer one, and the delivery waited 60 s. | The leader keeps the later word. |
+| 2225 | The leader was cut off for 100 s, too short to notice, and blamed the product's route. | Whoever blames a station names itself too. |
+| 2897 | A repair gave away the slots of pieces that a radio had already queued. They went anyway, and delayed three untouched jobs. | A repair keeps those slots. |
+| 197, 2452 | Our first check allowed a site too little time to catch up after its fault. It takes 420 s in the simulator. | It allows ten times the contract's time to act. |
+
+## A full store
+
+A job that is set back keeps its data for longer than it had booked, and the next job's step found no room. We looked at what such
+stores held. Most of it could go without touching promise 2: outputs that had never left the satellite and had been read already,
+inputs whose readers were saved, and copies of jobs that had ended. `satellite/eviction.py` frees those when a step needs the room.
+A crowded satellite also reports every 200 s instead of every 1,800 s, and the ground tells it what a job that was set back no longer needs.
+
+The swarm's tight fleet, in runs of 90 jobs with two to six satellite faults:
+
+| | runs | jobs admitted | steps dropped as `store_full` | of those, of jobs that no event had named | late with no cause |
+|---|---|---|---|---|---|
+| before | 150 | 10,789 | 44 | 9 | 0 |
+| after, the same runs | 150 | 10,794 | 3 | 1 | 0 |
+| after, fresh runs | 400 | 29,026 | 19 | 2 | 0 |
+
+What is left are stores full of saved data that the satellite must take to be needed. To rule that out too, no job could book room that a
+live job holds, however long before it was to be free. We did not try that, since every calm day would pay for it in refusals.

@@ -34,11 +34,12 @@ Those three had each missed a booked contact, and were named then.
 Few jobs in the swarm are late by a small margin, so a late job says little about small setbacks. We therefore also judged every job
 as if its deadline had been 60 s after its first plan's delivery, which is the least margin that admission keeps.
 
-| seed | what was wrong | the rule now |
+| seed, as it was then | what was wrong | the rule now |
 |---|---|---|
 | 557 | With no fault, a depot's older word overtook its newer one, and the delivery waited 60 s. | The leader keeps the later word. |
 | 2225 | The leader was cut off for 100 s, too short to notice, and blamed the product's route. | Whoever blames a station names itself too. |
 | 2897 | A repair gave away the slots of pieces that a radio had already queued. They went anyway, and delayed three untouched jobs. | A repair keeps those slots. |
+| 3372 | A piece reached a relay after its next contact had failed, and took a detour that nobody logged in time. | The relay names the job then. |
 | 197, 2452 | Our first check allowed a site too little time to catch up after its fault. It takes 420 s in the simulator. | It allows ten times the contract's time to act. |
 
 ## A full store

@@ -132,3 +132,14 @@ def test_a_repair_keeps_the_slots_of_pieces_that_a_radio_has_queued(tmp_path: Pa
     assert last not in new.shipments and new.orders[last.source].route[-1].end_s < slot_s
     rows = [row for row in decode(old.bookings).tolist() if row[START] == slot_s and not row[PARTS]]
     assert rows and all(row in decode(new.bookings).tolist() for row in rows)
+
+
+def test_a_relay_names_a_job_whose_piece_comes_for_a_contact_that_has_failed_already(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    *_, before, last = stage.plan("a").shipments[0].route
+    stage.run(max(last.opens_s + 1, stage.plan("a").tasks[-1].end_s - 5) - stage.now_s)
+    assert stage.now_s < before.start_s
+    stage.strike("blackout", last.to, for_s=1)
+    failure = stage.until("failure", node=before.to, jobs=["a"])
+    assert failure["about"] == [last.to, before.to]

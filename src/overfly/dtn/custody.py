@@ -25,7 +25,7 @@ from overfly.dtn.store import Held, Store, is_intact
 from overfly.model.bundles import CustodySignal, Parcel, Waybill
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Detour
-from overfly.model.plan import Output, Route
+from overfly.model.plan import Hop, Output, Route
 from overfly.model.ports import PIECES, Host
 
 MOST_DETOURS = 4
@@ -75,6 +75,8 @@ class Custody:
         self._copied: dict[Output, set[int]] = {}
         self._spares: dict[str, Held] = {}
         self._blamed_s: dict[str, float] = {}
+        self._missed: dict[str, set[tuple[str, float]]] = {}
+        """For each job, the failed contacts that it has been named for, each as its peer and when it opened."""
         self._landed: dict[str, list[tuple[float, str, Held]]] = {}
         """For each job, the pieces that were shipped to this satellite, with when they came and their anchor."""
 
@@ -132,6 +134,7 @@ class Custody:
 
     def forget(self, job: str) -> None:
         self._landed.pop(job, None)
+        self._missed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
         self._spares = {key: held for key, held in self._spares.items() if held.piece.output.job != job}
@@ -154,6 +157,7 @@ class Custody:
             if (hop := transit.waybill.route[0]).to == peer
             and self._links.is_gone(hop)
             and self._stands(transit)
+            and self._is_new_miss(transit.held.piece.output.job, hop)
         }
         self.review()
         return jobs
@@ -246,7 +250,22 @@ class Custody:
             elif self._stands(transit):
                 stranded.append(transit)
         if stranded:
+            self._log_missed(stranded)
             self._detour(stranded)
+
+    def _log_missed(self, stranded: list[Transit]) -> None:
+        """Log the jobs whose pieces have come for a contact that had failed before they did."""
+        for transit in stranded:
+            job, hop = transit.held.piece.output.job, transit.waybill.route[0]
+            if self._links.silent_s.get(hop.to, -math.inf) >= hop.opens_s and self._is_new_miss(job, hop):
+                self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
+                self.doubt({hop.to: self._host.now()})
+
+    def _is_new_miss(self, job: str, hop: Hop) -> bool:
+        missed = self._missed.setdefault(job, set())
+        is_new = (hop.to, hop.opens_s) not in missed
+        missed.add((hop.to, hop.opens_s))
+        return is_new
 
     def _send(self, transit: Transit) -> None:
         if not self._stands(transit):

@@ -59,3 +59,9 @@ The swarm's tight fleet, in runs of 90 jobs with two to six satellite faults:
 
 What is left are stores full of saved data that the satellite must take to be needed. To rule that out too, no job could book room that a
 live job holds, however long before it was to be free. We did not try that, since every calm day would pay for it in refusals.
+
+## What it costs
+
+The p95 wait on the slice above was 72.3 min before, 71.8 min with the new log and the eviction, and 72.9 min once repairs also kept the
+queued slots. Each is one simulation, so we cannot tell that last step from chance. With `main_job`'s own generated day it was 92.3 min
+both before and with the new log and the eviction.

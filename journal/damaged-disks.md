@@ -64,5 +64,10 @@ Damage that a running node finds ends in the same restart, so that part is teste
 to a stopped disk and 1,200 to an open one gave no wrong label, and no loss without an alarm
 (`DAMAGE_SEEDS=1200 pytest tests/runtime/node/test_damage.py`).
 
+1,200 seeds with this fault in the swarm, and 1,000 again after the check had been made stricter about blame, found nothing
+(`python -m tests.swarm run --seeds 1200`). The first 400 seeds damage a satellite 154 times, a control site 46 times and a plain
+station 10 times. With the archive's recount turned off, only one of those 400 fails, because few seeds damage an index after a job
+has been archived. So `tests/simulation/test_damage.py` aims at that.
+
 Not covered: the mapped files that a host's processes share while they run (clock, link faults, vitals, contact plan) are
 trusted as memory is. Cutting SQLite's mapped `-shm` file kills the node, which restarts with nothing lost and no alarm.

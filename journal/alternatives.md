@@ -18,7 +18,7 @@ Overfly's row is from the record of `overfly simulate`, with second copies and r
 | 18,000 jobs, older contact plan | contact graph routing | 76.9 / 190.5 / inf | 94.1% | 132 TB |
 | | raw down, refusing late jobs | inf / inf / inf | 43.6% | 327 TB |
 
-The plot and the reference day's rows are of `1170729`, except Overfly's row, which is of `34b49e4`. The other figures on this page are of an earlier contact plan.
+The plot and the reference day's rows are of `1170729`. The other figures on this page are of an earlier contact plan.
 Waits over 24 hours count as infinite. Raw down taking every job was not played on the double day: the queue would
 only stand at that limit. Its refusing curve jumps at 180 min for the same reason: the queue stands at the deadline.
 

@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 from overfly.dtn.wire.bundles import Codec, overhead_bytes
 from overfly.dtn.wire.tcpcl import Session, State
-from overfly.model.bundles import Bundle, CustodySignal, Parcel
-from tests.dtn.samples import FLEET, A, B, letter, parcel
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle
+from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle
 
 
 def best_us(work: Callable[[], object]) -> float:
@@ -30,7 +30,7 @@ def measure(name: str, bundle: Bundle) -> None:
     while ends[0].state is not State.OPEN:
         exchange(*ends)
     data = sender.encode(bundle, B, 60)
-    overhead = len(data) - (len(bundle.data) if isinstance(bundle, Parcel) else 0)
+    overhead = len(data) - (len(bundle.data) if isinstance(bundle, DataBundle) else 0)
 
     def transfer() -> None:
         ends[0].send_bundle(data)
@@ -43,6 +43,6 @@ def measure(name: str, bundle: Bundle) -> None:
 if __name__ == "__main__":
     print(f"{'':16}{'overhead':>10}{'estimate':>10} {'encode µs':>10} {'decode µs':>10} {'TCPCL µs':>10}")
     measure("custody signal", CustodySignal((70_000,)))
-    measure("letter", letter())
-    measure("parcel, 2.4 kB", parcel())
-    measure("parcel, 8 MB", parcel(data=bytes(8_000_000)))
+    measure("letter", control_bundle())
+    measure("data bundle, 2.4 kB", data_bundle())
+    measure("data bundle, 8 MB", data_bundle(data=bytes(8_000_000)))

@@ -56,7 +56,7 @@ def report_waits(fleet: Fleet, router: Router, span_s: float) -> None:
     up, across, down = [], [], []
     for _ in range(3000):
         at_s = rng.uniform(0, span_s / 2)
-        looks = sky.looks(*place(rng), at_s, at_s + 7200)
+        looks = sky.access_windows(*place(rng), at_s, at_s + 7200)
         if len(looks.satellite) < 2:
             continue
         other = rng.randrange(1, min(8, len(looks.satellite)))
@@ -82,7 +82,7 @@ def report_costs(fleet: Fleet, plan: ContactPlan, router: Router) -> None:
         "to_satellite": router.to_satellite,
         "from_ground": lambda _, at_s: router.from_ground(at_s),
         "contacts of a node": lambda name, at_s: plan.of(name, at_s, at_s + 600),
-        "looks, one hour": lambda _, at_s: sky.looks(*place(rng), at_s, at_s + 3600),
+        "looks, one hour": lambda _, at_s: sky.access_windows(*place(rng), at_s, at_s + 3600),
         "view": lambda name, at_s: sky.view(name, 0, 0, at_s),
     }
     for label, call in calls.items():

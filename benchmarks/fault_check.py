@@ -157,8 +157,8 @@ async def leader_at(supervisor: Supervisor, clients: Clients, share_of_run: floa
     await clients.until(share_of_run * HOURS * 3600)
     while not all(supervisor.vitals[site, Vital.SERVING] for site in sites):
         await asyncio.sleep(0.1)
-    bookings = (e for site in sites for e in skim_file(events / f"{site}.jsonl", ("booked",)))
-    return str(max(bookings, key=lambda event: event["t"])["node"])
+    reservations = (e for site in sites for e in skim_file(events / f"{site}.jsonl", ("booked",)))
+    return str(max(reservations, key=lambda event: event["t"])["node"])
 
 
 async def attack_parts(supervisor: Supervisor, clients: Clients, log: EventLog) -> None:

@@ -52,9 +52,9 @@ def play(fleet: Fleet, contacts: ContactPlan, workload: Iterable[Submission]) ->
         answer = planner.plan(PlanRequest(job, now_s, start_s, start_s + job.deadline_s))
         outcomes.append(Outcome(job, start_s, answer, 1000 * (time.process_time() - began)))
         if isinstance(answer, Plan):
-            assert planner.ledger.fits(answer.bookings)
-            planner.ledger.book(answer.bookings)
-            heapq.heappush(live, (answer.delivery_s, answer.bookings))
+            assert planner.ledger.fits(answer.reservations)
+            planner.ledger.book(answer.reservations)
+            heapq.heappush(live, (answer.delivery_s, answer.reservations))
     return outcomes
 
 
@@ -66,10 +66,10 @@ def percentile(values: Iterable[float], share: float) -> float:
 def exposures_s(job: Job, plan: Plan) -> list[float]:
     """For each capture: until it is saved, or no step needs it."""
     saved_s: dict[str, dict[int, float]] = {}
-    for shipment in plan.shipments:
-        pieces = saved_s.setdefault(shipment.output.step, {})
-        for piece in shipment.pieces:
-            pieces[piece] = min(shipment.route[0].end_s, pieces.get(piece, math.inf))
+    for transfer in plan.transfers:
+        pieces = saved_s.setdefault(transfer.output.step, {})
+        for piece in transfer.pieces:
+            pieces[piece] = min(transfer.route[0].end_s, pieces.get(piece, math.inf))
     settled_s = {job.steps[-1].id: plan.delivery_s}
     for step in reversed(job.steps[:-1]):
         own_s = max(saved_s[step.id].values()) if step.id in saved_s else math.inf
@@ -79,7 +79,7 @@ def exposures_s(job: Job, plan: Plan) -> list[float]:
 
 def moved_mb(plan: Plan, piece_mb: float) -> float:
     sizes_mb = {task.output: task.size_mb / piece_count(task.size_mb, piece_mb) for task in plan.tasks}
-    return sum(sizes_mb[s.output] * len(s.pieces) * len(s.route) for s in plan.shipments)
+    return sum(sizes_mb[s.output] * len(s.pieces) * len(s.route) for s in plan.transfers)
 
 
 def waits(outcomes: list[Outcome]) -> str:

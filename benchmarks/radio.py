@@ -1,6 +1,6 @@
 """Every radio of a fleet in its own process, on the standing plan: `python -m benchmarks.radio [SPEED]`.
 
-In place of a core, each end sends a letter every half minute. A satellite adds a parcel, which is answered.
+In place of a core, each end sends a control bundle every half minute. A satellite adds a data bundle, which is answered.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ import numpy as np
 import uvloop
 from msgspec.structs import replace
 
-from overfly.model.bundles import Bundle, CustodySignal, Letter, Parcel, Waybill
+from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet_file import load_fleet
 from overfly.model.plan import Hop
@@ -30,7 +30,7 @@ from overfly.runtime.radio.radio import Radio
 from overfly.runtime.security.identity import Identity
 from overfly.runtime.security.rejections import Rejections
 from overfly.runtime.security.trust import issue_credentials
-from tests.dtn.samples import parcel
+from tests.dtn.samples import data_bundle
 
 FLEET = load_fleet(Path("examples/kestrel.toml"))
 MISSION_S = 3600
@@ -47,7 +47,7 @@ class Chatter:
         self.up: set[Contact] = set()
         self.counts: Counter[str] = Counter()
         self.up_after_s: list[float] = []
-        self.letter_s: list[float] = []
+        self.control_bundle_s: list[float] = []
 
     def link_up(self, contact: Contact) -> None:
         self.up.add(contact)
@@ -58,24 +58,28 @@ class Chatter:
     def chat(self, contact: Contact) -> None:
         now_s, peer = self.clock.now(), contact.peer
         if contact in self.up and now_s < contact.end_s - 20:
-            self.radio.transmit(peer, Letter(self.name, peer, now_s, bytes(300)))
+            self.radio.transmit(peer, ControlBundle(self.name, peer, now_s, bytes(300)))
             if not FLEET.is_station(self.name):
-                waybill = Waybill(
+                source_route = SourceRoute(
                     self.name, peer, (Hop(peer, contact.start_s, now_s, now_s + 9),), 0.0, now_s
                 )
-                self.radio.transmit(peer, replace(parcel(int(now_s), size_mb=10.0), waybill=waybill))
+                self.radio.transmit(
+                    peer, replace(data_bundle(int(now_s), size_mb=10.0), source_route=source_route)
+                )
             self.clock.at(now_s + 30, lambda: self.chat(contact))
 
-    def link_down(self, contact: Contact, unsent: Sequence[Letter | Parcel], *, broken: bool) -> None:
+    def link_down(
+        self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
+    ) -> None:
         self.up.discard(contact)
         self.counts.update({"contact ends": 1, "broken": broken, "unsent": len(unsent)})
 
     def receive(self, peer: str, bundle: Bundle) -> None:
         self.counts["bundles"] += 1
-        if isinstance(bundle, Parcel):
+        if isinstance(bundle, DataBundle):
             self.radio.transmit(peer, CustodySignal((bundle.sequence,)))
-        elif isinstance(bundle, Letter):
-            self.letter_s.append(self.clock.now() - bundle.expires_s)
+        elif isinstance(bundle, ControlBundle):
+            self.control_bundle_s.append(self.clock.now() - bundle.expires_s)
 
 
 def main(speed: float, folder: Path, held: ExitStack) -> None:
@@ -95,7 +99,7 @@ def main(speed: float, folder: Path, held: ExitStack) -> None:
         cpu_s = time.process_time()
         core.clock.at(MISSION_S, over.set)
         await over.wait()
-        results.put((core.counts.copy(), core.up_after_s, core.letter_s, time.process_time() - cpu_s))
+        results.put((core.counts.copy(), core.up_after_s, core.control_bundle_s, time.process_time() - cpu_s))
         await asyncio.sleep(2)
 
     gc.freeze()
@@ -104,9 +108,9 @@ def main(speed: float, folder: Path, held: ExitStack) -> None:
     for _ in FLEET.names:
         ready.acquire()
     clock.run()
-    counts, up_after_s, letter_s, cpu_s = zip(*(results.get() for _ in FLEET.names), strict=True)
+    counts, up_after_s, control_bundle_s, cpu_s = zip(*(results.get() for _ in FLEET.names), strict=True)
     print(dict(sum(counts, Counter())), f"on {sum(cpu_s) * speed / MISSION_S:.1f} cores")
-    for label, delays_s in (("up after", up_after_s), ("a letter takes", letter_s)):
+    for label, delays_s in (("up after", up_after_s), ("a control bundle takes", control_bundle_s)):
         print(label, np.percentile(np.concatenate(delays_s), [50, 99, 100]).round(2), "s at p50, p99, most")
 
 

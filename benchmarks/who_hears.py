@@ -10,11 +10,11 @@ from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 from overfly.dtn.agent import Agent
-from overfly.ground.control.case import Case
-from overfly.ground.network.notes import Landed, Note
+from overfly.ground.jobs.controller import Case
+from overfly.ground.network.messages import Message, StationReport
 from overfly.ground.site import SiteCore
 from overfly.model.bundles import Bundle
-from overfly.model.messages import Bulletin, Report
+from overfly.model.messages import Report, Telemetry
 from overfly.simulation.run import simulate
 from overfly.traffic.scenario import Scenario
 
@@ -29,7 +29,7 @@ def main() -> None:
     at_leader: Counter[str] = Counter()
     leaders: Counter[str] = Counter()
     said: dict[tuple[str, str], object] = {}
-    receive, heed, reported = Agent.receive, SiteCore.heed, Case.reported
+    receive, handle, reported = Agent.receive, SiteCore.handle, Case.reported
 
     def count_news(kind: str, node: str, job: str, state: object) -> None:
         at_leader[f"{kind} that says nothing new"] += said.get((node, job)) == state
@@ -39,18 +39,18 @@ def main() -> None:
         crossings[type(bundle).__name__][agent.host.name] += 1
         receive(agent, peer, bundle)
 
-    def count_note(site: SiteCore, note: Note) -> None:
+    def count_note(site: SiteCore, note: Message) -> None:
         if site.leads:
             leaders[site.host.name] += 1
             at_leader[type(note).__name__] += 1
-            if isinstance(note, Landed):
+            if isinstance(note, StationReport):
                 count_news("Landed", note.station, note.job, note.arrivals)
-        heed(site, note)
+        handle(site, note)
 
-    def count_report(case: Case, bulletin: Bulletin, report: Report) -> None:
+    def count_report(case: Case, telemetry: Telemetry, report: Report) -> None:
         at_leader["Report"] += 1
-        count_news("Report", bulletin.node, report.job, report)
-        reported(case, bulletin, report)
+        count_news("Report", telemetry.node, report.job, report)
+        reported(case, telemetry, report)
 
     with (
         TemporaryDirectory() as out,

@@ -21,7 +21,7 @@ class PlannedPlacer:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._planner = fleet, Planner(fleet, contacts)
         self._booked: list[tuple[float, bytes]] = []
-        """A heap of the bookings in the ledger, by when their job is delivered."""
+        """A heap of the reservations in the ledger, by when their job is delivered."""
 
     def place(self, request: Request) -> Placement | None:
         """None if Overfly would refuse the job. Requests must come in the order of their submission."""
@@ -32,8 +32,8 @@ class PlannedPlacer:
         plan = self._planner.plan(PlanRequest(job, request.at_s, request.start_s, due_s))
         if isinstance(plan, Refusal):
             return None
-        ledger.book(plan.bookings)
-        heapq.heappush(self._booked, (plan.delivery_s, plan.bookings))
+        ledger.book(plan.reservations)
+        heapq.heappush(self._booked, (plan.delivery_s, plan.reservations))
         node = {task.output.step: self._fleet.index[task.node] for task in plan.tasks}
         captured_s = {task.output.step: task.end_s for task in plan.tasks if task.target}
         return Placement(node | {job.steps[-1].id: len(self._fleet.satellites)}, captured_s)

@@ -62,10 +62,10 @@ class Tasking:
         """For one capture after another, up to the deadline. Each sees the cameras as they are by then."""
         settings, job = self._fleet.settings, request.job
         captures = [step for step in job.steps if step.op == CAPTURE]
-        ordered_s = self._router.from_ground(request.at_s).arrival_s + settings.order_guard_s
-        found = self._sky.looks_at(captures, request.start_s, request.start_s + job.deadline_s)
+        ordered_s = self._router.from_ground(request.at_s).arrival_s + settings.command_guard_s
+        found = self._sky.access_windows_of(captures, request.start_s, request.start_s + job.deadline_s)
         for capture, looks in zip(captures, found, strict=True):
-            until_s = looks.end_s - settings.look_guard_s
+            until_s = looks.end_s - settings.access_guard_s
             from_s = np.clip(ordered_s[looks.satellite], looks.start_s, looks.end_s)
             start_s = first_free(self._cameras, looks.satellite, from_s, self.capture_s, until_s)
             free = start_s < math.inf

@@ -2,7 +2,7 @@
 
 from datetime import UTC, datetime
 
-from overfly.model.bundles import Letter, Parcel, Piece, Waybill
+from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.fleet import GROUND, Crosslink, Elements, Fleet, GroundLink, Hardware, Settings, Station
 from overfly.model.plan import Hop, Output
 
@@ -21,21 +21,21 @@ FLEET = Fleet(
 )
 
 
-def parcel(
+def data_bundle(
     sequence: int = 1,
     size_mb: float = 98,
     slot: tuple[float, float] = (0, 1000),
     data: bytes = b"pixels" * 400,
     detours: int = 0,
-) -> Parcel:
+) -> DataBundle:
     """At 80 Mbps, less the control share, the default is ten seconds on the air."""
     lineage = {"cap": 1, "mask": 1, "ortho": 2}
     piece = Piece(Output("port-17", "ortho", 2), 1, 4, size_mb * 4, lineage, 0xDEADBEEF, 32400.0)
     route = (Hop(B, 0.0, *map(float, slot)), Hop(STATION, 1200.0, 1210.5, 1215.5))
-    return Parcel(piece, Waybill(A, GROUND, route, 1300.0, 3.25, detours), data, sequence)
+    return DataBundle(piece, SourceRoute(A, GROUND, route, 1300.0, 3.25, detours), data, sequence)
 
 
-def letter(body: bytes = b"report" * 30) -> Letter:
-    return Letter(
+def control_bundle(body: bytes = b"report" * 30) -> ControlBundle:
+    return ControlBundle(
         A, GROUND, 7200.0, body, (Hop(B, 0.0, 5.0, 5.0), Hop(STATION, 1200.0, 1205.0, 1205.0)), (C,)
     )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from overfly.dtn.custody import Custody
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store, cut
-from overfly.model.bundles import Bundle, CustodySignal, Parcel, Waybill
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Detour
@@ -20,7 +20,7 @@ from tests.dtn.samples import FLEET, STATION, A, B, C
 OUTPUT = Output("port-17", "ortho", 1)
 ((PIECE, DATA),) = cut(OUTPUT, b"pixels", 1, 100, {"ortho": 1}, expires_s=9000)
 TO_A, TO_B, TO_C, DOWN = (Hop(node, opens_s=0, start_s=20, end_s=30) for node in (A, B, C, STATION))
-WAYBILL = Waybill(A, GROUND, (TO_B, TO_C, DOWN), needed_s=600, issued_s=5)
+SOURCE_ROUTE = SourceRoute(A, GROUND, (TO_B, TO_C, DOWN), needed_s=600, issued_s=5)
 
 
 class Node:
@@ -34,7 +34,7 @@ class Node:
         self.other_way: Route | None = None
         self.detours: list[Detour] = []
         self._transcript: list[str] = []
-        self._sent: dict[str, Parcel] = {}
+        self._sent: dict[str, DataBundle] = {}
         self.links, self.store = Links(self, self), Store(self, on_corrupt=lambda _: None)
         self.custody = Custody(self, FLEET, self.links, self.store, self)
         self.store.load()
@@ -44,8 +44,10 @@ class Node:
 
     # What happens to it. Each gives what it did in answer.
 
-    def gets(self, waybill: Waybill = WAYBILL, data: bytes = DATA, sender: str = A) -> list[str]:
-        self.custody.receive(sender, Parcel(PIECE, waybill, data, sequence=1))
+    def gets(
+        self, source_route: SourceRoute = SOURCE_ROUTE, data: bytes = DATA, sender: str = A
+    ) -> list[str]:
+        self.custody.receive(sender, DataBundle(PIECE, source_route, data, sequence=1))
         return self.did()
 
     def is_confirmed_by(self, peer: str) -> list[str]:
@@ -84,7 +86,7 @@ class Node:
         self._transcript.append(event)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
-        if isinstance(bundle, Parcel):
+        if isinstance(bundle, DataBundle):
             self._sent[peer] = bundle
             self._transcript.append(f"sent to {peer}")
         elif bundle.accepted:
@@ -122,7 +124,7 @@ def test_a_relay_lets_go_once_it_knows_of_two_other_holders() -> None:
 def test_an_anchor_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
     b = Node()
     (held,) = b.store.add([(PIECE, DATA)])
-    b.custody.ship([(held, replace(WAYBILL, anchor=B, route=(TO_C, DOWN)))])
+    b.custody.ship([(held, replace(SOURCE_ROUTE, origin=B, route=(TO_C, DOWN)))])
     assert b.did() == ["stored", f"sent to {C}"]
     assert b.is_confirmed_by(C) == ["saved"]
     assert b.store.holds(held)
@@ -130,7 +132,7 @@ def test_an_anchor_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
 
 def test_a_piece_rests_at_the_end_of_its_route() -> None:
     b = Node()
-    assert b.gets(replace(WAYBILL, destination=B, route=(TO_B,))) == [
+    assert b.gets(replace(SOURCE_ROUTE, destination=B, route=(TO_B,))) == [
         "stored",
         f"confirmed to {A}",
         "rests here",
@@ -162,7 +164,7 @@ def test_a_piece_that_was_here_already_stays_through_a_stall_and_is_not_logged_a
 
 def test_a_relay_keeps_its_copy_if_the_next_holder_is_the_anchor() -> None:
     b = Node()
-    assert b.gets(replace(WAYBILL, route=(TO_B, TO_A, DOWN)), sender=C)[-1] == f"sent to {A}"
+    assert b.gets(replace(SOURCE_ROUTE, route=(TO_B, TO_A, DOWN)), sender=C)[-1] == f"sent to {A}"
     assert b.is_confirmed_by(A) == ["rests here"]
 
 
@@ -210,7 +212,7 @@ def test_two_relays_cannot_each_let_go_on_the_word_of_the_other() -> None:
     """C sends the piece back, and lets go on B's word, while its own word to B is still on the way."""
     b = Node()
     assert b.gets() == TAKEN_AND_PASSED_ON
-    back = replace(WAYBILL, route=(TO_B, DOWN), detours=1)
+    back = replace(SOURCE_ROUTE, route=(TO_B, DOWN), detours=1)
     assert b.gets(back, sender=C) == ["stored", f"confirmed to {C}", f"sent to {STATION}"]
     assert b.is_confirmed_by(C) == []
     assert b.is_confirmed_by(STATION) == ["released"]
@@ -219,6 +221,6 @@ def test_two_relays_cannot_each_let_go_on_the_word_of_the_other() -> None:
 def test_word_of_a_journey_that_was_replaced_counts_for_nothing_even_when_it_comes_last() -> None:
     b = Node()
     b.gets()
-    b.gets(replace(WAYBILL, route=(TO_B, DOWN), detours=1), sender=C)
+    b.gets(replace(SOURCE_ROUTE, route=(TO_B, DOWN), detours=1), sender=C)
     assert b.is_confirmed_by(STATION) == ["released"]
     assert b.is_confirmed_by(C) == []

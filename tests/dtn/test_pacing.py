@@ -5,9 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from overfly.dtn.pacing import Pacer
-from overfly.model.bundles import Bundle, CustodySignal, Parcel
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
-from tests.dtn.samples import FLEET, STATION, A, B, letter, parcel
+from tests.dtn.samples import FLEET, STATION, A, B, control_bundle, data_bundle
 
 CONTROL_BYTES_PER_S = 10_000_000
 
@@ -23,126 +23,128 @@ def drain(link: Pacer, until_s: float = 1e9) -> list[tuple[float, Bundle]]:
     return left
 
 
-def order(link: Pacer) -> list[tuple[float, int]]:
-    return [(at_s, bundle.sequence) for at_s, bundle in drain(link) if isinstance(bundle, Parcel)]
+def command(link: Pacer) -> list[tuple[float, int]]:
+    return [(at_s, bundle.sequence) for at_s, bundle in drain(link) if isinstance(bundle, DataBundle)]
 
 
-def test_a_parcel_leaves_once_it_has_had_its_airtime() -> None:
+def test_a_data_bundle_leaves_once_it_has_had_its_airtime() -> None:
     link = pacer()
-    link.offer_parcel(parcel(), 5)
+    link.offer_data_bundle(data_bundle(), 5)
     assert link.take(14.9) == []
-    assert link.take(15.001) == [parcel()]
+    assert link.take(15.001) == [data_bundle()]
     assert link.next_s() == math.inf
 
 
-def test_parcels_go_in_the_order_of_their_slots_and_early_if_the_link_is_idle() -> None:
+def test_data_bundles_go_in_the_order_of_their_slots_and_early_if_the_link_is_idle() -> None:
     link = pacer()
     for sequence, start_s in enumerate([100, 300, 200]):
-        link.offer_parcel(parcel(sequence, slot=(start_s, start_s + 10)), 0)
-    assert order(link) == [(10, 0), (20, 2), (30, 1)]
+        link.offer_data_bundle(data_bundle(sequence, slot=(start_s, start_s + 10)), 0)
+    assert command(link) == [(10, 0), (20, 2), (30, 1)]
 
 
-@pytest.mark.parametrize("unbooked", [parcel(1, detours=1), parcel(1, slot=(0, 10))], ids=["detour", "late"])
-def test_an_unbooked_parcel_starts_over_rather_than_delay_a_booked_one(unbooked: Parcel) -> None:
+@pytest.mark.parametrize(
+    "unbooked", [data_bundle(1, detours=1), data_bundle(1, slot=(0, 10))], ids=["detour", "late"]
+)
+def test_an_unbooked_data_bundle_starts_over_rather_than_delay_a_booked_one(unbooked: DataBundle) -> None:
     link = pacer()
-    link.offer_parcel(unbooked, 100)
-    link.offer_parcel(parcel(2, slot=(105, 115)), 104)
-    assert order(link) == [(114, 2), (124, 1)]
+    link.offer_data_bundle(unbooked, 100)
+    link.offer_data_bundle(data_bundle(2, slot=(105, 115)), 104)
+    assert command(link) == [(114, 2), (124, 1)]
 
 
-def test_an_unbooked_parcel_finishes_if_the_booked_one_can_wait() -> None:
+def test_an_unbooked_data_bundle_finishes_if_the_booked_one_can_wait() -> None:
     link = pacer()
-    link.offer_parcel(parcel(1, detours=1), 100)
-    link.offer_parcel(parcel(2, slot=(110, 120)), 104)
-    assert order(link) == [(110, 1), (120, 2)]
+    link.offer_data_bundle(data_bundle(1, detours=1), 100)
+    link.offer_data_bundle(data_bundle(2, slot=(110, 120)), 104)
+    assert command(link) == [(110, 1), (120, 2)]
 
 
-def test_a_parcel_that_cannot_finish_cuts_off_nothing() -> None:
+def test_a_data_bundle_that_cannot_finish_cuts_off_nothing() -> None:
     link = pacer(end_s=100)
-    link.offer_parcel(parcel(1, detours=1), 85)
-    link.offer_parcel(late := parcel(2, slot=(80, 90)), 92)
-    assert order(link) == [(95, 1)]
+    link.offer_data_bundle(data_bundle(1, detours=1), 85)
+    link.offer_data_bundle(late := data_bundle(2, slot=(80, 90)), 92)
+    assert command(link) == [(95, 1)]
     assert link.unsent() == [late]
 
 
-def test_a_parcel_that_misses_its_slot_in_a_pause_gives_way_to_one_that_can_keep_its_own() -> None:
+def test_a_data_bundle_that_misses_its_slot_in_a_pause_gives_way_to_one_that_can_keep_its_own() -> None:
     link = pacer()
     for sequence, start_s in enumerate([0, 10, 66]):
-        link.offer_parcel(parcel(sequence, slot=(start_s, start_s + 10)), 0)
+        link.offer_data_bundle(data_bundle(sequence, slot=(start_s, start_s + 10)), 0)
     link.delay(60, now_s=65)
-    assert order(link) == [(75, 2), (85, 0), (95, 1)]
+    assert command(link) == [(75, 2), (85, 0), (95, 1)]
 
 
-def test_a_pause_puts_letters_off_and_past_the_end_of_the_contact() -> None:
+def test_a_pause_puts_control_bundles_off_and_past_the_end_of_the_contact() -> None:
     link = pacer(end_s=25)
-    link.offer_control(first := letter(b"first"), 4 * CONTROL_BYTES_PER_S, 0)
-    link.offer_control(second := letter(b"second"), 4 * CONTROL_BYTES_PER_S, 0)
-    link.offer_parcel(parcel(), 0)
+    link.offer_control(first := control_bundle(b"first"), 4 * CONTROL_BYTES_PER_S, 0)
+    link.offer_control(second := control_bundle(b"second"), 4 * CONTROL_BYTES_PER_S, 0)
+    link.offer_data_bundle(data_bundle(), 0)
     link.delay(20, now_s=21)
     assert drain(link) == [(24, first)]
-    assert link.unsent() == [second, parcel()]
+    assert link.unsent() == [second, data_bundle()]
 
 
 def test_control_goes_first_and_job_data_waits_for_it() -> None:
     link = pacer()
-    link.offer_parcel(parcel(), 0)
-    link.offer_control(letter(), CONTROL_BYTES_PER_S, 0)
+    link.offer_data_bundle(data_bundle(), 0)
+    link.offer_control(control_bundle(), CONTROL_BYTES_PER_S, 0)
     link.offer_control(CustodySignal((1,)), CONTROL_BYTES_PER_S, 0)
-    assert drain(link) == [(1, letter()), (2, CustodySignal((1,))), (12, parcel())]
+    assert drain(link) == [(1, control_bundle()), (2, CustodySignal((1,))), (12, data_bundle())]
 
 
-def test_a_parcel_waits_for_the_control_that_is_on_the_air() -> None:
+def test_a_data_bundle_waits_for_the_control_that_is_on_the_air() -> None:
     link = pacer()
-    link.offer_control(letter(), 3 * CONTROL_BYTES_PER_S, 0)
-    link.offer_parcel(parcel(), 1)
-    assert order(link) == [(13, 1)]
+    link.offer_control(control_bundle(), 3 * CONTROL_BYTES_PER_S, 0)
+    link.offer_data_bundle(data_bundle(), 1)
+    assert command(link) == [(13, 1)]
 
 
-def test_a_parcel_that_control_has_pushed_out_of_the_window_makes_way_for_a_smaller_one() -> None:
+def test_a_data_bundle_that_control_has_pushed_out_of_the_window_makes_way_for_a_smaller_one() -> None:
     link = pacer(end_s=11)
-    link.offer_parcel(parcel(1), 0)
-    link.offer_parcel(parcel(2, size_mb=9.8), 0)
-    link.offer_control(letter(), 2 * CONTROL_BYTES_PER_S, 5)
-    assert order(link) == [(8, 2)]
-    assert link.unsent() == [parcel(1)]
+    link.offer_data_bundle(data_bundle(1), 0)
+    link.offer_data_bundle(data_bundle(2, size_mb=9.8), 0)
+    link.offer_control(control_bundle(), 2 * CONTROL_BYTES_PER_S, 5)
+    assert command(link) == [(8, 2)]
+    assert link.unsent() == [data_bundle(1)]
 
 
 def test_a_station_has_the_whole_uplink_for_control() -> None:
     link = Pacer(FLEET, STATION, Contact(A, 0, 100, 2))
-    link.offer_control(letter(), 250_000, 0)
+    link.offer_control(control_bundle(), 250_000, 0)
     assert link.next_s() == 1
 
 
 def test_a_burst_is_borrowed_and_not_free() -> None:
     link, left = pacer(), 0
     for _ in range(100):
-        link.offer_control(letter(), CONTROL_BYTES_PER_S // 8, 0)
+        link.offer_control(control_bundle(), CONTROL_BYTES_PER_S // 8, 0)
         left += len(link.take(0, burst_s=0.5))
     assert left == 4
 
 
 def test_nothing_leaves_after_the_window_and_signals_are_not_handed_back() -> None:
     link = pacer(end_s=100)
-    link.offer_control(letter(), 2 * CONTROL_BYTES_PER_S, 99)
+    link.offer_control(control_bundle(), 2 * CONTROL_BYTES_PER_S, 99)
     link.offer_control(CustodySignal((1,)), 10, 99)
     assert link.take(200, burst_s=5) == []
-    assert link.unsent() == [letter()]
+    assert link.unsent() == [control_bundle()]
 
 
 @given(
     st.lists(st.tuples(st.floats(0, 120), st.floats(1, 250), st.floats(0, 120), st.booleans()), max_size=20)
 )
-def test_every_parcel_leaves_once_or_is_unsent_and_none_share_airtime(
+def test_every_data_bundle_leaves_once_or_is_unsent_and_none_share_airtime(
     offers: list[tuple[float, float, float, bool]],
 ) -> None:
     link, left, offered_s = pacer(end_s=120), [], {}
     for sequence, (now_s, size_mb, slot_s, detour) in enumerate(sorted(offers)):
         left += drain(link, now_s)
-        link.offer_parcel(parcel(sequence, size_mb, (slot_s, slot_s + 20), detours=detour), now_s)
+        link.offer_data_bundle(data_bundle(sequence, size_mb, (slot_s, slot_s + 20), detours=detour), now_s)
         offered_s[sequence] = now_s
-    free_s, seen = 0.0, [bundle.sequence for bundle in link.unsent() if isinstance(bundle, Parcel)]
-    assert sorted(seen + [b.sequence for _, b in left if isinstance(b, Parcel)]) == list(offered_s)
+    free_s, seen = 0.0, [bundle.sequence for bundle in link.unsent() if isinstance(bundle, DataBundle)]
+    assert sorted(seen + [b.sequence for _, b in left if isinstance(b, DataBundle)]) == list(offered_s)
     for at_s, bundle in left + drain(link):
-        assert isinstance(bundle, Parcel)
+        assert isinstance(bundle, DataBundle)
         assert max(free_s, offered_s[bundle.sequence]) + bundle.piece.size_mb / 9.8 - 1e-5 <= at_s <= 120
         free_s = at_s

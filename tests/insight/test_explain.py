@@ -9,7 +9,7 @@ from overfly.insight.planned import account_of_plan
 from overfly.insight.recorded import account_of_record
 from overfly.insight.telling import tell
 from overfly.model.job import Job, JobRecord, Step
-from overfly.model.story import Cause, Chapter, Leg, Placed, Shipped, Story
+from overfly.model.story import Cause, Leg, Placed, PlannedTransfer, Revision, Story
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
 
@@ -101,15 +101,15 @@ def test_a_live_account_follows_the_input_that_comes_last():
     story = Story(
         JobRecord("j", "capturing", "", "routine", start_s=100, due_s=1000, expected_s=1100),
         Job("j", steps),
-        (Chapter(1, 102, 700, "admitted"), Chapter(2, 300, 1100, "plan_broken", ("s9",))),
+        (Revision(1, 102, 700, "admitted"), Revision(2, 300, 1100, "plan_broken", ("s9",))),
         (
             Placed("a", 1, "capture", "s1", 585, 600, 10, reported_end_s=600),
             Placed("b", 2, "capture", "s2", 485, 500, 10, reported_end_s=None),
             Placed("m", 2, "mosaic", "s1", 840, 900, 18, reported_end_s=None),
         ),
         (
-            Shipped("b", 2, (0,), 10, "s2", (Leg("s3", 510, 520), Leg("s1", 790, 800))),
-            Shipped("m", 2, (0,), 18, "s1", (Leg("troll", 1090, 1100),)),
+            PlannedTransfer("b", 2, (0,), 10, "s2", (Leg("s3", 510, 520), Leg("s1", 790, 800))),
+            PlannedTransfer("m", 2, (0,), 18, "s1", (Leg("troll", 1090, 1100),)),
         ),
     )
     account = account_of_plan(story)
@@ -135,8 +135,8 @@ def test_every_cause_of_a_new_plan_has_words(cause):
     story = Story(
         JobRecord("j", "cancelled", "", "routine", start_s=100, due_s=1000, expected_s=700, ended_s=400),
         Job("j", (Step("a", "capture"), Step("o", "downlink", ("a",)))),
-        (Chapter(1, 102, 600, "admitted"), Chapter(2, 300, 700, cause, ("s9",))),
+        (Revision(1, 102, 600, "admitted"), Revision(2, 300, 700, cause, ("s9",))),
         tasks=(),
-        shipments=(),
+        transfers=(),
     )
     assert "(s9), so it was planned again" in tell(account_of_plan(story))

@@ -76,7 +76,7 @@ def test_orders_leave_from_the_best_station():
         assert reach.arrival_s[node] == arrival_s
         assert hurried.arrival_s[node] == (arrival_s if arrival_s <= 7020 else math.inf)
         order = router.to_satellite(name, 7000, avoid)
-        assert order == reach.order_route(name)
+        assert order == reach.command_route(name)
         assert (order is None) == (name in avoid)
         if order:
             assert_can_be_flown(order.station, order.route, 7000, 0, avoid)

@@ -2,14 +2,14 @@
 
 import numpy as np
 from msgspec.structs import replace
+from overfly.planning.situation import usable_storage_mb
+from overfly.planning.timeline import BIN_S, FULL
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
-from overfly.planning.situation import usable_storage_mb
-from overfly.planning.timeline import BIN_S, FULL
 from tests.fleets import small, small_contacts
 from tests.planning.validator import Validator
 
@@ -57,11 +57,11 @@ class Desk:
         answer = self.planner.plan(request)
         assert all(map(np.array_equal, before, self.ledger.books[:2])), "planning changed the ledger"
         if isinstance(answer, Plan):
-            old = request.progress.plan.bookings if request.progress else b""
+            old = request.progress.plan.reservations if request.progress else b""
             self.validator.add(request, answer)
-            assert self.ledger.fits(answer.bookings, replacing=old)
+            assert self.ledger.fits(answer.reservations, replacing=old)
             self.ledger.unbook(old)
-            self.ledger.book(answer.bookings)
+            self.ledger.book(answer.reservations)
         return answer
 
     def submit(self, job: Job, now_s: float = 0, avoid: frozenset[str] = frozenset()) -> Plan | Refusal:
@@ -89,7 +89,7 @@ class Desk:
 
     def after_loss(self, plan: Plan, lost: set[str], at_s: float) -> Progress:
         """What stands of a plan if these nodes are erased at this time."""
-        copies, sound, waiting, shipments = list(plan.copies), set(), set(), []
+        copies, sound, waiting, transfers = list(plan.copies), set(), set(), []
         pieces = {task.output: tuple(self.validator.pieces(task)) for task in plan.tasks}
 
         def has(node: str, output: object, wanted: tuple[int, ...], time_s: float) -> bool:
@@ -104,11 +104,11 @@ class Desk:
             elif task.node not in lost:
                 waiting.add(task.output.step)
             for s in sorted(
-                (s for s in plan.shipments if s.output == task.output), key=lambda s: s.arrival_s
+                (s for s in plan.transfers if s.output == task.output), key=lambda s: s.arrival_s
             ):
                 clear = s.arrival_s < at_s or not lost.intersection(hop.to for hop in s.route)
                 if clear and has(s.source, s.output, s.pieces, s.route[0].end_s):
-                    shipments.append(s)
+                    transfers.append(s)
                     copies.append(Copy(s.output, s.pieces, self.validator.place(s.destination), s.arrival_s))
         lasting = tuple(copy for copy in copies if copy.node not in lost)
-        return Progress(plan, frozenset(sound), frozenset(waiting), tuple(shipments), lasting)
+        return Progress(plan, frozenset(sound), frozenset(waiting), tuple(transfers), lasting)

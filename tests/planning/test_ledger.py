@@ -1,16 +1,16 @@
 import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
-
 from overfly.planning.ledger import Ledger, encode
 from overfly.planning.timeline import BIN_S, BINS, FULL, NEVER, SUNK, first_gap
+
 from tests.fleets import small
 
 RING_S = BINS * BIN_S
 
 
-def rows(*bookings: tuple[int, int, int, int, int]) -> bytes:
-    return encode(np.array(bookings, np.int32).reshape(-1, 5))
+def rows(*reservations: tuple[int, int, int, int, int]) -> bytes:
+    return encode(np.array(reservations, np.int32).reshape(-1, 5))
 
 
 @settings(deadline=None)

@@ -1,12 +1,12 @@
-"""The fullest resources, against bookings that are known."""
+"""The fullest resources, against reservations that are known."""
 
 import numpy as np
 import pytest
-
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.ledger import Ledger, encode
 from overfly.planning.load import load_of
 from overfly.planning.timeline import BIN_S, BINS, FULL
+
+from overfly.orbits.contacts import ContactPlan
 from tests.fleets import small
 
 
@@ -18,17 +18,17 @@ def test_it_finds_what_was_booked(now_s: int) -> None:
 
     table = contacts.near(now_s).table
     guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
-    bookings, shares = [(7, now_s + 640, now_s + 700, FULL // 4, 0)], {}
+    reservations, shares = [(7, now_s + 640, now_s + 700, FULL // 4, 0)], {}
     for row in np.flatnonzero((table.start_s > now_s + 300) & (table.start_s < now_s + 1500))[::9]:
         sender, start_s = np.searchsorted(table.first, row, "right") - 1, int(table.start_s[row])
         if sender < satellites:
-            booked_s = 11 + len(bookings)
-            bookings.append(
+            booked_s = 11 + len(reservations)
+            reservations.append(
                 (sender * ledger.lanes_each + table.lane[row], start_s + 5, start_s + 5 + booked_s, 0, 0)
             )
             name = fleet.names[sender], fleet.names[table.peer[row]], start_s
             shares[name] = round(booked_s / (table.end_s[row] - start_s - guards_s), 3)
-    ledger.book(encode(np.array(bookings, np.int32)))
+    ledger.book(encode(np.array(reservations, np.int32)))
 
     load = load_of(fleet, contacts, ledger, now_s)
     assert [(store.satellite, store.share) for store in load.stores] == [(fleet.names[7], 0.25)]

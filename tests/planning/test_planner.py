@@ -4,12 +4,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
+from overfly.planning.timeline import BIN_S, BINS
 
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning import planner, refusals
-from overfly.planning.timeline import BIN_S, BINS
 from tests.fleets import small, small_contacts
 from tests.planning.desk import HOUR_S, Desk, small_with, tiled
 
@@ -26,7 +26,7 @@ def test_hundreds_of_jobs_on_one_spot_oversubscribe_nothing() -> None:
     admitted = [answer for answer in answers if isinstance(answer, Plan)]
     assert 40 < len(admitted) < 300
     for plan in admitted:
-        desk.ledger.unbook(plan.bookings)
+        desk.ledger.unbook(plan.reservations)
     assert not desk.ledger.books.busy.any() and not desk.ledger.books.level.any()
 
 
@@ -93,10 +93,10 @@ def test_any_dag_is_planned_and_survives_the_loss_of_any_node(job: Job, data: st
 
 @settings(deadline=None, max_examples=60)
 @given(job=dags())
-def test_bookings_cover_all_that_a_satellite_may_hold(job: Job) -> None:
+def test_reservations_cover_all_that_a_satellite_may_hold(job: Job) -> None:
     desk = Desk()
     plan = desk.admit(job)
-    for node in {task.node for task in plan.tasks}.union(hop.to for s in plan.shipments for hop in s.route):
+    for node in {task.node for task in plan.tasks}.union(hop.to for s in plan.transfers for hop in s.route):
         if not small().is_station(node):
             for time_s in range(0, int(plan.delivery_s), BIN_S // 2):
                 assert desk.validator.held_mb(node, time_s) <= desk.booked_mb(node, time_s) + 1e-6
@@ -116,7 +116,7 @@ def test_every_tile_gets_a_second_holder_unless_the_product_follows_soon() -> No
     desk = Desk()
     for i in range(10):
         plan = desk.admit(tiled(f"j{i}", 8, lon=35 * i - 170))
-        saved_s = max(s.route[0].end_s for s in plan.shipments if s.output.step == "change")
+        saved_s = max(s.route[0].end_s for s in plan.transfers if s.output.step == "change")
         early = {t.output for t in plan.tasks if t.op == "orthorectify" and t.end_s < saved_s - 1800}
         assert early <= set(plan.protected)
 
@@ -151,8 +151,8 @@ def test_plans_hold_across_the_end_of_the_ring_and_a_rebuilt_ledger_agrees() -> 
     desk.validator.check_shares()
     rebuilt = Desk()
     for plan in reversed(plans):
-        assert rebuilt.ledger.fits(plan.bookings)
-        rebuilt.ledger.book(plan.bookings)
+        assert rebuilt.ledger.fits(plan.reservations)
+        rebuilt.ledger.book(plan.reservations)
     assert rebuilt.admit(tiled("next", 3), now_s + 2000) == desk.admit(tiled("next", 3), now_s + 2000)
 
 
@@ -168,14 +168,14 @@ def test_a_lone_satellite_does_everything_itself() -> None:
     fleet = replace(small(), satellites=small().satellites[:1])
     desk = Desk(fleet, ContactPlan(fleet))
     plan = desk.admit(tiled("alone", 5, hours=24))
-    assert {shipment.output.step for shipment in plan.shipments} == {"change"}
+    assert {transfer.output.step for transfer in plan.transfers} == {"change"}
 
 
 def test_orders_leave_later_when_the_uplink_is_full() -> None:
     fleet = replace(small(), ground_link=replace(small().ground_link, up_mbps=0.001))
     desk = Desk(fleet, small_contacts())
     plans = [desk.admit(tiled(f"j{i}", 1, size_mb=100)) for i in range(10)]
-    assert len({order.route[0].start_s for plan in plans for order in plan.orders.values()}) > 1
+    assert len({command.route[0].start_s for plan in plans for command in plan.command_routes.values()}) > 1
 
 
 def test_orders_queue_within_a_pass_that_is_far_off() -> None:
@@ -185,7 +185,7 @@ def test_orders_queue_within_a_pass_that_is_far_off() -> None:
     )
     desk = Desk(fleet, ContactPlan(fleet))
     plans = [desk.admit(tiled(f"j{i}", 1, size_mb=100, hours=30)) for i in range(6)]
-    assert min(order.route[0].start_s for plan in plans for order in plan.orders.values()) > 1024
+    assert min(command.route[0].start_s for plan in plans for command in plan.command_routes.values()) > 1024
 
 
 def test_the_breakdown_accounts_for_the_whole_wait() -> None:

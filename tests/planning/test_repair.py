@@ -3,9 +3,9 @@ from collections import Counter
 
 import pytest
 from msgspec.structs import replace
+from overfly.planning.timeline import BIN_S
 
 from overfly.model.plan import Plan, PlanRequest, Refusal, Task
-from overfly.planning.timeline import BIN_S
 from tests.fleets import small
 from tests.planning.desk import HOUR_S, Desk, small_with, tiled
 
@@ -25,7 +25,7 @@ def test_a_plan_that_is_not_broken_stays_as_it_is() -> None:
     plan = desk.admit(JOB)
     mended = desk.mend(JOB, plan, set(), 60)
     assert (mended.revision, mended.tasks, mended.delivery_s) == (2, plan.tasks, plan.delivery_s)
-    assert Counter(mended.shipments[: len(plan.shipments)]) == Counter(plan.shipments)
+    assert Counter(mended.transfers[: len(plan.transfers)]) == Counter(plan.transfers)
 
 
 def test_what_a_repair_keeps_is_still_closed_to_other_jobs() -> None:
@@ -51,22 +51,22 @@ def test_repairs_book_room_for_each_copy_once() -> None:
 def test_a_repair_keeps_the_room_that_its_relays_need() -> None:
     desk = Desk()
     plan = desk.mend(JOB, desk.admit(JOB), set(), 1)
-    relayed = [hop for shipment in plan.shipments for hop in shipment.route[:-1]]
+    relayed = [hop for transfer in plan.transfers for hop in transfer.route[:-1]]
     assert relayed
     for hop in relayed:
         assert desk.ledger.books.level[small().index[hop.to], int(hop.end_s) // BIN_S] > 0
 
 
-def test_a_lost_shipment_is_sent_again_and_no_step_runs_twice() -> None:
+def test_a_lost_transfer_is_sent_again_and_no_step_runs_twice() -> None:
     desk = Desk()
     plan = desk.admit(JOB)
-    broken = next(s for s in plan.shipments if s.destination == tasks(plan)["change"].node)
-    without = replace(plan, shipments=tuple(s for s in plan.shipments if s != broken))
+    broken = next(s for s in plan.transfers if s.destination == tasks(plan)["change"].node)
+    without = replace(plan, transfers=tuple(s for s in plan.transfers if s != broken))
     progress = replace(desk.after_loss(without, set(), 0), plan=plan)
     mended = desk.ask(PlanRequest(JOB, 1, 0, 9 * HOUR_S, progress=progress))
     assert isinstance(mended, Plan) and not run_again(mended)
     assert tasks(mended)["change"].issued_s == 0
-    fresh = [s for s in mended.shipments if s.issued_s and s.destination == broken.destination]
+    fresh = [s for s in mended.transfers if s.issued_s and s.destination == broken.destination]
     assert [(s.output, s.pieces) for s in fresh] == [(broken.output, broken.pieces)]
 
 
@@ -77,7 +77,7 @@ def test_a_lost_joiner_is_replaced_from_the_saved_tiles() -> None:
     mended = desk.mend(JOB, plan, {change.node}, change.start_s + 1)
     assert run_again(mended) >= {"south", "north", "change"}
     assert run_again(mended).isdisjoint(output.step for output in plan.protected)
-    assert change.node not in mended.orders
+    assert change.node not in mended.command_routes
 
 
 def test_a_second_capture_runs_both_arms_of_the_diamond_again() -> None:
@@ -91,7 +91,7 @@ def test_a_second_capture_runs_both_arms_of_the_diamond_again() -> None:
         whole,
         sound=whole.sound - {"north", "change"},
         waiting=frozenset({"north", "change"}),
-        shipments=tuple(s for s in whole.shipments if s.output.step not in gone),
+        transfers=tuple(s for s in whole.transfers if s.output.step not in gone),
         copies=tuple(c for c in whole.copies if c.output.step not in gone),
     )
     mended = desk.ask(PlanRequest(JOB, now_s, 0, 12 * HOUR_S, progress=progress))
@@ -102,16 +102,16 @@ def test_a_repair_may_only_make_a_second_copy_again() -> None:
     desk, job = Desk(), tiled("job", 12)
     plan = desk.admit(job)
     joiner = tasks(plan)["change"].node
-    backup = min((s for s in plan.shipments if s.source == joiner), key=lambda s: s.arrival_s)
+    backup = min((s for s in plan.transfers if s.source == joiner), key=lambda s: s.arrival_s)
     whole = desk.after_loss(plan, set(), 0)
     progress = replace(
         whole,
-        shipments=tuple(s for s in whole.shipments if s.output != backup.output),
+        transfers=tuple(s for s in whole.transfers if s.output != backup.output),
         copies=tuple(c for c in whole.copies if c.output != backup.output or c.node == joiner),
     )
     mended = desk.ask(PlanRequest(job, backup.arrival_s, 0, 9 * HOUR_S, progress=progress))
     assert isinstance(mended, Plan) and mended.tasks == plan.tasks
-    assert backup.output in mended.protected and joiner in mended.orders
+    assert backup.output in mended.protected and joiner in mended.command_routes
 
 
 def test_a_repair_is_refused_when_no_station_is_left() -> None:
@@ -140,5 +140,5 @@ def test_repairs_upon_repairs_take_nothing_that_others_have_booked(
 def test_a_repair_of_a_plan_that_has_been_unbooked_is_refused() -> None:
     desk = Desk()
     plan = desk.admit(JOB)
-    desk.ledger.unbook(plan.bookings)
+    desk.ledger.unbook(plan.reservations)
     assert isinstance(desk.repair(JOB, plan, set(), 100), Refusal)

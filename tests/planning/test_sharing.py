@@ -5,14 +5,14 @@ import random
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from overfly.planning.prices import Market, cost_s
+from overfly.planning.survey import Gathering, choose
+from overfly.planning.timeline import NEVER
 
 from overfly.model.job import CAPTURE, Job
 from overfly.model.plan import Plan, Refusal
 from overfly.orbits.sky import Sky
 from overfly.planning import express, situation
-from overfly.planning.prices import Market, cost_s
-from overfly.planning.survey import Gathering, choose
-from overfly.planning.timeline import NEVER
 from tests.fleets import kestrel, kestrel_contacts
 from tests.planning.desk import Desk, tiled
 
@@ -30,7 +30,7 @@ def crowded(jobs: int, tiles: int = 12, lat: float = LAT, lon: float = LON) -> D
 
 def last_look_s(desk: Desk, job: Job) -> float:
     plan = desk.admit(job, NOW_S)
-    desk.ledger.unbook(plan.bookings)
+    desk.ledger.unbook(plan.reservations)
     return max(task.end_s for task in plan.tasks if task.op == CAPTURE) - NOW_S
 
 
@@ -39,7 +39,7 @@ def test_a_processor_is_dear_after_a_busy_place_and_free_elsewhere() -> None:
     prices = Market(sky, desk.ledger).prices(NOW_S)
 
     def mean_price(lat: float, lon: float) -> float:
-        looks = sky.looks(lat, lon, NOW_S + 1800, NOW_S + 3600)
+        looks = sky.access_windows(lat, lon, NOW_S + 1800, NOW_S + 3600)
         ends = zip(looks.satellite.tolist(), looks.end_s.astype(int).tolist(), strict=True)
         return float(np.mean([cost_s(prices, satellite, end_s, end_s + 1) for satellite, end_s in ends]))
 
@@ -55,7 +55,7 @@ def test_quick_jobs_keep_off_dear_processors(monkeypatch: pytest.MonkeyPatch) ->
     ]
 
     def taken_s(plan: Plan) -> float:
-        desk.ledger.unbook(plan.bookings)
+        desk.ledger.unbook(plan.reservations)
         steps = (task for task in plan.tasks if task.op != CAPTURE)
         return sum(cost_s(prices, kestrel().index[t.node], int(t.start_s), int(t.end_s)) for t in steps)
 

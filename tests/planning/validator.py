@@ -1,4 +1,4 @@
-"""Checks plans against the world's rules, from their tasks and shipments alone. It never reads bookings."""
+"""Checks plans against the world's rules, from their tasks and transfers alone. It never reads reservations."""
 
 import math
 from collections import defaultdict
@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.model.plan import Output, Plan, PlanRequest, Route, Shipment, Task, piece_count
+from overfly.model.plan import Output, Plan, PlanRequest, Route, Task, Transfer, piece_count
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.sky import Sky
 
@@ -27,22 +27,22 @@ class Validator:
     def add(self, request: PlanRequest, plan: Plan) -> None:
         job, progress = request.job, request.progress
         old_tasks = set(progress.plan.tasks) if progress else set()
-        old_shipments = set(progress.plan.shipments) if progress else set()
+        old_transfers = set(progress.plan.transfers) if progress else set()
         assert [task.output.step for task in plan.tasks] == [step.id for step in job.steps[:-1]]
         chosen = {task.output.step: task for task in plan.tasks}
         for task in plan.tasks:
             assert task.inputs == tuple(chosen[name].output for name in job.step[task.output.step].inputs)
         sound = {t for t in old_tasks if progress and t.output.step in progress.sound}
         tasks = self._live(request, plan, old_tasks - sound)
-        shipments = [s for s in plan.shipments if s.output == chosen[s.output.step].output]
-        resting = self.resting(plan, tasks, shipments)
+        transfers = [s for s in plan.transfers if s.output == chosen[s.output.step].output]
+        resting = self.resting(plan, tasks, transfers)
         for task in set(tasks) - sound:
             self._check_task(request, task, resting)
         for task in set(tasks) - old_tasks:
             self._check_ordered(request, plan, task.node, task.start_s)
-        for shipment in set(shipments) - old_shipments:
-            self._check_shipment(request, chosen[shipment.output.step], shipment, resting)
-            self._check_ordered(request, plan, shipment.source, shipment.route[0].start_s)
+        for transfer in set(transfers) - old_transfers:
+            self._check_transfer(request, chosen[transfer.output.step], transfer, resting)
+            self._check_ordered(request, plan, transfer.source, transfer.route[0].start_s)
         product = chosen[job.product]
         down_s = max(resting[product.output, i][GROUND] for i in self.pieces(product))
         assert math.isclose(plan.delivery_s, down_s, abs_tol=1)
@@ -50,8 +50,8 @@ class Validator:
         for output in plan.protected:
             assert all(len(resting[output, i]) > 1 for i in self.pieces(chosen[output.step]))
         self._slots[job.key] = [((t.node, t.target is None), t.start_s, t.end_s) for t in tasks]
-        for shipment in plan.shipments:
-            for sender, hop in zip(_senders(shipment.source, shipment.route), shipment.route, strict=True):
+        for transfer in plan.transfers:
+            for sender, hop in zip(_senders(transfer.source, transfer.route), transfer.route, strict=True):
                 self._slots[job.key].append(((sender, hop.to, hop.opens_s), hop.start_s, hop.end_s))
         if not progress:
             self._holds[job.key] = self._worst_holds(request, plan)
@@ -81,10 +81,10 @@ class Validator:
     def place(self, node: str) -> str:
         return GROUND if self.fleet.is_station(node) else node
 
-    def resting(self, plan: Plan, tasks: list[Task], shipments: list[Shipment]) -> Resting:
+    def resting(self, plan: Plan, tasks: list[Task], transfers: list[Transfer]) -> Resting:
         resting: Resting = defaultdict(dict)
         arrivals = [(t.output, self.pieces(t), t.node, t.end_s) for t in tasks]
-        arrivals += [(s.output, s.pieces, self.place(s.destination), s.arrival_s) for s in shipments]
+        arrivals += [(s.output, s.pieces, self.place(s.destination), s.arrival_s) for s in transfers]
         arrivals += [(c.output, c.pieces, c.node, c.ready_s) for c in plan.copies]
         for output, pieces, node, time_s in arrivals:
             for holders in (resting[output, piece] for piece in pieces):
@@ -112,7 +112,7 @@ class Validator:
         assert task.node not in request.avoid and not self.fleet.is_station(task.node)
         if task.target:
             assert task.start_s >= request.start_s
-            assert task.end_s + self.settings.look_guard_s <= task.target.until_s + EPSILON
+            assert task.end_s + self.settings.access_guard_s <= task.target.until_s + EPSILON
             for time_s in (task.start_s, task.end_s, task.target.until_s):
                 view = self.sky.view(task.node, step.lat, step.lon, time_s)
                 assert view.off_nadir_deg <= self.fleet.satellite.max_off_nadir_deg
@@ -120,14 +120,14 @@ class Validator:
             for piece in range(piece_count(sizes_mb[source.step], self.settings.piece_mb)):
                 assert resting[source, piece][task.node] <= task.start_s
 
-    def _check_shipment(self, request: PlanRequest, made: Task, shipment: Shipment, resting: Resting) -> None:
-        size_mb = made.size_mb * len(shipment.pieces) / len(self.pieces(made))
-        ready_s = max(resting[shipment.output, piece][shipment.source] for piece in shipment.pieces)
-        nodes = [shipment.source, *(hop.to for hop in shipment.route)]
+    def _check_transfer(self, request: PlanRequest, made: Task, transfer: Transfer, resting: Resting) -> None:
+        size_mb = made.size_mb * len(transfer.pieces) / len(self.pieces(made))
+        ready_s = max(resting[transfer.output, piece][transfer.source] for piece in transfer.pieces)
+        nodes = [transfer.source, *(hop.to for hop in transfer.route)]
         assert len(set(nodes)) == len(nodes) and not request.avoid.intersection(nodes)
         assert not any(self.fleet.is_station(node) for node in nodes[:-1])
-        assert shipment.needed_s >= shipment.arrival_s
-        for sender, hop in zip(nodes, shipment.route, strict=False):
+        assert transfer.needed_s >= transfer.arrival_s
+        for sender, hop in zip(nodes, transfer.route, strict=False):
             contacts = self.contacts.of(sender, hop.start_s, hop.end_s)
             (contact,) = (c for c in contacts if (c.peer, c.start_s) == (hop.to, hop.opens_s))
             assert hop.start_s >= contact.start_s + self.settings.open_guard_s
@@ -138,25 +138,25 @@ class Validator:
             ready_s = hop.end_s
 
     def _check_ordered(self, request: PlanRequest, plan: Plan, node: str, start_s: float) -> None:
-        order = plan.orders[node]
-        assert order.route[0].start_s >= request.now_s and order.route[-1].to == node
-        assert order.route[-1].end_s + self.settings.order_guard_s <= start_s
-        assert not request.avoid.intersection(_senders(order.station, order.route))
+        command = plan.command_routes[node]
+        assert command.route[0].start_s >= request.now_s and command.route[-1].to == node
+        assert command.route[-1].end_s + self.settings.command_guard_s <= start_s
+        assert not request.avoid.intersection(_senders(command.station, command.route))
 
     def _worst_holds(self, request: PlanRequest, plan: Plan) -> list[tuple[str, float, float, float]]:
         """Each byte comes as early as it can, and stays until its holder must know that it may go."""
         end_s, holds = plan.delivery_s + 1200, []
         tasks = {task.output: task for task in plan.tasks}
         saved_s: dict[str, dict[int, float]] = defaultdict(dict)
-        for shipment in plan.shipments:
-            made = tasks[shipment.output]
-            size_mb, since_s = made.size_mb * len(shipment.pieces) / len(self.pieces(made)), made.end_s
-            for hop, onward in pairwise((*shipment.route, None)):
+        for transfer in plan.transfers:
+            made = tasks[transfer.output]
+            size_mb, since_s = made.size_mb * len(transfer.pieces) / len(self.pieces(made)), made.end_s
+            for hop, onward in pairwise((*transfer.route, None)):
                 since_s = max(since_s, hop.opens_s)
                 if not self.fleet.is_station(hop.to):
                     holds.append((hop.to, since_s, onward.end_s if onward else end_s, size_mb))
             known = saved_s[made.output.step]
-            known.update({p: min(shipment.route[0].end_s, known.get(p, end_s)) for p in shipment.pieces})
+            known.update({p: min(transfer.route[0].end_s, known.get(p, end_s)) for p in transfer.pieces})
         settled_s = {request.job.steps[-1].id: end_s}
         for task in reversed(plan.tasks):
             step = task.output.step

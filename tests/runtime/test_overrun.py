@@ -45,7 +45,7 @@ def test_guards_grow_with_the_speed_as_far_as_the_contact_plan_has_room(
     fleet = replace(FLEET, crosslink=replace(FLEET.crosslink, max_window_s=window_s))
     guarded = guarded_for(fleet, speed)
     assert guarded.settings.close_guard_s == factor * fleet.settings.close_guard_s
-    assert guarded.settings.look_guard_s == factor * fleet.settings.look_guard_s
+    assert guarded.settings.access_guard_s == factor * fleet.settings.access_guard_s
     assert guarded.settings.step_guard_s + 0.5 == factor * (fleet.settings.step_guard_s + 0.5)
     assert guarded.margin_s == fleet.margin_s
 
@@ -90,9 +90,9 @@ def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
 
 
 def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock() -> None:
-    async def story(order_guard_s: float) -> tuple[bool, bool]:
+    async def story(command_guard_s: float) -> tuple[bool, bool]:
         clock, named, lags = MissionClock(100), [], []
-        settings, report = Settings(order_guard_s=order_guard_s), lambda _, keys: named.append(keys)
+        settings, report = Settings(command_guard_s=command_guard_s), lambda _, keys: named.append(keys)
         OverrunWatch(clock, settings, lambda: ["a"], report, lambda: lags.append(1), on_ground=True)
         clock.run()
         woken = sleep(clock, 1)
@@ -100,5 +100,5 @@ def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock
         await awaited(woken)
         return bool(named), bool(lags)
 
-    assert uvloop.run(story(order_guard_s=3600)) == (True, False)
-    assert uvloop.run(story(order_guard_s=4)) == (True, True)
+    assert uvloop.run(story(command_guard_s=3600)) == (True, False)
+    assert uvloop.run(story(command_guard_s=4)) == (True, True)

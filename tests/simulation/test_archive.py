@@ -20,7 +20,7 @@ ADA = Principal("ada", "analyst")
 
 
 def at_desk(stage: Stage, site: str, call: str, what: object, who: Principal = FOUNDER) -> Any:
-    answer = getattr(stage.world.machines[site].core.desk, call)(what, who)
+    answer = getattr(stage.world.machines[site].core.service, call)(what, who)
     while not answer.done:
         stage.world.timeline.run_until(stage.now_s + STEP_S)
     return answer.result()
@@ -39,8 +39,8 @@ def test_an_archived_job_answers_as_before_after_two_of_five_disks_are_lost_twic
     stage.until("delivered")
     story, product = at_desk(stage, sites[0], "story", "a"), stage.ask(sites[0], "product", "a").body
     until_archived(stage)
-    depots = stage.world.machines[sites[0]].core.roll.depots("a")
-    for pair in (depots[0:3:2], depots[1:4:2], depots[4:]):
+    product_sites = stage.world.machines[sites[0]].core.membership.product_sites("a")
+    for pair in (product_sites[0:3:2], product_sites[1:4:2], product_sites[4:]):
         stage.strike("dropout", *pair, for_s=100)
         stage.run(1800)
     for site in sites:
@@ -112,7 +112,7 @@ async def _unreachable(_: int) -> None:
 def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     until_archived(stage)
-    site = stage.world.machines["oregon"].core.roll.depots("a")[0]
+    site = stage.world.machines["oregon"].core.membership.product_sites("a")[0]
     disk = stage.world.machines[site].disk
     whole = {shelf: dict(disk._shelves[shelf]) for shelf in ("segments", PRODUCTS)}
     for shelf, blobs in whole.items():
@@ -199,5 +199,5 @@ def test_a_story_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path) -
         capture["node"],
         pytest.approx(capture["t"], abs=1),
     )
-    down = [s for s in story.shipments if stage.world.fleet.is_station(s.route[-1].to)]
+    down = [s for s in story.transfers if stage.world.fleet.is_station(s.route[-1].to)]
     assert sum(s.size_mb for s in down) == pytest.approx(story.record.delivery.size_mb)

@@ -4,13 +4,13 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-
 from overfly.ground.control import booking, repair
-from overfly.ground.control.leader import Leader
-from overfly.ground.network.notes import Admit, Arrival, Landed
+
+from overfly.ground.leader.leader import Leader
+from overfly.ground.network.messages import Admit, Arrival, StationReport
 from overfly.model.job import Delivery
 from overfly.model.job_format import parse_job
-from overfly.model.messages import Bulletin, Detour, Report, Run, Silence
+from overfly.model.messages import Detour, MissedContact, Report, Run, Telemetry
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.principal import FOUNDER
 from overfly.planning.planner import Planner
@@ -38,12 +38,12 @@ def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
 ) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("captured")
-    shipment = stage.plan("a").shipments[0]
-    source, relay, now_s = shipment.source, shipment.route[0].to, stage.now_s
-    lost = Detour(shipment.output, 0, "ground", shipment.issued_s, now_s, None, (relay, source))
+    transfer = stage.plan("a").transfers[0]
+    source, relay, now_s = transfer.source, transfer.route[0].to, stage.now_s
+    lost = Detour(transfer.output, 0, "ground", transfer.issued_s, now_s, None, (relay, source))
     report = Report("a", 1, False, (), (), (), (), (lost,), ())
     leader = leader_of(stage)
-    leader._read(Bulletin(source, 0, now_s, (report,), (Silence(relay, now_s),)))
+    leader._read(Telemetry(source, 0, now_s, (report,), (MissedContact(relay, now_s),)))
     assert requests[-1].progress is not None
     assert relay in requests[-1].avoid
 
@@ -52,9 +52,9 @@ def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
     capture = stage.plan("a").tasks[0]
-    way = stage.plan("a").orders[capture.node]
+    way = stage.plan("a").command_routes[capture.node]
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
-    leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
+    leader_of(stage)._read(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
     assert set(stage.until("replanned")["about"]) == {
         stage.leader(),
         way.station,
@@ -66,9 +66,9 @@ def test_a_capture_that_began_late_names_the_way_of_its_order(tmp_path: Path) ->
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
     capture = stage.plan("a").tasks[0]
-    way = stage.plan("a").orders[capture.node]
+    way = stage.plan("a").command_routes[capture.node]
     report = Report("a", 1, False, (), (Run(capture.output, capture.end_s + 200),), (), (), (), ())
-    leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
+    leader_of(stage)._read(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
     assert set(stage.until("replanned")["about"]) == {
         stage.leader(),
         way.station,
@@ -81,13 +81,13 @@ def test_a_missed_look_names_the_way_of_its_own_order_and_not_of_a_later_one(tmp
     stage.until("booked")
     case, plan = leader_of(stage).cases["a"], stage.plan("a")
     capture = plan.tasks[0]
-    way = plan.orders[capture.node]
+    way = plan.command_routes[capture.node]
     router = stage.world.machines[way.station].core.router
     later = router.to_satellite(capture.node, stage.now_s, avoid={way.station})
-    case.live = replace(case.live, plan=replace(plan, revision=2, orders={capture.node: later}))
+    case.live = replace(case.live, plan=replace(plan, revision=2, commands={capture.node: later}))
     case._issue()
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
-    leader_of(stage)._read(Bulletin(capture.node, 0, stage.now_s, (report,), ()))
+    leader_of(stage)._read(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
     assert later.station != way.station
     assert set(stage.until("replanned")["about"]) == {
         stage.leader(),
@@ -100,12 +100,12 @@ def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: P
     stage = Stage(tmp_path, chain(lon=20), shape="dense")
     stage.until("captured")
     plan = stage.plan("a")
-    route = {hop.to for hop in plan.shipments[0].route}
+    route = {hop.to for hop in plan.transfers[0].route}
     bystanders = plan.nodes() - route - {plan.tasks[0].node}  # They only carried the order.
-    assert plan.orders[plan.tasks[0].node].station in bystanders
+    assert plan.command_routes[plan.tasks[0].node].station in bystanders
     for bystander in sorted(bystanders):
-        leader_of(stage).office.health.accuse(bystander, Silence(bystander, stage.now_s))
-    relay = stage.world.machines[plan.shipments[0].route[0].to].core
+        leader_of(stage).office.health.suspect(bystander, MissedContact(bystander, stage.now_s))
+    relay = stage.world.machines[plan.transfers[0].route[0].to].core
     relay.custody._move = lambda _: None  # It sits on what it is given, and says nothing.
     about = stage.until("replanned")["about"]
     assert route <= set(about)
@@ -125,7 +125,7 @@ def test_nothing_new_is_planned_over_a_window_that_was_cut(tmp_path: Path) -> No
     end_s, one, other = max(crosslinks)
     stage.strike("blackout", one, for_s=1)
     stage.run(end_s - stage.now_s - 1)
-    assert not {one, other} & leader_of(stage).office.health.accused.keys()
+    assert not {one, other} & leader_of(stage).office.health.suspected.keys()
     assert {one, other} & leader_of(stage).office.avoid()
     stage.run(1800)
     assert not leader_of(stage).office.avoid()
@@ -246,7 +246,7 @@ def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Pa
     first_try_s = stage.now_s
     stage.run(900)
     hopeless = parse_job(chain("b", deadline_s=1), stage.world.fleet)
-    leader_of(stage).heed(Admit(leader, "long given up", hopeless, first_try_s, FOUNDER))
+    leader_of(stage).handle(Admit(leader, "long given up", hopeless, first_try_s, FOUNDER))
     stage.until("refused")
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s
@@ -260,7 +260,7 @@ def test_a_held_up_try_does_not_admit_what_was_refused_meanwhile(
     first_try = Admit(leader, "held up", parse_job(chain("b"), stage.world.fleet), stage.now_s, FOUNDER)
     stage.run(500)
     refuse_once(stage, monkeypatch, 4)
-    leader_of(stage).heed(first_try)
+    leader_of(stage).handle(first_try)
     stage.run(100)
     assert stage.ask(leader, "status", "b").code == 404
 
@@ -278,7 +278,7 @@ def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
         stage.until("refused")
         stage.run(300)
         again = parse_job(chain("b"), stage.world.fleet)
-        leader_of(stage).heed(Admit(leader, "held up", again, stage.now_s - 200, FOUNDER))
+        leader_of(stage).handle(Admit(leader, "held up", again, stage.now_s - 200, FOUNDER))
         stage.until("refused")
     stage.run(30)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
@@ -318,7 +318,7 @@ def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
     leader = stage.until("booked")["node"]
     first_try_s = stage.now_s
     if not is_seen:
-        leader_of(stage).office.roll.first_tries.trouble(leader)
+        leader_of(stage).office.membership.first_tries.trouble(leader)
         stage.run(900)
     for machine in stage.world.machines.values():
         machine.speed /= 10
@@ -343,7 +343,9 @@ def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_p
 
 
 @pytest.mark.parametrize("is_held_up", [False, True])
-def test_depots_that_are_blamed_for_a_delivery_are_asked_once_more(tmp_path: Path, is_held_up: bool) -> None:
+def test_product_sites_that_are_blamed_for_a_delivery_are_asked_once_more(
+    tmp_path: Path, is_held_up: bool
+) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
     case = leader_of(stage).cases["a"]
@@ -351,14 +353,14 @@ def test_depots_that_are_blamed_for_a_delivery_are_asked_once_more(tmp_path: Pat
         case.live = replace(case.live, plan=replace(case.live.plan, delivery_s=0))
     whole = Arrival(case.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
 
-    def depots_say_so(at_s: float) -> bool:
-        for depot in stage.world.fleet.depots[:2]:
-            case.landed(Landed(depot, "a", at_s, (whole,)))
+    def product_sites_say_so(at_s: float) -> bool:
+        for product_site in stage.world.fleet.product_sites[:2]:
+            case.landed(StationReport(product_site, "a", at_s, (whole,)))
         stage.run(5)
         return stage.record("a").ended
 
-    assert depots_say_so(stage.now_s - 5) != is_held_up
-    assert depots_say_so(stage.now_s)
+    assert product_sites_say_so(stage.now_s - 5) != is_held_up
+    assert product_sites_say_so(stage.now_s)
 
 
 def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_pieces_under_way(
@@ -369,10 +371,10 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     leader, plan = leader_of(stage), stage.plan("a")
     case = leader.cases["a"]
     case.live = replace(case.live, plan=replace(plan, revision=2))
-    arrival_s = max(s.arrival_s for s in plan.shipments if s.route[0].opens_s <= stage.now_s)
+    arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)
     whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
-    for depot in stage.world.fleet.depots[:2]:
-        case.landed(Landed(depot, "a", stage.now_s, (whole,)))
+    for product_site in stage.world.fleet.product_sites[:2]:
+        case.landed(StationReport(product_site, "a", stage.now_s, (whole,)))
     stage.until("delivered")
     assert arrival_s > stage.now_s + 10
     stage.world.timeline.run_until(arrival_s - 1)

@@ -27,7 +27,7 @@ def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path:
     assert stage.record("a").delivery.parts.count > 1 and product.startswith(b"II")
     assert {stage.ask(site, "product", "a").body for site in stage.world.fleet.sites} == {product}
 
-    first, second = stage.world.machines[stage.leader()].core.roll.depots("a")[:2]
+    first, second = stage.world.machines[stage.leader()].core.membership.product_sites("a")[:2]
     stage.strike("dropout", first, for_s=60)
     stage.until("stored", node=first, job="a")
     stage.strike("corrupt", second)

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import cut
-from overfly.model.bundles import CustodySignal, Parcel, Waybill
-from overfly.model.messages import Dispatch, Holding, Order, encode
+from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
+from overfly.model.messages import Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
 from overfly.satellite.core import LONGEST_ALONE_S
 from tests.simulation.stage import Stage, chain
@@ -21,10 +21,10 @@ def offer(folder: Path, pieces: int, *, spare: bool) -> tuple[list[CustodySignal
     answers: list[CustodySignal] = []
     machine.transmit = lambda _, signal: answers.append(signal)
     route = (Hop(machine.name, contact.start_s, 100, 110),)
-    waybill = Waybill(contact.peer, machine.name, route, 110, 90, detours=int(spare), spare=spare)
+    source_route = SourceRoute(contact.peer, machine.name, route, 110, 90, detours=int(spare), spare=spare)
     parts = cut(Output("x", "cap", 1), bytes(pieces), pieces, 100 * pieces, {"cap": 1}, 9000)
     for sequence, (piece, data) in enumerate(parts):
-        machine.core.receive(contact.peer, Parcel(piece, waybill, data, sequence))
+        machine.core.receive(contact.peer, DataBundle(piece, source_route, data, sequence))
     assert not stage.all("released")
     return answers, machine.core.store.used_mb
 
@@ -53,8 +53,12 @@ def test_a_relay_keeps_its_copy_once_the_ground_has_blamed_the_anchor(
     machine.transmit = lambda _, bundle: sent.append(bundle)
     route = Hop(machine.name, 0, 90, 100), Hop(onward.peer, onward.start_s, 100, 110)
     ((piece, data),) = cut(Output("x", "cap", 1), b"1", 1, 100, {"cap": 1}, 9000)
-    relay.custody.receive("anchor", Parcel(piece, Waybill("anchor", onward.peer, route, 110, 90), data, 1))
-    relay.read_letter(encode(Dispatch(Order("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s}))))
+    relay.custody.receive(
+        "anchor", DataBundle(piece, SourceRoute("anchor", onward.peer, route, 110, 90), data, 1)
+    )
+    relay.read_control_bundle(
+        encode(Telecommand(Command("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s})))
+    )
     relay.receive(onward.peer, CustodySignal(accepted=(sent[-1].sequence,)))
     assert bool(relay.store.pieces(piece.output)) == keeps
 
@@ -72,8 +76,8 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_only_if_it_is_back(
     if is_back:
         core.links.opened(contact)
     held = core.store.take(*cut(output, b"1", 1, 10, {"cap": 1}, 9000)[0], "s-001")
-    core.read_letter(encode(Dispatch(spare=(Holding(output, (0,)),))))
-    assert [waybill.destination for waybill in held.waybills] == [contact.peer] * is_back
+    core.read_control_bundle(encode(Telecommand(spare=(Holding(output, (0,)),))))
+    assert [source_route.destination for source_route in held.source_routes] == [contact.peer] * is_back
 
 
 @pytest.mark.parametrize(
@@ -87,8 +91,10 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     relay, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
     route = Hop("s-000", 0, 90, 100), Hop("s-007", wait_s, wait_s, wait_s + 10)
     ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
-    waybill = Waybill("anchor", "s-007", route[1:], wait_s + 10, 90, detours=int(trouble == "detour"))
-    relay.store.take(piece, data, "anchor", waybill)
+    source_route = SourceRoute(
+        "anchor", "s-007", route[1:], wait_s + 10, 90, detours=int(trouble == "detour")
+    )
+    relay.store.take(piece, data, "anchor", source_route)
     relay.custody.resume()
     if trouble == "silence":
         relay.links.silent_s["anchor"] = stage.now_s
@@ -102,9 +108,9 @@ def test_a_holder_that_no_order_reaches_leaves_one_spare_unasked(tmp_path: Path,
     stage.until("booked")
     machine, output = stage.world.machines["s-000"], stage.plan("a").tasks[0].output
     ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
-    waybill = Waybill("anchor", "s-000", (Hop("s-000", 0, 90, 100),), 100, 90)
-    machine.core.custody.receive(next(iter(machine.core.links.up)), Parcel(piece, waybill, data, 0))
-    machine.core.post.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
+    source_route = SourceRoute("anchor", "s-000", (Hop("s-000", 0, 90, 100),), 100, 90)
+    machine.core.custody.receive(next(iter(machine.core.links.up)), DataBundle(piece, source_route, data, 0))
+    machine.core.forwarder.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
     if is_silent:
         machine.core.links.silent_s["anchor"] = stage.now_s + 1
     stage.run(LONGEST_ALONE_S - 200)

@@ -32,7 +32,7 @@ def alarms_at_the_leader(stage: Stage) -> list[tuple[str, ...]]:
 def test_a_site_gets_back_whatever_a_salvage_left_out(tmp_path: Path, shelf: str) -> None:
     stage = Stage(tmp_path, chain())
     until_archived(stage)
-    site = stage.world.machines[stage.leader()].core.roll.depots("a")[0]
+    site = stage.world.machines[stage.leader()].core.membership.product_sites("a")[0]
     before = list(stage.world.machines[site].disk.labels(shelf))
     restart_without(stage, site, shelf)
     while (answer := stage.ask(site, "status", "a")) is None or answer.code == 503:
@@ -49,7 +49,7 @@ def test_a_satellite_reports_its_damage_to_the_ground_once(tmp_path: Path) -> No
     satellite = stage.until("saved")["node"]
     restart_without(stage, satellite, PIECES)
     stage.until("delivered")
-    stage.strike("reboot", satellite, for_s=20)  # Its first letter has not left yet.
+    stage.strike("reboot", satellite, for_s=20)  # Its first control bundle has not left yet.
     stage.run(7200)
     assert [alarm["about"] for alarm in stage.all("failure", kind="damaged")] == [[satellite]]
     assert alarms_at_the_leader(stage) == [(satellite,)]

@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from overfly.ground.control.booking import MOST_QUOTING
+from overfly.ground.planner_queue import MOST_QUOTING
 from overfly.model.job import Answer, Quote
 from overfly.model.principal import FOUNDER
 from tests.simulation.stage import STEP_S, Stage, chain
@@ -10,10 +10,10 @@ def test_a_dry_run_foretells_the_job_and_leaves_nothing_behind(tmp_path: Path) -
     stage = Stage(tmp_path, chain("first"))
     stage.until("booked")
     site = stage.world.fleet.sites[1]
-    desk = stage.world.machines[site].core.desk
+    service = stage.world.machines[site].core.service
 
     def quotes(*jobs: object) -> list[Quote | Answer]:
-        asked = [desk.quote(job, FOUNDER) for job in jobs]
+        asked = [service.quote(job, FOUNDER) for job in jobs]
         while not all(future.done for future in asked):
             stage.world.timeline.run_until(stage.now_s + STEP_S)
         return [future.result() for future in asked]

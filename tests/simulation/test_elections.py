@@ -3,9 +3,9 @@
 from pathlib import Path
 
 import pytest
-
 from overfly.ground.control import leader as leading
-from overfly.ground.control.leader import Leader
+
+from overfly.ground.leader.leader import Leader
 from overfly.ground.records.schema import LEADER, LIVE
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -40,13 +40,13 @@ def admits(stage: Stage) -> bool:
 def test_a_winner_that_is_slow_to_take_office_is_not_deposed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, needs_wall_s: float
 ) -> None:
-    stage, take_office = led(tmp_path), Leader.take_office
+    stage, recover = led(tmp_path), Leader.recover
 
     async def slowly(leader: Leader) -> None:
         await sleep(leader._host, needs_wall_s * WALL_S)
-        await take_office(leader)
+        await recover(leader)
 
-    monkeypatch.setattr(Leader, "take_office", slowly)
+    monkeypatch.setattr(Leader, "recover", slowly)
     stage.strike("reboot", stage.leader(), for_s=30_000)
     next_winner(stage)
     term = stage.world.cluster.get(LEADER).revision
@@ -62,17 +62,17 @@ def test_a_winner_that_is_slow_to_take_office_is_not_deposed(
 def test_a_winner_that_cannot_go_on_is_replaced_as_promptly_as_a_leader(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mishap: str, within_wall_s: float
 ) -> None:
-    stage, take_office = led(tmp_path), Leader.take_office
+    stage, recover = led(tmp_path), Leader.recover
     cluster, answers = stage.world.cluster, stage.world.cluster.answers
 
     async def after_many_reads(leader: Leader) -> None:
         for _ in range(240):
             await leader._host.records.get(LEADER)
             await sleep(leader._host, WALL_S / 4)
-        await take_office(leader)
+        await recover(leader)
 
     with monkeypatch.context() as patch:
-        patch.setattr(Leader, "take_office", after_many_reads)
+        patch.setattr(Leader, "recover", after_many_reads)
         stage.strike("reboot", stage.leader(), for_s=9000)
         winner = next_winner(stage)
         stage.run(WALL_S / 4)

@@ -5,10 +5,10 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import cut
-from overfly.ground.control.news import News
 from overfly.ground.delivery.bulky_vault import output_of
 from overfly.ground.delivery.stocktaking import ROUND_S
-from overfly.ground.network.notes import Arrival, Forward, Landed
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.network.messages import Arrival, Forward, StationReport
 from overfly.ground.site import SiteCore
 from overfly.ground.station import FORWARD_AGAIN_S
 from overfly.model.future import spawn
@@ -78,7 +78,7 @@ def test_stations_on_both_sides_of_a_partition_receive_the_product(tmp_path: Pat
     stage = Stage(tmp_path, chain())
     stage.until("computed", step="ortho")
     station = next(
-        s.destination for s in stage.plan("a").shipments if stage.world.fleet.is_station(s.destination)
+        s.destination for s in stage.plan("a").transfers if stage.world.fleet.is_station(s.destination)
     )
     stage.isolate(station, for_s=7200)
     stage.until("delivered")
@@ -135,10 +135,10 @@ def test_a_site_never_holds_a_product_and_a_piece_of_it(tmp_path: Path) -> None:
     machine, delivery = stage.world.machines[min(shelves(stage, "a"))], stage.record("a").delivery
     data = machine.disk.get(PRODUCTS, "a")
     late = cut(output_of("a", delivery), data, 2, delivery.size_mb, {}, 9000)[0]
-    machine.core.heed(Forward("singapore", *late))
+    machine.core.handle(Forward("singapore", *late))
     assert not machine.core.store.jobs
     machine.disk.delete(PRODUCTS, "a")
-    machine.core.heed(Forward("singapore", *late))
+    machine.core.handle(Forward("singapore", *late))
     assert machine.core.store.jobs
     secured = spawn(machine.core.vault.secure("a", delivery))
     stage.run(1)
@@ -155,21 +155,21 @@ def test_a_piece_whose_note_was_lost_is_forwarded_again(tmp_path: Path) -> None:
     assert len(stage.holders("a", output.step)) == 3
 
 
-def test_a_product_is_not_accepted_on_the_word_of_a_depot_that_has_restarted_since() -> None:
+def test_a_product_is_not_accepted_on_the_word_of_a_product_site_that_has_restarted_since() -> None:
     whole = Arrival(Output("a", "cap", 1), (0,), 1, Delivery("cap", {"cap": 1}, "0" * 64, 100))
-    news = News(landed={site: Landed(site, "a", 50, (whole,)) for site in ("first", "second")})
+    news = JobTelemetry(landed={site: StationReport(site, "a", 50, (whole,)) for site in ("first", "second")})
     assert news.whole_at(2, 0, {"first": 0, "second": 49}.get) == whole.whole
     assert news.whole_at(2, 0, {"first": 0, "second": 51}.get) is None
 
 
 def test_a_rolled_back_site_keeps_its_pieces_until_the_product_has_two_copies(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
-    depot = stage.world.machines[stage.until("booked")["node"]].core.roll.depots("a")[0]
-    stage.until("stored", node=depot)  # The first of two pieces.
-    stage.inject(Fault(stage.now_s + 1500, "rollback", depot, for_s=1, age_s=1500))
-    stage.until("kept", node=depot)
+    product_site = stage.world.machines[stage.until("booked")["node"]].core.membership.product_sites("a")[0]
+    stage.until("stored", node=product_site)  # The first of two pieces.
+    stage.inject(Fault(stage.now_s + 1500, "rollback", product_site, for_s=1, age_s=1500))
+    stage.until("kept", node=product_site)
     stage.keeps_every_promise()
-    assert depot in shelves(stage, "a")
+    assert product_site in shelves(stage, "a")
 
 
 def test_a_site_fetches_a_lost_product_as_soon_as_it_can_read_the_records(tmp_path: Path) -> None:
@@ -229,7 +229,7 @@ def test_a_cancelled_job_keeps_its_slots_until_its_satellites_can_have_heard(tmp
     stage.until("stored", job="j0", **{"from": stage.until("captured", job="j0")["node"]})
     assert stage.ask(stage.leader(), "cancel", "j0").code == 200
     stage.run(10)
-    assert stage.plan("j0").bookings
+    assert stage.plan("j0").reservations
     stage.run(stage.plan("j0").delivery_s - stage.now_s + 1)
     assert stage.world.cluster.get("live/j0") is None
 

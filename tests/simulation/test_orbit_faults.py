@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.control.repair import MOST_RERUNS
+from overfly.ground.jobs.replanning import MOST_RERUNS
 from overfly.satellite.payload import Camera
 from overfly.traffic.faults import Fault
 from tests.simulation.stage import Stage, chain, diamond, job, slow_join

@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 import pytest
 
-from overfly.ground.operators import OperatorsDesk
+from overfly.ground.service.operators import OperatorService
 from overfly.model.future import Future
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -17,7 +17,7 @@ T = TypeVar("T")
 CROWD = [chain(f"j{i}", lon=-140 + 35 * i, deadline_s=20000) for i in range(8)]
 
 
-def desk(stage: Stage) -> OperatorsDesk:
+def service(stage: Stage) -> OperatorService:
     """At a site that does not lead."""
     site = next(site for site in reversed(stage.world.fleet.sites) if site != stage.leader())
     return stage.world.machines[site].core.operators
@@ -31,7 +31,7 @@ def answer(stage: Stage, asked: Future[T]) -> T:
 
 def take_out(stage: Stage, node: str, from_s: float, for_s: float, *, announced: bool = True) -> None:
     if announced:
-        assert answer(stage, desk(stage).announce(PlannedOutage(node, from_s, for_s))).code == 201
+        assert answer(stage, service(stage).announce(PlannedOutage(node, from_s, for_s))).code == 201
     stage.inject(Fault(from_s, "reboot", node, for_s=for_s))
 
 
@@ -47,7 +47,7 @@ def test_an_admitted_job_is_set_back_only_if_the_outage_was_not_announced(
     stage = Stage(tmp_path, chain(not_before_s=2400, deadline_s=20000))
     stage.until("booked")
     plan = stage.plan("a")
-    down = max(plan.shipments, key=lambda shipment: shipment.arrival_s)
+    down = max(plan.transfers, key=lambda transfer: transfer.arrival_s)
     node, needed_s = {
         "camera": (plan.tasks[0].node, plan.tasks[0].start_s),
         "processor": (plan.tasks[-1].node, plan.tasks[-1].start_s + 5),
@@ -64,7 +64,7 @@ def test_an_admitted_job_is_set_back_only_if_the_outage_was_not_announced(
 def test_no_plan_counts_on_a_node_coming_back(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=4000, deadline_s=20000))
     stage.until("booked")
-    down = max(stage.plan("a").shipments, key=lambda shipment: shipment.arrival_s)
+    down = max(stage.plan("a").transfers, key=lambda transfer: transfer.arrival_s)
     take_out(stage, down.destination, 1000, 1500)
     assert stage.keeps_every_promise().figures["delivered"] == 1
     assert set_back(stage) == set()
@@ -82,7 +82,7 @@ def test_the_next_leader_plans_round_them_too(tmp_path: Path) -> None:
         take_out(stage, node, time_s - 300, 900)
     stage.strike("reboot", stage.leader(), for_s=60)
     stage.until("elected")
-    assert len(answer(stage, desk(stage).outages()).outages) == len(needed_s)
+    assert len(answer(stage, service(stage).outages()).outages) == len(needed_s)
     assert stage.keeps_every_promise().figures["delivered"] == len(CROWD)
     assert set_back(stage) == set() and stage.all("replanned") == []
 
@@ -95,8 +95,8 @@ def test_a_node_is_used_before_its_outage_and_once_that_is_called_off(tmp_path: 
     stage = Stage(tmp_path / "outages", chain())
     stage.run(100)
     for from_s in (300.0, delivery_s + 300):
-        assert answer(stage, desk(stage).announce(PlannedOutage(camera, from_s, 9000))).code == 201
-    assert [answer(stage, desk(stage).withdraw(camera, 300)).code for _ in range(2)] == [200, 404]
+        assert answer(stage, service(stage).announce(PlannedOutage(camera, from_s, 9000))).code == 201
+    assert [answer(stage, service(stage).withdraw(camera, 300)).code for _ in range(2)] == [200, 404]
     stage.until("booked")
     assert stage.plan("a").tasks[0].node == camera
 
@@ -110,7 +110,7 @@ def test_an_announcement_alone_makes_no_job_late(tmp_path: Path) -> None:
         *stage.world.fleet.names[: len(stage.world.fleet.satellites) : 2],
         stage.plan("a").tasks[0].node,
     ):
-        assert answer(stage, desk(stage).announce(PlannedOutage(node, 1000, 9000))).code == 201
+        assert answer(stage, service(stage).announce(PlannedOutage(node, 1000, 9000))).code == 201
     stage.until("delivered")
     assert stage.record("a").ended_s <= stage.record("a").due_s
 
@@ -122,7 +122,7 @@ def test_the_overview_has_what_satellites_reported(tmp_path: Path) -> None:
     stage.run(camera.start_s - 1500 - stage.now_s)
     stage.strike("reboot", camera.node, for_s=9000)
     stage.until("replanned")
-    overview = msgspec.json.decode(answer(stage, desk(stage).overview()).body, type=Overview)
+    overview = msgspec.json.decode(answer(stage, service(stage).overview()).body, type=Overview)
     assert camera.node in overview.down
     entries = {failure.kind: failure for failure in overview.failures if camera.node in failure.about}
     assert entries["plan_broken"].jobs == ("a",)

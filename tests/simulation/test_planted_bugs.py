@@ -8,11 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody, Transit
-from overfly.ground.control.repair import GRACE_S
-from overfly.ground.records.schema import Deposed, Live, Pen
+from overfly.ground.jobs.replanning import GRACE_S
+from overfly.ground.records.schema import Deposed, FencedWriter, LiveJob
 from overfly.model.future import spawn
 from overfly.model.job import JobRecord
-from overfly.model.messages import Order
+from overfly.model.messages import Command
 from overfly.satellite import payload
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import SUBMITTED_S, Stage, chain, diamond
@@ -47,16 +47,16 @@ def a_leader_cut_off_while_it_plans(folder: Path, patch: Patch) -> Stage:
 
 
 def acknowledge_before_the_commit(patch: Patch) -> None:
-    commit = Pen.open
+    commit = FencedWriter.open
 
-    async def commit_later(self: Pen, record: JobRecord, live: Live) -> None:
+    async def commit_later(self: FencedWriter, record: JobRecord, live: LiveJob) -> None:
         async def in_the_background() -> None:
             with suppress(Deposed):
                 await commit(self, record, live)
 
         spawn(in_the_background())
 
-    patch.setattr(Pen, "open", commit_later)
+    patch.setattr(FencedWriter, "open", commit_later)
 
 
 def a_leader_paused_for_hours(folder: Path, patch: Patch) -> Stage:
@@ -68,14 +68,14 @@ def a_leader_paused_for_hours(folder: Path, patch: Patch) -> Stage:
 
 def write_without_the_fence(patch: Patch) -> None:
     async def commit(
-        self: Pen, put: dict[str, bytes], delete: tuple[str, ...] = (), absent: object = None
+        self: FencedWriter, put: dict[str, bytes], delete: tuple[str, ...] = (), absent: object = None
     ) -> None:
         await self._records.commit({}, put, delete)
 
-    patch.setattr(Pen, "_commit", commit)
+    patch.setattr(FencedWriter, "_commit", commit)
 
 
-def an_order_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
+def an_command_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
     """The ground never orders this. Here a repair's order is bent to read one side from the first capture."""
     stage = Stage(folder, diamond())
     take = SatelliteCore._take
@@ -85,14 +85,14 @@ def an_order_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
     kept = [(held.piece, maker.store.read(held)) for held in maker.store.pieces(old).values()]
     stage.strike("dropout", *stage.holders("a", "cap"))
 
-    def take_bent(self: SatelliteCore, order: Order) -> None:
-        tasks = list(order.tasks)
+    def take_bent(self: SatelliteCore, command: Command) -> None:
+        tasks = list(command.tasks)
         for i, task in enumerate(tasks):
-            if task.output.step == "join" and order.revision == 2:
+            if task.output.step == "join" and command.revision == 2:
                 for piece, data in kept:
                     self.store.take(piece, data, side["node"])
                 tasks[i] = replace(task, inputs=tuple(old if s.step == old.step else s for s in task.inputs))
-        take(self, replace(order, tasks=tuple(tasks)))
+        take(self, replace(command, tasks=tuple(tasks)))
 
     patch.setattr(SatelliteCore, "_take", take_bent)
     return stage
@@ -110,7 +110,7 @@ def skip_the_lineage_check(patch: Patch) -> None:
         (a_relayed_product, release_custody_on_sending, "promise-2."),
         (a_leader_cut_off_while_it_plans, acknowledge_before_the_commit, "promise-1.vanished"),
         (a_leader_paused_for_hours, write_without_the_fence, "promise-4.status"),
-        (an_order_to_join_two_captures, skip_the_lineage_check, "promise-3.lineage"),
+        (an_command_to_join_two_captures, skip_the_lineage_check, "promise-3.lineage"),
     ],
 )
 def test_a_planted_bug_is_caught(

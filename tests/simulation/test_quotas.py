@@ -26,7 +26,7 @@ class Desks(Stage):
     def send(self, who: Principal, jobs: list[Json], call: str = "submit") -> list[Future[Any]]:
         """All at once, spread over the sites that are up."""
         machines = [self.world.machines[site] for site in self.world.fleet.sites]
-        desks = [machine.core.desk for machine in machines if machine.alive]
+        desks = [machine.core.service for machine in machines if machine.alive]
         return [getattr(desks[i % len(desks)], call)(job, who) for i, job in enumerate(jobs)]
 
     def hear(self, asked: list[Future[Any]]) -> list[Any]:

@@ -11,7 +11,7 @@ ADA, EVE = Principal("ada", "analyst"), Principal("eve", "analyst")
 def test_an_analyst_learns_only_that_anothers_key_is_taken(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain("first"))
     stage.until("booked")
-    here, there = (stage.world.machines[site].core.desk for site in stage.world.fleet.sites[:2])
+    here, there = (stage.world.machines[site].core.service for site in stage.world.fleet.sites[:2])
 
     def answer(future: Future[Answer]) -> Answer:
         while not future.done:

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import cut
-from overfly.model.bundles import Parcel, Waybill
+from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
 from overfly.model.future import Future
-from overfly.model.messages import decode_dispatch
+from overfly.model.messages import decode_telecommand
 from overfly.model.plan import Hop, Plan, Refusal
 from overfly.orbits.routes import Router
 from overfly.satellite.core import SatelliteCore
@@ -93,8 +93,8 @@ def test_at_once_if_the_other_holder_is_silent_and_the_ground_is_far(tmp_path: P
     stage.run(first.start_s + 10 - stage.now_s)
     ((piece, data),) = cut(stage.plan("a").tasks[0].output, b"1", 1, 10, {"cap": 1}, 9e4)
     route = (Hop(holder, first.start_s, stage.now_s, stage.now_s),)
-    waybill = Waybill(first.peer, holder, route, stage.now_s, first.start_s)
-    stage.world.machines[holder].core.receive(first.peer, Parcel(piece, waybill, data, 0))
+    source_route = SourceRoute(first.peer, holder, route, stage.now_s, first.start_s)
+    stage.world.machines[holder].core.receive(first.peer, DataBundle(piece, source_route, data, 0))
     stage.strike("dropout", first.peer)
     stage.run(second.end_s - stage.now_s)
     assert stage.holders("a", "cap") == {holder, second.peer}
@@ -133,15 +133,15 @@ def test_a_satellite_that_made_a_second_copy_forgets_the_job_once_its_own_is_gon
 def test_the_orders_of_a_repair_tell_relays_not_to_count_on_the_lost_holder(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    read, orders = SatelliteCore.read_letter, []
+    read, commands = SatelliteCore.read_control_bundle, []
 
     def overhear(satellite: SatelliteCore, body: bytes) -> None:
-        orders.append(decode_dispatch(body).order)
+        commands.append(decode_telecommand(body).command)
         read(satellite, body)
 
-    monkeypatch.setattr(SatelliteCore, "read_letter", overhear)
+    monkeypatch.setattr(SatelliteCore, "read_control_bundle", overhear)
     stage = Stage(tmp_path, chain())
     lost = stage.until("captured")["node"]
     stage.strike("dropout", lost)
     stage.until("ordered", revision=2)
-    assert lost in next(order for order in orders if order and order.revision == 2).blamed
+    assert lost in next(command for command in commands if command and command.revision == 2).blamed

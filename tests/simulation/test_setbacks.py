@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.network.notes import Arrival, Landed
-from overfly.ground.records.schema import Pen
+from overfly.ground.network.messages import Arrival, StationReport
+from overfly.ground.records.schema import FencedWriter
 from overfly.model.job import Delivery
 from overfly.planning.ledger import decode
 from overfly.planning.timeline import PARTS, START
@@ -43,7 +43,7 @@ def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_ma
 def test_a_product_that_waits_for_a_leader_is_logged_before_its_deadline(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(deadline_s=3000))
     stage.until("computed", step="ortho")
-    landings = {shipment.destination for shipment in stage.plan("a").shipments}
+    landings = {transfer.destination for transfer in stage.plan("a").transfers}
     stopped = [site for site in stage.world.fleet.sites if site not in landings][:3]
     stage.strike("pause", *stopped, for_s=7200)
     assert stage.keeps_every_promise().figures["late"] == 1
@@ -80,15 +80,15 @@ def test_no_client_sees_a_late_delivery_before_its_failure_is_logged(tmp_path: P
     assert stage.keeps_every_promise().figures["late"] == 1
 
 
-def test_word_from_a_depot_that_was_overtaken_does_not_hold_up_a_delivery(tmp_path: Path) -> None:
+def test_word_from_a_product_site_that_was_overtaken_does_not_hold_up_a_delivery(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
     leader, product = stage.world.machines[stage.leader()].core, stage.plan("a").tasks[-1].output
     whole = Arrival(product, (0, 1), 2, Delivery("ortho", {"ortho": 1}, "", 1))
-    first, second = stage.world.fleet.depots[:2]
-    leader.heed(Landed(first, "a", stage.now_s, (whole,)))
-    leader.heed(Landed(first, "a", stage.now_s - 0.1, (Arrival(product, (0,), 2, None),)))
-    leader.heed(Landed(second, "a", stage.now_s, (whole,)))
+    first, second = stage.world.fleet.product_sites[:2]
+    leader.handle(StationReport(first, "a", stage.now_s, (whole,)))
+    leader.handle(StationReport(first, "a", stage.now_s - 0.1, (Arrival(product, (0,), 2, None),)))
+    leader.handle(StationReport(second, "a", stage.now_s, (whole,)))
     stage.run(5)
     assert stage.record("a").ended
 
@@ -99,7 +99,7 @@ def test_a_new_leader_does_not_name_a_job_whose_delivery_was_logged_long_ago(
     stage = Stage(tmp_path, chain(), shape="dense")
     with monkeypatch.context() as patch:
         # The job stays among the live ones after its end, as one does whose pieces are still under way.
-        patch.setattr(Pen, "close", Pen.logged)
+        patch.setattr(FencedWriter, "close", FencedWriter.logged)
         stage.until("delivered")
         stage.run(10)
     stage.strike("reboot", stage.leader(), for_s=300)
@@ -111,7 +111,7 @@ def test_a_leader_that_was_briefly_cut_off_from_a_landing_is_named(tmp_path: Pat
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
     plan, leader = stage.plan("a"), stage.leader()
-    assert leader not in {shipment.destination for shipment in plan.shipments}
+    assert leader not in {transfer.destination for transfer in plan.transfers}
     stage.run(plan.delivery_s - stage.now_s - 15)
     stage.isolate(leader, for_s=100)  # Too short for any station to count as silent.
     assert leader in stage.until("failure", jobs=["a"])["about"]
@@ -124,20 +124,20 @@ def test_a_repair_keeps_the_slots_of_pieces_that_a_radio_has_queued(tmp_path: Pa
     )
     stage.until("captured")
     old = stage.plan("a")
-    last = max(old.shipments, key=lambda shipment: shipment.route[0].start_s - shipment.route[0].opens_s)
+    last = max(old.transfers, key=lambda transfer: transfer.route[0].start_s - transfer.route[0].opens_s)
     stage.run(max(1, last.route[0].opens_s + 1 - stage.now_s))
     stage.strike("dropout", last.route[1].to, for_s=9000)
     stage.until("replanned")
     new, slot_s = stage.plan("a"), int(last.route[0].start_s)
-    assert last not in new.shipments and new.orders[last.source].route[-1].end_s < slot_s
-    rows = [row for row in decode(old.bookings).tolist() if row[START] == slot_s and not row[PARTS]]
-    assert rows and all(row in decode(new.bookings).tolist() for row in rows)
+    assert last not in new.transfers and new.commands[last.source].route[-1].end_s < slot_s
+    rows = [row for row in decode(old.reservations).tolist() if row[START] == slot_s and not row[PARTS]]
+    assert rows and all(row in decode(new.reservations).tolist() for row in rows)
 
 
 def test_a_relay_names_a_job_whose_piece_comes_for_a_contact_that_has_failed_already(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
-    *_, before, last = stage.plan("a").shipments[0].route
+    *_, before, last = stage.plan("a").transfers[0].route
     stage.run(max(last.opens_s + 1, stage.plan("a").tasks[-1].end_s - 5) - stage.now_s)
     assert stage.now_s < before.start_s
     stage.strike("blackout", last.to, for_s=1)

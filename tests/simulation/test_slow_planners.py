@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.control.booking import BACKLOG_S, SWAMPED_S, SWAMPED_WALL_S
-from overfly.ground.desk import LEADER_WALL_S
+from overfly.ground.planner_queue import BACKLOG_S, SWAMPED_S, SWAMPED_WALL_S
+from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.simulation import planners

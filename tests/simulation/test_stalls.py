@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import cut
-from overfly.ground.network.notes import Forward
+from overfly.ground.network.messages import Forward
 from overfly.model.plan import Output
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import STEP_S, Stage, chain
@@ -41,7 +41,7 @@ def test_a_capture_that_a_slow_host_spoils_is_an_overrun_and_costs_only_time(tmp
     assert outcome.figures["late_through_overrun"] == 1
 
 
-def test_a_depot_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path) -> None:
+def test_a_product_site_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.run(100)
     machine = stage.world.machines[stage.leader()]
@@ -52,7 +52,7 @@ def test_a_depot_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path) -> No
         stage.world.timeline.now_s += STALL_S
 
     machine.disk.sync = slow_sync
-    machine.core.heed(Forward("punta-arenas", *cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)[0]))
+    machine.core.handle(Forward("punta-arenas", *cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)[0]))
     assert not stage.all("stored")
     assert not machine.disk.after_crash().holds_pieces()
     assert stage.all("failure", kind="overrun", jobs=["x"])

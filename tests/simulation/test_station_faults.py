@@ -37,7 +37,7 @@ def test_a_product_is_not_delivered_on_the_word_of_a_site_that_has_lost_its_disk
 ) -> None:
     stage = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=100))
     stage.until("captured")
-    first, second = stage.world.machines[stage.leader()].core.roll.depots("a")[:2]
+    first, second = stage.world.machines[stage.leader()].core.membership.product_sites("a")[:2]
     stage.run(stage.plan("a").delivery_s - 10 - stage.now_s)
     stage.strike("pause", second, for_s=40)
     stage.until("stored", node=first)
@@ -62,19 +62,19 @@ def test_a_cancelled_job_keeps_the_slots_of_pieces_that_a_radio_already_has(tmp_
     stations = {station.name for station in stage.world.fleet.stations}
     while stage.until("stored")["node"] not in stations:
         pass
-    going_down = [s for s in stage.plan("j0").shipments if s.route[0].opens_s <= stage.now_s]
-    last_s = max(shipment.arrival_s for shipment in going_down)
+    going_down = [s for s in stage.plan("j0").transfers if s.route[0].opens_s <= stage.now_s]
+    last_s = max(transfer.arrival_s for transfer in going_down)
     assert last_s > stage.now_s + 60
     assert stage.ask(stage.leader(), "cancel", "j0").code == 200
     stage.run(last_s - 1 - stage.now_s)
-    assert stage.plan("j0").bookings
+    assert stage.plan("j0").reservations
 
 
 def test_a_partition_that_sets_a_job_back_is_blamed_on_the_leaders_side_too(tmp_path: Path) -> None:
     """The leader cannot tell which side was cut off, and here it is its own."""
     stage = Stage(tmp_path, chain(deadline_s=700), shape="five-sites")
     stage.until("captured")
-    landings, leader = {shipment.destination for shipment in stage.plan("a").shipments}, stage.leader()
+    landings, leader = {transfer.destination for transfer in stage.plan("a").transfers}, stage.leader()
     others = [site for site in stage.world.fleet.sites if site not in {leader, *landings}]
     assert leader not in landings
     stage.isolate(leader, *others[:2], for_s=7200)

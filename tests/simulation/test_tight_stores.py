@@ -3,19 +3,19 @@
 from pathlib import Path
 
 import pytest
-
-from overfly.ground.control.repair import MOST_RERUNS
-from overfly.model.plan import Refusal
 from overfly.planning.ledger import decode
-from overfly.planning.planner import Planner
 from overfly.planning.situation import usable_storage_mb
 from overfly.planning.timeline import END, FULL, PARTS, START, WHERE
+
+from overfly.ground.jobs.replanning import MOST_RERUNS
+from overfly.model.plan import Refusal
+from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import Stage, chain, job
 
 
 def booked_mb(stage: Stage, node: str) -> float:
-    rows, fleet = decode(stage.plan("a").bookings), stage.world.fleet
+    rows, fleet = decode(stage.plan("a").reservations), stage.world.fleet
     now = (
         (rows[:, WHERE] == fleet.index[node]) & (rows[:, START] <= stage.now_s) & (stage.now_s < rows[:, END])
     )
@@ -29,7 +29,7 @@ def held_mb(stage: Stage, node: str) -> float:
 def test_a_repair_books_room_for_an_attempt_that_was_given_up_and_has_turned_up(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.ground.control.repair.WORTHWHILE_S", 1e6)  # or it would be taken up again
+    monkeypatch.setattr("overfly.ground.jobs.replanning.WORTHWHILE_S", 1e6)  # or it would be taken up again
     stage = Stage(tmp_path, chain(), shape="dense")
     maker = stage.until("captured")["node"]
     stage.strike("reboot", maker, for_s=900)

@@ -35,4 +35,4 @@ def test_outputs_that_grow_without_bound_are_refused(ratio: float) -> None:
 def test_a_dense_fleet_without_terminals_serves_a_job_by_passes_alone() -> None:
     fleet = replace(kestrel(), crosslink=replace(kestrel().crosslink, terminals=0))
     plan = Desk(fleet, ContactPlan(fleet)).admit(tiled("a", 2, hours=6))
-    assert all(fleet.is_station(hop.to) for shipment in plan.shipments for hop in shipment.route)
+    assert all(fleet.is_station(hop.to) for transfer in plan.transfers for hop in transfer.route)

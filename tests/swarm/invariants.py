@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
+from overfly.planning.ledger import Ledger, decode, encode
+from overfly.planning.timeline import FLAGS, SUNK
 
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
@@ -21,8 +23,6 @@ from overfly.ground.records.schema import (
 from overfly.ground.site import SiteCore
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.ports import PIECES
-from overfly.planning.ledger import Ledger, decode, encode
-from overfly.planning.timeline import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
@@ -81,10 +81,10 @@ class Invariants:
 
     def _watch_leader(self, machine: Machine) -> None:
         office = machine.core.leader.office
-        state = office.pen.term, self._changes
-        if office.pen.term != self._world.cluster.get(LEADER).revision:
-            self._doubts[office.pen.term] += 1
-            if self._doubts[office.pen.term] > LOOKS_TO_CATCH_UP:
+        state = office.writer.term, self._changes
+        if office.writer.term != self._world.cluster.get(LEADER).revision:
+            self._doubts[office.writer.term] += 1
+            if self._doubts[office.writer.term] > LOOKS_TO_CATCH_UP:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
             if _equal(office.booker._ledger, self._ledger) and _equal(
@@ -111,7 +111,7 @@ class Invariants:
                 plan = decode_live(value).plan
                 if before[key] and plan.revision <= decode_live(before[key].value).plan.revision:
                     self._flag("records", f"revision {plan.revision} of {plan.job} is written twice")
-                self._book(plan.job, plan.bookings)
+                self._book(plan.job, plan.reservations)
         for key in delete if revision else ():
             if key.startswith(LIVE):
                 self._book(key.removeprefix(LIVE), b"")
@@ -133,16 +133,16 @@ class Invariants:
             count = self._world.machines[site].core.archive.count
             self._most_segments[site] = max(self._most_segments[site], count)
 
-    def _book(self, job: str, bookings: bytes) -> None:
+    def _book(self, job: str, reservations: bytes) -> None:
         self._changes += 1
         self._ledger.unbook(self._booked.pop(job, b""))
-        rows = decode(bookings)
+        rows = decode(reservations)
         # Bytes that are in a store already are booked whether or not they fit.
         chosen = rows[rows[:, FLAGS] & SUNK == 0]
         if not self._ledger.fits(encode(chosen)):
             self._flag("double-booking", f"{job} is committed to capacity that another job holds")
-        self._ledger.book(bookings)
-        self._booked[job] = bookings
+        self._ledger.book(reservations)
+        self._booked[job] = reservations
 
 
 def has_intact_segments(archive: Archive) -> bool:
@@ -184,7 +184,7 @@ def _memory(machine: Machine) -> dict[str, object]:
     if isinstance(core, SiteCore) and core.leader:
         books = core.leader.office.booker._ledger.books
         memory["admissions"] = core.leader._submissions._latest
-        memory["bookings"] = ["in the ledger"] * bool(books.busy.any() or books.level.any())
+        memory["reservations"] = ["in the ledger"] * bool(books.busy.any() or books.level.any())
     return memory
 
 

@@ -33,7 +33,7 @@ class Stakes:
         """When the last of the product came down. For a job that failed, just before it did."""
         if story.ending == "delivered" and landings_s:
             self.left_orbit_s = landings_s[-1]
-        self._follow_bookings()
+        self._follow_reservations()
         self._follow_data()
         self._follow_control()
 
@@ -69,7 +69,7 @@ class Stakes:
     def _overlap(self, spans: list[Span], from_s: float, until_s: float) -> bool:
         return any(span.from_s - SKEW_S <= until_s and from_s <= span.until_s + SKEW_S for span in spans)
 
-    def _follow_bookings(self) -> None:
+    def _follow_reservations(self) -> None:
         """A record need not say when a plan uses each node. The plan then has them all for as long as it stands."""
         story = self._story
         plans = story.all(Booked)
@@ -113,7 +113,7 @@ class Stakes:
             waits.append(Span(self.left_orbit_s, story.ended_s))
         if story.ending == "failed":
             waits += [Span(*spell) for spell in case.outages.without_control if spell[1] > story.submitted_s]
-        for station in case.fleet.depots:
+        for station in case.fleet.product_sites:
             self._served[station] += waits
         for plan in story.all(Booked):
             self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))

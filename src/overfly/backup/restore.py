@@ -24,9 +24,9 @@ from msgspec.structs import replace
 
 from overfly.backup.aftermath import Aftermath, JobEvent
 from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, product_name
-from overfly.ground.control.outages import key_of
 from overfly.ground.delivery.vault import put_product
-from overfly.ground.network.roll import depots_in_order
+from overfly.ground.estimation.outages import key_of
+from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.records.archive import Filed, Segment, append_segment
 from overfly.ground.records.archivist import SEGMENT_JOBS
 from overfly.ground.records.restored import leave_initial_records
@@ -212,7 +212,7 @@ class _Sites:
     def _put_product(self, record: JobRecord) -> None:
         if record.delivery is None or (path := self._backup.product(record.delivery)) is None:
             return
-        for site in depots_in_order(record.key, self._fleet.sites, self._fleet.sites)[:2]:
+        for site in product_sites_in_order(record.key, self._fleet.sites, self._fleet.sites)[:2]:
             with path.open("rb") as file:
                 if not put_product(self._disks[site], record.key, record.delivery, file.read):
                     name = product_name(record.delivery)

@@ -62,13 +62,13 @@ export class StoryPage {
 
   #draw(targetS) {
     const story = this.#story;
-    const { record, job, tasks, shipments, revisions } = story;
+    const { record, job, tasks, transfers, revisions } = story;
     const nowS = clock.now();
     const width = Math.max(640, $("#story").clientWidth - (innerWidth > 1100 ? BESIDE_PX : 62));
     const waitS = waitOf(record, nowS);
     const slipS = (record.ended_s ?? record.expected_s) - revisions[0].expected_s;
-    const relays = new Set(shipments.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)));
-    const movedMb = shipments.reduce((sum, shipment) => sum + shipment.size_mb, 0);
+    const relays = new Set(transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)));
+    const movedMb = transfers.reduce((sum, transfer) => sum + transfer.size_mb, 0);
     const steps = card("Steps", "green once it is known to have ended",
       html("div", { class: "scroll" }, drawDag(job.steps, width, (step) => this.#describe(step, nowS))));
     const timeline = card("Timeline", "the latest plan, against what has been reported",
@@ -89,7 +89,7 @@ export class StoryPage {
         figure("First expected", moment(revisions[0].expected_s, timeOfDay),
           waitS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
         figure("Satellites at work", new Set(tasks.map((task) => task.node)).size, `and ${relays.size} relaying`),
-        figure("Data shipped", `${count(Math.round(movedMb))} MB`, `in ${shipments.length} shipments`)),
+        figure("Data shipped", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
       html("div", { class: "stack" }, job.steps.length > MOST_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
       html("div", { class: "stack" },
         card("Product", "", ...this.#product(record)),

@@ -13,11 +13,11 @@ const MOST_LANES = 12;
 const LETTER_PX = 6;
 
 /** In the order in which they first have something to do, and stations last. */
-function lanesOf(tasks, shipments, stations) {
+function lanesOf(tasks, transfers, stations) {
   const ordered = (legsOf) => {
     const visits = [
       ...tasks.map((task) => [task.start_s, task.node]),
-      ...shipments.flatMap(({ source, route }) => [[route[0].start_s, source], ...legsOf(route).map((leg) => [leg.end_s, leg.to])]),
+      ...transfers.flatMap(({ source, route }) => [[route[0].start_s, source], ...legsOf(route).map((leg) => [leg.end_s, leg.to])]),
     ];
     const nodes = new Set(visits.sort(([a], [b]) => a - b).map(([, node]) => node));
     return [...nodes].sort((a, b) => stations.has(a) - stations.has(b));
@@ -26,9 +26,9 @@ function lanesOf(tasks, shipments, stations) {
   return all.length <= MOST_LANES ? all : ordered((route) => route.slice(-1));
 }
 
-export function drawTimeline({ record, tasks, shipments, revisions }, stations, nowS, width) {
+export function drawTimeline({ record, tasks, transfers, revisions }, stations, nowS, width) {
   const working = new Set(tasks.map((task) => task.node));
-  const lanes = lanesOf(tasks, shipments, stations);
+  const lanes = lanesOf(tasks, transfers, stations);
   const fromS = Math.min(record.start_s, ...tasks.map((task) => task.start_s));
   const toS = Math.max(fromS + 60, record.expected_s, revisions[0].expected_s, record.ended_s ?? nowS);
   const x = (timeS) => LEFT + ((width - LEFT - RIGHT) * (timeS - fromS)) / (toS - fromS);
@@ -46,7 +46,7 @@ export function drawTimeline({ record, tasks, shipments, revisions }, stations, 
     ]),
   ];
 
-  const routes = shipments.map(({ step, size_mb, source, route }) => {
+  const routes = transfers.map(({ step, size_mb, source, route }) => {
     const [right, to] = [x(route.at(-1).end_s), route.at(-1).to];
     let d = `M${x(route[0].start_s)} ${y(source)}`;
     route.forEach((leg, i) => {

@@ -4,13 +4,13 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from overfly.dtn.custody import Custody
+from overfly.dtn.forwarding import Forwarder
 from overfly.dtn.links import Links
-from overfly.dtn.post import Post
 from overfly.dtn.store import Held, Store
-from overfly.model.bundles import Bundle, Letter, Parcel
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import Detour, Silence
+from overfly.model.messages import Detour, MissedContact
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, Host
 from overfly.orbits.contacts import ContactPlan
@@ -29,7 +29,7 @@ class Agent(ABC):
         self.store = Store(host, self._lost_piece)
         self.custody = Custody(host, fleet, self.links, self.store, self)
         my_address = GROUND if fleet.is_station(host.name) else host.name
-        self.post = Post(host, self.links, my_address, self.read_letter)
+        self.forwarder = Forwarder(host, self.links, my_address, self.read_control_bundle)
 
     def start(self) -> None:
         self.host.log("started")
@@ -53,34 +53,36 @@ class Agent(ABC):
 
     def link_up(self, contact: Contact) -> None:
         self.links.opened(contact)
-        self.post.review()
+        self.forwarder.review()
         self.custody.review()
 
-    def link_down(self, contact: Contact, unsent: Sequence[Letter | Parcel], *, broken: bool) -> None:
+    def link_down(
+        self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
+    ) -> None:
         cut_until_s = contact.end_s if contact.peer in self.links.up else 0
         self.links.closed(contact, broken=broken)
-        self.post.review([bundle for bundle in unsent if isinstance(bundle, Letter)])
+        self.forwarder.review([bundle for bundle in unsent if isinstance(bundle, ControlBundle)])
         jobs = self.custody.link_down(contact.peer)
         if broken and contact.start_s >= self.boot_s:
             about = [contact.peer, self.host.name]
             self.host.log("failure", kind="missed_contact", about=about, jobs=sorted(jobs))
-            self.witnessed(Silence(contact.peer, self.host.now(), cut_until_s))
+            self.witnessed(MissedContact(contact.peer, self.host.now(), cut_until_s))
 
     def receive(self, peer: str, bundle: Bundle) -> None:
-        if isinstance(bundle, Letter):
-            self.post.receive(bundle)
+        if isinstance(bundle, ControlBundle):
+            self.forwarder.receive(bundle)
         elif peer not in self.links.up:
             return  # too late to answer, so the sender is already sending it another way
-        elif isinstance(bundle, Parcel):
+        elif isinstance(bundle, DataBundle):
             self.custody.receive(peer, bundle)
         else:
             self.custody.signal(peer, bundle)
 
     @abstractmethod
-    def read_letter(self, body: bytes) -> None: ...
+    def read_control_bundle(self, body: bytes) -> None: ...
 
     @abstractmethod
-    def witnessed(self, silence: Silence) -> None: ...
+    def witnessed(self, silence: MissedContact) -> None: ...
 
     @abstractmethod
     def wants(self, job: str) -> bool: ...

@@ -2,10 +2,10 @@
 
 The holder that ships a piece is its *anchor*, and keeps its copy for as long as the piece is needed. A relay
 lets go when the next holder confirms that the piece is durable, since it then knows of two others: that one
-and the anchor. So a signal never has to travel further than the contact that carried the parcel.
+and the anchor. So a signal never has to travel further than the contact that carried the data bundle.
 
 A relay keeps its copy after all when it cannot count on the anchor as one of two: when the next holder *is* the
-anchor, when since the shipment was planned it has found the anchor silent or the ground has blamed it, or when it
+anchor, when since the transfer was planned it has found the anchor silent or the ground has blamed it, or when it
 may have forgotten either.
 
 Two relays cannot each let go on the word of the other. Taking a piece in again replaces the relay's earlier
@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store, is_intact
-from overfly.model.bundles import CustodySignal, Parcel, Waybill
+from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Detour
 from overfly.model.plan import Hop, Output, Route
@@ -52,10 +52,10 @@ class Consignee(Protocol):
 
 @dataclass(slots=True, eq=False)
 class Transit:
-    """A piece that is here and should go on. The waybill is one of `held.waybills` while that is so."""
+    """A piece that is here and should go on. The source route is one of `held.source routes` while that is so."""
 
     held: Held
-    waybill: Waybill
+    source_route: SourceRoute
 
 
 class Custody:
@@ -83,20 +83,24 @@ class Custody:
     def resume(self) -> None:
         """Carry on with what was in custody before a restart."""
         held = [held for job in self._store.jobs for held in self._store.of_job(job)]
-        self._move([Transit(h, waybill) for h in held for waybill in h.waybills])
+        self._move([Transit(h, source_route) for h in held for source_route in h.source_routes])
 
-    def ship(self, consignments: Iterable[tuple[Held, Waybill]]) -> None:
+    def ship(self, consignments: Iterable[tuple[Held, SourceRoute]]) -> None:
         """Send pieces that rest here. This is not made durable: after a restart the ground orders it again."""
-        transits = [Transit(held, waybill) for held, waybill in consignments]
+        transits = [Transit(held, source_route) for held, source_route in consignments]
         for transit in transits:
-            transit.held.waybills.append(transit.waybill)
+            transit.held.source_routes.append(transit.source_route)
         self._move(transits)
 
-    def recall(self, job: str, unwanted: Callable[[Held, Waybill], bool]) -> None:
-        """Call off this node's own shipments that have not been handed to the radio."""
+    def recall(self, job: str, unwanted: Callable[[Held, SourceRoute], bool]) -> None:
+        """Call off this node's own transfers that have not been handed to the radio."""
         for transit in self._waiting:
-            held, waybill = transit.held, transit.waybill
-            if held.piece.output.job == job and waybill.anchor == self._host.name and unwanted(held, waybill):
+            held, source_route = transit.held, transit.source_route
+            if (
+                held.piece.output.job == job
+                and source_route.origin == self._host.name
+                and unwanted(held, source_route)
+            ):
                 self._strike_off(transit)
 
     def doubt(self, blamed_s: Mapping[str, float]) -> None:
@@ -111,9 +115,9 @@ class Custody:
         """
         orphans = []
         for transit in list(self._waiting):
-            held, waybill = transit.held, transit.waybill
-            waits = not held.resting and waybill.route[0].opens_s > until_s
-            if waits and (waybill.detours or self._is_in_doubt(waybill)) and self._stands(transit):
+            held, source_route = transit.held, transit.source_route
+            waits = not held.resting and source_route.route[0].opens_s > until_s
+            if waits and (source_route.detours or self._is_in_doubt(source_route)) and self._stands(transit):
                 self._rest(held)
                 orphans.append(held)
         return orphans
@@ -123,9 +127,9 @@ class Custody:
         found = {
             held.key: held
             for landed in self._landed.values()
-            for came_s, anchor, held in landed
-            if came_s < before_s and self._links.is_still_silent(anchor, came_s) and self._store.holds(held)
-            if not held.waybills and held.piece.index not in self._copied.get(held.piece.output, ())
+            for came_s, origin, held in landed
+            if came_s < before_s and self._links.is_still_silent(origin, came_s) and self._store.holds(held)
+            if not held.source_routes and held.piece.index not in self._copied.get(held.piece.output, ())
         }
         return list(found.values())
 
@@ -146,7 +150,7 @@ class Custody:
 
     def link_down(self, peer: str) -> set[str]:
         """Find other ways for what was to cross to this peer. Gives the jobs that it belongs to."""
-        cut_off = [n for n, transit in self._unconfirmed.items() if transit.waybill.route[0].to == peer]
+        cut_off = [n for n, transit in self._unconfirmed.items() if transit.source_route.route[0].to == peer]
         for sequence in cut_off:
             self._wait(self._unconfirmed.pop(sequence))
         if not self._is_due():
@@ -154,7 +158,7 @@ class Custody:
         jobs = {
             transit.held.piece.output.job
             for transit in self._waiting
-            if (hop := transit.waybill.route[0]).to == peer
+            if (hop := transit.source_route.route[0]).to == peer
             and self._links.is_gone(hop)
             and self._stands(transit)
             and self._is_new_miss(transit.held.piece.output.job, hop)
@@ -162,26 +166,30 @@ class Custody:
         self.review()
         return jobs
 
-    def receive(self, peer: str, parcel: Parcel) -> None:
-        piece, waybill = parcel.piece, parcel.waybill
-        arrived = self._on_ground or waybill.destination == self._host.name or len(waybill.route) < 2
-        onward = None if arrived else replace(waybill, route=waybill.route[1:])
+    def receive(self, peer: str, data_bundle: DataBundle) -> None:
+        piece, source_route = data_bundle.piece, data_bundle.source_route
+        arrived = (
+            self._on_ground or source_route.destination == self._host.name or len(source_route.route) < 2
+        )
+        onward = None if arrived else replace(source_route, route=source_route.route[1:])
         held = None
         if (
-            is_intact(piece, parcel.data)
+            is_intact(piece, data_bundle.data)
             and self._consignee.wants(piece.output.job)
-            and self._has_room(parcel)
+            and self._has_room(data_bundle)
         ):
-            held = self._store.take(piece, parcel.data, peer, onward, self._links.closes_s(peer))
+            held = self._store.take(piece, data_bundle.data, peer, onward, self._links.closes_s(peer))
         if held is None:
-            self._host.transmit(peer, CustodySignal(refused=(parcel.sequence,)))
+            self._host.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return
-        self._host.transmit(peer, CustodySignal(accepted=(parcel.sequence,)))
-        if waybill.spare:
+        self._host.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
+        if source_route.spare:
             self._spares[held.key] = held
         if onward is None:
             if not self._on_ground:
-                self._landed.setdefault(piece.output.job, []).append((self._host.now(), waybill.anchor, held))
+                self._landed.setdefault(piece.output.job, []).append(
+                    (self._host.now(), source_route.origin, held)
+                )
             self._consignee.arrived(held)
         else:
             self._move([Transit(held, onward)])
@@ -204,37 +212,41 @@ class Custody:
         answered = []
         for sequence in sequences:
             transit = self._unconfirmed.get(sequence)
-            if transit is not None and transit.waybill.route[0].to == peer:
+            if transit is not None and transit.source_route.route[0].to == peer:
                 del self._unconfirmed[sequence]
                 if self._stands(transit):
                     answered.append(transit)
         return answered
 
-    def _has_room(self, parcel: Parcel) -> bool:
-        piece = parcel.piece
+    def _has_room(self, data_bundle: DataBundle) -> bool:
+        piece = data_bundle.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
-        storage_mb, waybill = self._fleet.satellite.storage_mb, parcel.waybill
+        storage_mb, source_route = self._fleet.satellite.storage_mb, data_bundle.source_route
         is_full = self._store.used_mb + piece.size_mb > storage_mb
-        if not waybill.detours:
+        if not source_route.detours:
             return not is_full or self._consignee.make_room(piece.output.job, piece.size_mb)
-        if is_full or (waybill.destination == self._host.name and not waybill.spare):
+        if is_full or (source_route.destination == self._host.name and not source_route.spare):
             return not is_full
         transits = (*self._waiting, *self._unconfirmed.values())
-        unbooked_mb = sum(t.held.piece.size_mb for t in transits if t.waybill.detours and not t.held.resting)
+        unbooked_mb = sum(
+            t.held.piece.size_mb for t in transits if t.source_route.detours and not t.held.resting
+        )
         unbooked_mb += sum(held.piece.size_mb for held in self._spares.values() if self._store.holds(held))
         return unbooked_mb + piece.size_mb <= storage_mb * self._fleet.settings.spare_storage_share
 
     def _stands(self, transit: Transit) -> bool:
         """Neither replaced, recalled nor released since."""
-        return any(w is transit.waybill for w in transit.held.waybills) and self._store.holds(transit.held)
+        return any(w is transit.source_route for w in transit.held.source_routes) and self._store.holds(
+            transit.held
+        )
 
     def _strike_off(self, transit: Transit) -> None:
-        transit.held.waybills = [w for w in transit.held.waybills if w is not transit.waybill]
+        transit.held.source_routes = [w for w in transit.held.source_routes if w is not transit.source_route]
 
     def _wait(self, transit: Transit) -> None:
         self._waiting.append(transit)
-        self._first_opens_s = min(self._first_opens_s, transit.waybill.route[0].opens_s)
+        self._first_opens_s = min(self._first_opens_s, transit.source_route.route[0].opens_s)
 
     def _is_due(self) -> bool:
         return self._host.now() >= self._first_opens_s
@@ -242,7 +254,7 @@ class Custody:
     def _move(self, transits: Iterable[Transit]) -> None:
         stranded = []
         for transit in transits:
-            hop = transit.waybill.route[0]
+            hop = transit.source_route.route[0]
             if self._links.is_open(hop):
                 self._send(transit)
             elif not self._links.is_gone(hop):
@@ -256,7 +268,7 @@ class Custody:
     def _log_missed(self, stranded: list[Transit]) -> None:
         """Log the jobs whose pieces have come for a contact that had failed before they did."""
         for transit in stranded:
-            job, hop = transit.held.piece.output.job, transit.waybill.route[0]
+            job, hop = transit.held.piece.output.job, transit.source_route.route[0]
             if self._links.silent_s.get(hop.to, -math.inf) >= hop.opens_s and self._is_new_miss(job, hop):
                 self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
                 self.doubt({hop.to: self._host.now()})
@@ -275,27 +287,27 @@ class Custody:
         if (data := b"" if read else self._store.read(held)) is not None:
             self._sequence += 1
             self._unconfirmed[self._sequence] = transit
-            parcel = Parcel(held.piece, transit.waybill, data, self._sequence, read)
-            self._host.transmit(transit.waybill.route[0].to, parcel)
+            data_bundle = DataBundle(held.piece, transit.source_route, data, self._sequence, read)
+            self._host.transmit(transit.source_route.route[0].to, data_bundle)
 
     def _hand_over(self, transit: Transit, peer: str) -> None:
-        held, waybill = transit.held, transit.waybill
+        held, source_route = transit.held, transit.source_route
         self._strike_off(transit)
         if held.resting:
             self._count_copy(held)
-        elif not self._anchor_holds(waybill, peer):
+        elif not self._origin_holds(source_route, peer):
             self._rest(held)
-        elif not held.waybills:
+        elif not held.source_routes:
             self._store.release([held])
 
-    def _anchor_holds(self, waybill: Waybill, peer: str) -> bool:
+    def _origin_holds(self, source_route: SourceRoute, peer: str) -> bool:
         """Whether the anchor can be counted as a holder other than this node and the peer."""
-        return waybill.anchor not in (peer, self._host.name) and not self._is_in_doubt(waybill)
+        return source_route.origin not in (peer, self._host.name) and not self._is_in_doubt(source_route)
 
-    def _is_in_doubt(self, waybill: Waybill) -> bool:
-        anchor = waybill.anchor
-        doubted_s = max(self._boot_s, self._links.silent_s.get(anchor, 0.0), self._blamed_s.get(anchor, 0.0))
-        return waybill.issued_s < doubted_s
+    def _is_in_doubt(self, source_route: SourceRoute) -> bool:
+        origin = source_route.origin
+        doubted_s = max(self._boot_s, self._links.silent_s.get(origin, 0.0), self._blamed_s.get(origin, 0.0))
+        return source_route.issued_s < doubted_s
 
     def _rest(self, held: Held) -> None:
         held.resting = True
@@ -312,10 +324,10 @@ class Custody:
                 self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
                 self._consignee.saved(output)
 
-    def _is_worthwhile(self, waybill: Waybill, route: Route) -> bool:
+    def _is_worthwhile(self, source_route: SourceRoute, route: Route) -> bool:
         """A piece that would be very late does better to rest here, and be sent on by a booked route."""
-        late_s = route[-1].end_s - waybill.needed_s
-        if waybill.destination == GROUND or late_s <= LATE_DETOUR_S:
+        late_s = route[-1].end_s - source_route.needed_s
+        if source_route.destination == GROUND or late_s <= LATE_DETOUR_S:
             return True
         down = self._links.find(GROUND, self._host.now(), 0.0, ())
         return down is None or late_s <= 2 * (down[-1].end_s - self._host.now())
@@ -324,20 +336,20 @@ class Custody:
         """The first ring of repair. Pieces are routed one behind the other, so they do not all want one slot."""
         leave_s = now_s = self._host.now()
         rerouted = []
-        for transit in sorted(transits, key=lambda t: t.waybill.needed_s):
-            held, old = transit.held, transit.waybill
+        for transit in sorted(transits, key=lambda t: t.source_route.needed_s):
+            held, old = transit.held, transit.source_route
             avoid = (*old.avoid, old.route[0].to)
             route = None
             if old.detours < MOST_DETOURS:
-                route = self._links.find(old.destination, leave_s, held.piece.size_mb, (*avoid, old.anchor))
+                route = self._links.find(old.destination, leave_s, held.piece.size_mb, (*avoid, old.origin))
             if route is not None and not self._is_worthwhile(old, route):
                 route = None
             self._strike_off(transit)
             if route is not None:
                 leave_s = route[0].end_s
-                waybill = replace(old, route=route, detours=old.detours + 1, avoid=avoid)
-                held.waybills.append(waybill)
-                rerouted.append(Transit(held, waybill))
+                source_route = replace(old, route=route, detours=old.detours + 1, avoid=avoid)
+                held.source_routes.append(source_route)
+                rerouted.append(Transit(held, source_route))
             elif not held.resting:
                 self._rest(held)
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)

@@ -3,10 +3,10 @@
 Both drivers' radios use this, so a run and a simulation are shaped alike. A bundle is handed over whole once
 it has had its time on the air.
 
-- Letters and custody signals go first, at the full rate, and hold job data up for that long.
-- Parcels go in the order of their booked slots, and early if the link is idle.
-- A parcel that is not booked, or has missed its slot, gets only idle time. It is cut off, to start over
-  later, rather than keep a booked parcel waiting.
+- Control bundles and custody signals go first, at the full rate, and hold job data up for that long.
+- Data bundles go in the order of their booked slots, and early if the link is idle.
+- A data bundle that is not booked, or has missed its slot, gets only idle time. It is cut off, to start over
+  later, rather than keep a booked data bundle waiting.
 - Time for which the sender was frozen is no airtime: see `delay`.
 """
 
@@ -14,15 +14,15 @@ import heapq
 import math
 from collections import deque
 
-from overfly.model.bundles import Bundle, CustodySignal, Letter, Parcel
+from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 
 SLOT_GRACE_S = 20
-"""A parcel this late still counts as booked, so that jitter does not send it to the back of the queue."""
+"""A data bundle this late still counts as booked, so that jitter does not send it to the back of the queue."""
 
-_Queued = tuple[float, int, float, Parcel]
-"""Its slot, its sequence number, when it was offered, and the parcel."""
+_Queued = tuple[float, int, float, DataBundle]
+"""Its slot, its sequence number, when it was offered, and the data bundle."""
 
 
 class Pacer:
@@ -31,14 +31,14 @@ class Pacer:
         self._control_bytes_per_s = contact.out_mbps * 1e6 / 8
         self._data_mb_per_s = contact.out_mbps * (1 - share) / 8
         self._closes_s = contact.end_s
-        self._control: deque[tuple[float, Letter | CustodySignal]] = deque()
+        self._control: deque[tuple[float, ControlBundle | CustodySignal]] = deque()
         self._control_free_s = -math.inf
         self._waiting: list[_Queued] = []
-        self._too_long: list[Parcel] = []
+        self._too_long: list[DataBundle] = []
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
 
-    def offer_control(self, bundle: Letter | CustodySignal, size_bytes: int, now_s: float) -> None:
+    def offer_control(self, bundle: ControlBundle | CustodySignal, size_bytes: int, now_s: float) -> None:
         airtime_s = size_bytes / self._control_bytes_per_s
         self._control_free_s = max(now_s, self._control_free_s) + airtime_s
         fits = self._control_free_s <= self._closes_s
@@ -49,14 +49,14 @@ class Pacer:
                 self._too_long.append(self._on_air[-1])
                 self._start_next(self._control_free_s)
 
-    def offer_parcel(self, parcel: Parcel, now_s: float) -> None:
+    def offer_data_bundle(self, data_bundle: DataBundle, now_s: float) -> None:
         assert self._data_mb_per_s > 0, "job data never goes up from a station"
         now_s = max(now_s, self._control_free_s)
-        if now_s + self._airtime_s(parcel) > self._closes_s:
-            self._too_long.append(parcel)
+        if now_s + self._airtime_s(data_bundle) > self._closes_s:
+            self._too_long.append(data_bundle)
             return
-        slot_s = self._slot_s(parcel, now_s + self._airtime_s(parcel))
-        heapq.heappush(self._waiting, (slot_s, parcel.sequence, now_s, parcel))
+        slot_s = self._slot_s(data_bundle, now_s + self._airtime_s(data_bundle))
+        heapq.heappush(self._waiting, (slot_s, data_bundle.sequence, now_s, data_bundle))
         if self._on_air is None:
             self._start_next(now_s)
         else:
@@ -65,7 +65,7 @@ class Pacer:
     def delay(self, frozen_s: float, now_s: float) -> None:
         """Put off all that has not left yet, because the sender has just been frozen for `frozen_s`.
 
-        The parcel on the air goes on from where it was, unless it has now missed its slot and a booked one waits.
+        The data bundle on the air goes on from where it was, unless it has now missed its slot and a booked one waits.
         """
         self._control_free_s += frozen_s
         later = ((leaves_s + frozen_s, bundle) for leaves_s, bundle in self._control)
@@ -74,14 +74,14 @@ class Pacer:
             return
         now_s = max(now_s, self._control_free_s)
         self._ends_s += frozen_s
-        _, sequence, offered_s, parcel = self._on_air
-        self._on_air = self._slot_s(parcel, self._ends_s), sequence, offered_s, parcel
+        _, sequence, offered_s, data_bundle = self._on_air
+        self._on_air = self._slot_s(data_bundle, self._ends_s), sequence, offered_s, data_bundle
         self._waiting = sorted(
             (self._slot_s(waiting, now_s + self._airtime_s(waiting)), waiting.sequence, now_s, waiting)
             for *_, waiting in self._waiting
         )
         if self._ends_s > self._closes_s:
-            self._too_long.append(parcel)
+            self._too_long.append(data_bundle)
             self._start_next(now_s)
         elif self._waiting:
             self._give_way(self._waiting[0][0], now_s)
@@ -93,7 +93,7 @@ class Pacer:
     def take(self, now_s: float, burst_s: float = 0.0) -> list[Bundle]:
         """The bundles whose last byte has left by now.
 
-        Letters and signals may run `burst_s` ahead of their rate, for a driver whose timers are coarse.
+        Control bundles and signals may run `burst_s` ahead of their rate, for a driver whose timers are coarse.
         """
         done: list[Bundle] = []
         while self._control and self._control[0][0] <= now_s + burst_s:
@@ -103,19 +103,19 @@ class Pacer:
             self._start_next(self._ends_s)
         return done
 
-    def unsent(self) -> list[Letter | Parcel]:
+    def unsent(self) -> list[ControlBundle | DataBundle]:
         queued = [*self._waiting, self._on_air] if self._on_air else self._waiting
-        letters = [bundle for _, bundle in self._control if isinstance(bundle, Letter)]
-        return [*letters, *(parcel for *_, parcel in queued), *self._too_long]
+        control_bundles = [bundle for _, bundle in self._control if isinstance(bundle, ControlBundle)]
+        return [*control_bundles, *(data_bundle for *_, data_bundle in queued), *self._too_long]
 
-    def _slot_s(self, parcel: Parcel, ends_s: float) -> float:
+    def _slot_s(self, data_bundle: DataBundle, ends_s: float) -> float:
         """Its place in the queue: the start of its slot, or infinity if it has none that it can still keep."""
-        slot = parcel.waybill.route[0]
-        booked = not parcel.waybill.detours and ends_s <= slot.end_s + SLOT_GRACE_S
+        slot = data_bundle.source_route.route[0]
+        booked = not data_bundle.source_route.detours and ends_s <= slot.end_s + SLOT_GRACE_S
         return slot.start_s if booked else math.inf
 
     def _give_way(self, slot_s: float, now_s: float) -> None:
-        """Cut off the parcel on the air if it would hold up a waiting one that has this slot."""
+        """Cut off the data bundle on the air if it would hold up a waiting one that has this slot."""
         if self._on_air is not None and slot_s < self._on_air[0] and self._ends_s > max(slot_s, now_s):
             heapq.heappush(self._waiting, self._on_air)
             self._start_next(now_s)
@@ -124,12 +124,12 @@ class Pacer:
         self._on_air, self._ends_s = None, math.inf
         while self._waiting:
             queued = heapq.heappop(self._waiting)
-            *_, offered_s, parcel = queued
-            ends_s = max(start_s, offered_s) + self._airtime_s(parcel)
+            *_, offered_s, data_bundle = queued
+            ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
             if ends_s <= self._closes_s:
                 self._on_air, self._ends_s = queued, ends_s
                 return
-            self._too_long.append(parcel)
+            self._too_long.append(data_bundle)
 
-    def _airtime_s(self, parcel: Parcel) -> float:
-        return parcel.piece.size_mb / self._data_mb_per_s
+    def _airtime_s(self, data_bundle: DataBundle) -> float:
+        return data_bundle.piece.size_mb / self._data_mb_per_s

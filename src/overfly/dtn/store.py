@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 import google_crc32c
 from msgspec import Struct, msgpack
 
-from overfly.model.bundles import Piece, Waybill
+from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.messages import Holding
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, Host, breathe_then
@@ -26,7 +26,7 @@ class Held(Struct, array_like=True, eq=False):
     piece: Piece
     resting: bool
     """Kept until it is no longer needed, whatever other holders there are."""
-    waybills: list[Waybill]
+    source_routes: list[SourceRoute]
     """One for each destination that it has been taken in custody for."""
 
 
@@ -115,17 +115,17 @@ class Store:
         piece: Piece,
         data: bytes,
         source: str,
-        waybill: Waybill | None = None,
+        source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
     ) -> Held | None:
-        """Make a piece durable that has just come. It rests here unless it has a waybill. None if that took too long.
+        """Make a piece durable that has just come. It rests here unless it has a source route. None if that took too long.
 
         After its contact `closes_s`, wall time is no excuse: the speed that a run will have reached is not known yet.
         """
         host = self._host
         by_s = min(host.now() + max(_STORE_S, _STORE_WALL_S * host.speed), closes_s + _STORE_S)
         is_new = piece.index not in self.pieces(piece.output)
-        held = self._put(piece, data, waybill)
+        held = self._put(piece, data, source_route)
         self._disk.sync()
         if (now_s := host.now()) <= by_s:
             self._log("stored", [held], t=round(now_s, 3), **{"from": source})
@@ -204,16 +204,18 @@ class Store:
             self.used_mb -= piece.size_mb
             self._disk.delete(PIECES, held.key)
 
-    def _put(self, piece: Piece, data: bytes, waybill: Waybill | None) -> Held:
+    def _put(self, piece: Piece, data: bytes, source_route: SourceRoute | None) -> Held:
         held = self.pieces(piece.output).get(piece.index)
         if held is None:
             self._serial += 1
             held = Held(str(self._serial), piece, False, [])
             self._index(held)
-        if waybill is None:
+        if source_route is None:
             held.resting = True
         else:
-            held.waybills = [w for w in held.waybills if w.destination != waybill.destination] + [waybill]
+            held.source_routes = [
+                w for w in held.source_routes if w.destination != source_route.destination
+            ] + [source_route]
         # Written even if it was here already: the old bytes may have gone bad unnoticed.
         self._disk.put(PIECES, held.key, _encode(held), data)
         return held

@@ -1,4 +1,4 @@
-"""A ground station: passes letters up and down, and holds products until their two depots have them."""
+"""A ground station: passes control bundles up and down, and holds products until their two product sites have them."""
 
 import hashlib
 import math
@@ -12,32 +12,32 @@ from overfly.dtn.store import Held, is_intact
 from overfly.ground.delivery.bulky_transfer import BulkyTransfer
 from overfly.ground.delivery.bulky_vault import output_of
 from overfly.ground.delivery.vault import Vault
-from overfly.ground.network import notes
+from overfly.ground.network import messages
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import (
+from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.network.messages import (
+    Alarm,
     Arrival,
     Downlinked,
     Ended,
     Fetch,
-    Finding,
     Forward,
     Heartbeat,
     Keep,
-    Landed,
+    Message,
     MissedPass,
-    Note,
     Offer,
     Reply,
     Resend,
+    StationReport,
     Uplink,
     Want,
 )
-from overfly.ground.network.roll import BEAT_WALL_S, SILENT_WALL_S, Roll
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
-from overfly.model.messages import Silence
+from overfly.model.messages import MissedContact
 from overfly.model.plan import Output
 from overfly.model.ports import StationHost
 from overfly.orbits.contacts import ContactPlan
@@ -52,12 +52,12 @@ class StationCore(Agent):
 
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self.roll = Roll(host, fleet)
+        self.membership = Membership(host, fleet)
         self.calls = Calls(host, self.tell)
-        self.vault = Vault(host, fleet, self.store, self.roll, self.calls, self.report_damage)
+        self.vault = Vault(host, fleet, self.store, self.membership, self.calls, self.report_damage)
         self._bulky = BulkyTransfer(host, self.store, self.calls, self.vault.has)
         self.linked_s = -math.inf
-        self._unsent: deque[Note] = deque(maxlen=MOST_UNSENT)
+        self._unsent: deque[Message] = deque(maxlen=MOST_UNSENT)
         self._mentioned_s: dict[str, float] = {}
         self._roster: dict[str, float] = {}
         self._forwarded_s = host.now()
@@ -69,41 +69,43 @@ class StationCore(Agent):
         self.vault.load()
         self._tick()
 
-    def tell(self, station: str, note: Note) -> None:
-        self.host.tell(station, notes.encode(note))
+    def tell(self, station: str, message: Message) -> None:
+        self.host.tell(station, messages.encode(message))
 
-    def hear(self, note: bytes) -> None:
-        self.heed(notes.decode(note))
+    def hear(self, message: bytes) -> None:
+        self.handle(messages.decode(message))
 
-    def heed(self, note: Note) -> None:
-        match note:
+    def handle(self, message: Message) -> None:
+        match message:
             case Heartbeat():
-                before = self.roll.lead.term if self.roll.leader and self.roll.lead else 0
-                self.roll.hear(note)
-                if note is self.roll.lead and note.term != before:
+                before = self.membership.lead.term if self.membership.leader and self.membership.lead else 0
+                self.membership.hear(message)
+                if message is self.membership.lead and message.term != before:
                     self.leader_changed()
             case Uplink():
-                self.post.forward(note.letter)
-            case Forward() if is_intact(note.piece, note.data):
-                is_new = note.piece.index not in self.store.pieces(note.piece.output)
-                if is_new and self.store.take(note.piece, note.data, note.station) is not None:
-                    self._take_in(note.piece.output)
+                self.forwarder.forward(message.control_bundle)
+            case Forward() if is_intact(message.piece, message.data):
+                is_new = message.piece.index not in self.store.pieces(message.piece.output)
+                if is_new and self.store.take(message.piece, message.data, message.station) is not None:
+                    self._take_in(message.piece.output)
             case Offer():
-                self._bulky.offered(note)
+                self._bulky.offered(message)
             case Want():
-                self._hand_out(note)
+                self._hand_out(message)
             case Resend():
-                self._forward(self.store.of_job(note.job))
-                self._mention(note.job)
+                self._forward(self.store.of_job(message.job))
+                self._mention(message.job)
             case Ended():
-                spawn(self._let_go(note))
+                spawn(self._let_go(message))
             case Fetch():
-                data = self.vault.read(note.key, note.delivery, note.part)
-                self.tell(note.asker, Reply(note.ticket, Answer(404 if data is None else 200, body=data)))
+                data = self.vault.read(message.key, message.delivery, message.part)
+                self.tell(
+                    message.asker, Reply(message.ticket, Answer(404 if data is None else 200, body=data))
+                )
             case Keep():
-                spawn(self._keep(note))
+                spawn(self._keep(message))
             case Reply():
-                self.calls.replied(note)
+                self.calls.replied(message)
 
     def heartbeat(self) -> Heartbeat:
         return Heartbeat(self.host.name, self.boot_s, self.linked_s)
@@ -116,7 +118,7 @@ class StationCore(Agent):
             self._mention(job)
 
     async def _let_go(self, ended: Ended) -> None:
-        """Pieces of the product go only on its depots' word: one of them may have lost it since it was accepted."""
+        """Pieces of the product go only on its product sites' word: one of them may have lost it since it was accepted."""
         job, delivery = ended.job, ended.delivery
         if delivery is not None:
             self._shelve(job, delivery)
@@ -128,7 +130,7 @@ class StationCore(Agent):
         self.store.release(self.store.of_job(job))
 
     def _shelve(self, job: str, delivery: Delivery) -> None:
-        if self.host.name in self.fleet.depots:
+        if self.host.name in self.fleet.product_sites:
             self.vault.accept(job, delivery)
 
     async def _keep(self, keep: Keep) -> None:
@@ -139,10 +141,10 @@ class StationCore(Agent):
         self.linked_s = self.host.now()
         super().link_up(contact)
 
-    def read_letter(self, body: bytes) -> None:
+    def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(Downlinked(body))
 
-    def witnessed(self, silence: Silence) -> None:
+    def witnessed(self, silence: MissedContact) -> None:
         self._tell_leader(MissedPass(self.host.name, silence))
 
     def wants(self, job: str) -> bool:
@@ -157,22 +159,22 @@ class StationCore(Agent):
 
     def report_damage(self, reason: str) -> None:
         super().report_damage(reason)
-        self._tell_leader(Finding(self.host.name, "damaged", [self.host.name], [], self.host.now()))
+        self._tell_leader(Alarm(self.host.name, "damaged", [self.host.name], [], self.host.now()))
 
-    def _tell_leader(self, note: Note) -> None:
-        if (leader := self.roll.leader) is not None:
-            self.tell(leader, note)
+    def _tell_leader(self, message: Message) -> None:
+        if (leader := self.membership.leader) is not None:
+            self.tell(leader, message)
         else:
-            self._unsent.append(note)
+            self._unsent.append(message)
 
     def _forward(self, pieces: list[Held]) -> None:
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            sites = [site for site in self.roll.depots(output.job)[:2] if site != self.host.name]
-            for note in self._notes_for(list(run)):
+            sites = [site for site in self.membership.product_sites(output.job)[:2] if site != self.host.name]
+            for message in self._notes_for(list(run)):
                 for site in sites:
-                    self.tell(site, note)
+                    self.tell(site, message)
 
-    def _notes_for(self, pieces: list[Held]) -> list[Note]:
+    def _notes_for(self, pieces: list[Held]) -> list[Message]:
         name, label = self.host.name, pieces[0].piece
         if self.fleet.settings.is_bulky(label.output_mb):
             return [Offer(name, label.output, tuple(held.piece.index for held in pieces))]
@@ -193,7 +195,7 @@ class StationCore(Agent):
             self._mentioned_s.pop(output.job, None)
 
     def _mention(self, job: str) -> None:
-        if (leader := self.roll.leader) is None or job not in self.store.jobs:
+        if (leader := self.membership.leader) is None or job not in self.store.jobs:
             return
         self._mentioned_s[job] = self.host.now()
         arrivals = []
@@ -201,11 +203,11 @@ class StationCore(Agent):
             count = next(iter(pieces.values())).piece.count
             whole = self._whole(output)
             arrivals.append(Arrival(output, tuple(sorted(pieces)), count, whole))
-        self.tell(leader, Landed(self.host.name, job, self.host.now(), tuple(arrivals)))
+        self.tell(leader, StationReport(self.host.name, job, self.host.now(), tuple(arrivals)))
 
     def _whole(self, output: Output) -> Delivery | None:
         label = self.store.label(output)
-        if label is None or self.host.name not in self.fleet.depots:
+        if label is None or self.host.name not in self.fleet.product_sites:
             return None
         if self.fleet.settings.is_bulky(label.output_mb):
             return self._bulky.whole(output, lambda: self._mention(output.job))
@@ -216,12 +218,14 @@ class StationCore(Agent):
     def _tick(self) -> None:
         now_s = self.host.now()
         self.host.at(now_s + BEAT_WALL_S * self.host.speed, self._tick)
-        self.roll.tick()
+        self.membership.tick()
         self._beat()
-        self.calls.give_up(lambda station: not self.roll.hears(station))
-        self.post.review()
-        if (roster := self.roll.roster()) != self._roster or now_s > self._forwarded_s + FORWARD_AGAIN_S:
-            # A depot has come or gone, or a note may have been lost, so pieces may lack their second copy.
+        self.calls.give_up(lambda station: not self.membership.hears(station))
+        self.forwarder.review()
+        if (
+            roster := self.membership.roster()
+        ) != self._roster or now_s > self._forwarded_s + FORWARD_AGAIN_S:
+            # A product site has come or gone, or a note may have been lost, so pieces may lack their second copy.
             self._roster, self._forwarded_s = roster, now_s
             self._forward([held for job in self.store.jobs for held in self.store.of_job(job)])
         for job in self._mentioned_s.keys() - self.store.jobs.keys():
@@ -233,23 +237,25 @@ class StationCore(Agent):
 
     def _notice_wait_for_leader(self) -> None:
         """Log the whole products that no leader is there to accept. Until one is, nobody else can say so."""
-        roll = self.roll
-        if roll.leader is not None:
+        membership = self.membership
+        if membership.leader is not None:
             self._held_up.clear()
-        elif not roll.has_just_woken and self.host.now() > self.boot_s + SILENT_WALL_S * self.host.speed:
+        elif (
+            not membership.has_just_woken and self.host.now() > self.boot_s + SILENT_WALL_S * self.host.speed
+        ):
             whole = {job for job, outputs in self.store.jobs.items() if any(map(self.store.label, outputs))}
             if jobs := sorted(whole - self._held_up):
                 self._held_up.update(jobs)
-                silent = {site for site in self.fleet.sites if not roll.hears(site)}
+                silent = {site for site in self.fleet.sites if not membership.hears(site)}
                 about = (silent or set(self.fleet.sites)) | {self.host.name}
                 self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
 
     def _beat(self) -> None:
         beat = self.heartbeat()
-        if self.host.name in self.fleet.depots:
+        if self.host.name in self.fleet.product_sites:
             # Only a site may come to lead, so only sites are told who is down.
-            whole, brief = notes.encode(beat), notes.encode(replace(beat, down={}))
+            whole, brief = messages.encode(beat), messages.encode(replace(beat, down={}))
             for station in self.fleet.stations:
                 self.host.tell(station.name, whole if station.control else brief)
-        elif (leader := self.roll.leader) is not None:
+        elif (leader := self.membership.leader) is not None:
             self.tell(leader, beat)

@@ -6,7 +6,7 @@ way up counts as waiting for a look.
 
 from overfly.audit.critical_path import PARTS, Part
 from overfly.insight.account import Account, Execution, Journey, Setback, merged
-from overfly.model.story import Cause, Chapter, Placed, Story
+from overfly.model.story import Cause, Placed, Revision, Story
 
 _CAUSES: dict[Cause, str] = {
     "plan_broken": "the plan could no longer be kept",
@@ -28,7 +28,7 @@ def account_of_plan(story: Story) -> Account:
     )
     journeys = (
         Journey(s.step, s.attempt, (s.source, *(leg.to for leg in s.route)), s.size_mb, s.route[-1].end_s)
-        for s in story.shipments
+        for s in story.transfers
         if s.route
     )
     arrival_s = record.expected_s if record.ended_s is None else record.ended_s
@@ -55,7 +55,7 @@ def _span_s(task: Placed) -> tuple[float, float]:
     return end_s - (task.end_s - task.start_s), end_s
 
 
-def _setback(chapter: Chapter, start_s: float) -> Setback:
+def _setback(chapter: Revision, start_s: float) -> Setback:
     blamed = f" ({', '.join(chapter.about)})" if chapter.about else ""
     wait = f"a wait of {(chapter.expected_s - start_s) / 60:.1f} min"
     return Setback(chapter.at_s, f"{_CAUSES[chapter.cause]}{blamed}, so it was planned again, for {wait}")
@@ -73,7 +73,7 @@ def _time_spent_s(story: Story, arrival_s: float) -> dict[Part, float]:
         now_s = to_s
 
     def there_s(step: str, node: str) -> float:
-        routes = (s.route for s in story.shipments if s.step == step and s.route)
+        routes = (s.route for s in story.transfers if s.step == step and s.route)
         arrivals_s = [route[-1].end_s for route in routes if route[-1].to == node != tasks[step].node]
         return max([_span_s(tasks[step])[1], *arrivals_s])
 

@@ -1,4 +1,4 @@
-"""The three things that cross a contact: parcels of job data, letters, and custody signals."""
+"""The three things that cross a contact: data bundles of job data, control bundles, and custody signals."""
 
 from collections.abc import Callable
 
@@ -26,15 +26,15 @@ class Piece(Struct, frozen=True, array_like=True):
         return self.output_mb / self.count
 
 
-class Waybill(Struct, frozen=True, array_like=True):
+class SourceRoute(Struct, frozen=True, array_like=True):
     """Where a piece is going. It rides with the piece, so relays need no orders."""
 
-    anchor: str
+    origin: str
     """The holder that shipped it and keeps its own copy for as long as it is needed."""
     destination: str
     """A satellite, or GROUND."""
     route: Route
-    """The hops still to go. In a parcel, the first is the one being crossed."""
+    """The hops still to go. In a data bundle, the first is the one being crossed."""
     needed_s: float
     issued_s: float
     detours: int = 0
@@ -44,21 +44,25 @@ class Waybill(Struct, frozen=True, array_like=True):
     """It is no plan's, so it has no booked room at its destination either."""
 
 
-class Parcel(Struct, frozen=True):
+class DataBundle(Struct, frozen=True):
     piece: Piece
-    waybill: Waybill
+    source_route: SourceRoute
     data: bytes
     sequence: int
     """The sender's number for this transfer, which the custody signal names."""
     read: Callable[[], bytes | None] | None = None
     """In place of `data`, if the output is bulky: a whole window's pieces would not fit in memory."""
 
-    def loaded(self) -> "Parcel":
+    def loaded(self) -> "DataBundle":
         """For the radio, when its turn has come. A piece that has gone since goes empty, and is refused."""
-        return Parcel(self.piece, self.waybill, self.read() or b"", self.sequence) if self.read else self
+        return (
+            DataBundle(self.piece, self.source_route, self.read() or b"", self.sequence)
+            if self.read
+            else self
+        )
 
 
-class Letter(Struct, frozen=True, array_like=True):
+class ControlBundle(Struct, frozen=True, array_like=True):
     """A message between a satellite and ground control. Relays hold it in memory only, and never open it."""
 
     source: str
@@ -72,10 +76,10 @@ class Letter(Struct, frozen=True, array_like=True):
 
 
 class CustodySignal(Struct, frozen=True):
-    """Answers parcels within their contact: durable here now, or not taken."""
+    """Answers data bundles within their contact: durable here now, or not taken."""
 
     accepted: tuple[int, ...] = ()
     refused: tuple[int, ...] = ()
 
 
-Bundle = Parcel | Letter | CustodySignal
+Bundle = DataBundle | ControlBundle | CustodySignal

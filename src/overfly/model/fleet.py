@@ -1,9 +1,13 @@
 """The fleet: its satellites, stations and hardware, and the settings that it is run with."""
 
+import math
 from datetime import datetime
 from functools import cached_property
 
 from msgspec import Struct
+
+from overfly.model.artifact import Artifact
+from overfly.model.policy import Policy
 
 GROUND = "ground"
 """The destination that any station answers to. No node may have this name."""
@@ -71,6 +75,24 @@ class OpCost(Struct, frozen=True):
     """What one step of a plug-in may use on the host. `imaging/plug_ins.py` has the defaults."""
 
 
+class Camera(Struct, frozen=True):
+    max_off_nadir_deg: float
+    capture_s: float
+
+
+class Capabilities(Struct, frozen=True):
+    """What one node can do. The defaults describe a station."""
+
+    antennas: int
+    """How many passes it can hold at once. A satellite has one ground radio."""
+    terminals: int = 0
+    """How many crosslinks it can hold at once."""
+    storage_mb: float = math.inf
+    camera: Camera | None = None
+    operations: dict[str, OpCost] = {}
+    """The processing steps that it can run, and what each costs there."""
+
+
 _BULKY_REAL_MB = 16
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 
@@ -90,12 +112,12 @@ class Settings(Struct, frozen=True):
     """From a bundle's arrival, or a step's end, until the next thing that is booked on it."""
     step_guard_s: float = 0.5
     """A processor is booked this much longer than a step takes, and then to the next whole second."""
-    look_guard_s: float = 3
+    access_guard_s: float = 3
     """A capture is booked to end this long before its look does."""
-    order_guard_s: float = 15
+    command_guard_s: float = 15
     """An order is planned to arrive this long before the first thing that it asks for."""
     control_share: float = 0.002
-    """The share of each link that job data never gets. Letters and signals take more when they need it."""
+    """The share of each link that job data never gets. Control bundles and signals take more when they need it."""
     spare_storage_share: float = 0.1
     """The share of each store that plans leave to pieces on a detour."""
     custody_block: int = 13
@@ -120,6 +142,24 @@ class Fleet(Struct, frozen=True, dict=True):
     ground_link: GroundLink
     ops: dict[str, OpCost]
     settings: Settings = Settings()
+    policy: Policy = Policy()
+
+    @cached_property
+    def capabilities(self) -> dict[str, Capabilities]:
+        """What each node can do, by name."""
+        hardware = self.satellite
+        camera = Camera(hardware.max_off_nadir_deg, hardware.capture_s)
+        satellite = Capabilities(1, self.crosslink.terminals, hardware.storage_mb, camera, self.ops)
+        stations = {station.name: Capabilities(station.antennas) for station in self.stations}
+        return {elements.name: satellite for elements in self.satellites} | stations
+
+    def plannable_storage_mb(self, node: str) -> float:
+        """Return how much of a node's store plans may reserve. The rest is kept for pieces that are off plan."""
+        return self.capabilities[node].storage_mb * (1 - self.settings.spare_storage_share)
+
+    def artifact(self, size_mb: float, readers: tuple[str, ...] = ()) -> Artifact:
+        """Cut an output of this size into equal pieces."""
+        return Artifact(size_mb, max(1, math.ceil(size_mb / self.settings.piece_mb - 1e-9)), readers)
 
     @cached_property
     def names(self) -> tuple[str, ...]:
@@ -136,7 +176,7 @@ class Fleet(Struct, frozen=True, dict=True):
         return tuple(s.name for s in self.stations if s.control)
 
     @cached_property
-    def depots(self) -> tuple[str, ...]:
+    def product_sites(self) -> tuple[str, ...]:
         """The stations that keep products: the control sites, and the others too if there is only one."""
         return self.sites if len(self.sites) > 1 else tuple(s.name for s in self.stations)
 
@@ -156,3 +196,7 @@ class Fleet(Struct, frozen=True, dict=True):
 
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)
+
+    def address(self, name: str) -> str:
+        """Return the address of a node: a satellite's name, or GROUND for any station."""
+        return GROUND if self.is_station(name) else name

@@ -1,12 +1,12 @@
 """What ground control and a satellite write to each other.
 
 Both sides send whole states, never changes: an order is all that one job wants of one satellite, and a report
-is all that the satellite has of it. So a letter may be lost, repeated or overtaken, and the next one mends it.
+is all that the satellite has of it. So a control bundle may be lost, repeated or overtaken, and the next one mends it.
 """
 
 from msgspec import Struct, msgpack
 
-from overfly.model.plan import Output, Shipment, Task
+from overfly.model.plan import Output, Task, Transfer
 
 ON_TIME_S = 10
 """A task that starts this late, or a piece that is ready this late, is still on plan."""
@@ -15,11 +15,11 @@ EXPIRY_S = 6 * 3600
 """This long after a job's deadline, nothing in orbit is needed."""
 
 
-class Order(Struct, frozen=True, array_like=True):
+class Command(Struct, frozen=True, array_like=True):
     job: str
     revision: int
     tasks: tuple[Task, ...]
-    shipments: tuple[Shipment, ...]
+    transfers: tuple[Transfer, ...]
     readers: dict[str, tuple[str, ...]]
     """For the step of each task and of each of its inputs, all steps of the job that read it."""
     product: str
@@ -33,10 +33,10 @@ class Holding(Struct, frozen=True, array_like=True):
     pieces: tuple[int, ...]
 
 
-class Dispatch(Struct, frozen=True, array_like=True):
-    """A letter from the ground. One with nothing in it asks for a sign of life."""
+class Telecommand(Struct, frozen=True, array_like=True):
+    """A control bundle from the ground. One with nothing in it asks for a sign of life."""
 
-    order: Order | None = None
+    command: Command | None = None
     ended: tuple[str, ...] = ()
     spare: tuple[Holding, ...] = ()
     """Leave a copy of these pieces with any neighbour."""
@@ -55,7 +55,7 @@ class Detour(Struct, frozen=True, array_like=True):
     piece: int
     destination: str
     issued_s: float
-    """Of the shipment that it was part of."""
+    """Of the transfer that it was part of."""
     at_s: float
     arrival_s: float | None
     """None if the holder has found no way, and keeps it."""
@@ -98,7 +98,7 @@ class Report(Struct, frozen=True, array_like=True):
     errors: tuple[StepError, ...]
 
 
-class Silence(Struct, frozen=True, array_like=True):
+class MissedContact(Struct, frozen=True, array_like=True):
     """A contact with `peer` carried nothing. Either end may be to blame."""
 
     peer: str
@@ -107,21 +107,21 @@ class Silence(Struct, frozen=True, array_like=True):
     """The end of the window, if it had been up. Such a one stays dead, even if both its ends are well."""
 
 
-class Bulletin(Struct, frozen=True, array_like=True, omit_defaults=True):
-    """A letter to the ground."""
+class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """A control bundle to the ground."""
 
     node: str
     boot_s: float
     """When the satellite last started. This names its incarnation, and needs no disk."""
     at_s: float
     reports: tuple[Report, ...]
-    silences: tuple[Silence, ...]
+    missed_contacts: tuple[MissedContact, ...]
     damaged_s: float | None = None
-    """When it last found damage on its disk, if that is recent. Every letter says so, since any may be lost."""
+    """When it last found damage on its disk, if that is recent. Every control bundle says so, since any may be lost."""
     crowded: bool = False
     """What its store holds and what its tasks will add comes to more than plans may book."""
 
 
 encode = msgpack.Encoder().encode
-decode_dispatch = msgpack.Decoder(Dispatch).decode
-decode_bulletin = msgpack.Decoder(Bulletin).decode
+decode_telecommand = msgpack.Decoder(Telecommand).decode
+decode_telemetry = msgpack.Decoder(Telemetry).decode

@@ -1,4 +1,4 @@
-"""A job's plan: where each step runs, which way each piece goes, and what that books."""
+"""A job's plan: where each step runs, which way each piece goes, and what that reserves."""
 
 import math
 
@@ -9,20 +9,15 @@ from overfly.model.job import Job
 
 
 class Output(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
-    """The result of one execution. `attempt` is the revision of the plan that first ordered it."""
+    """Names the result of one execution. `attempt` is the revision of the plan that first called for it."""
 
     job: str
     step: str
     attempt: int
 
 
-def piece_count(size_mb: float, piece_mb: float) -> int:
-    """An output is cut into this many equal pieces, the same wherever it goes."""
-    return max(1, math.ceil(size_mb / piece_mb - 1e-9))
-
-
 class Hop(Struct, frozen=True, array_like=True, gc=False):
-    """One crossing: to whom, in the contact that opens when, and in which slot of it."""
+    """One crossing of a link: the receiver, the start of the contact, and the slot within that contact."""
 
     to: str
     opens_s: float
@@ -37,11 +32,11 @@ class Target(Struct, frozen=True, array_like=True):
     lat: float
     lon: float
     until_s: float
-    """The end of the look: a capture that is not over by then is spoiled."""
+    """The end of the access window. A capture that is not over by then is spoiled."""
 
 
 class Task(Struct, frozen=True, array_like=True):
-    """One step, placed. A capture has a target; any other step has inputs."""
+    """One step, with its satellite and its time. A capture has a target, and any other step has inputs."""
 
     output: Output
     op: str
@@ -50,20 +45,20 @@ class Task(Struct, frozen=True, array_like=True):
     end_s: float
     size_mb: float
     issued_s: float
-    """When this attempt was first planned. A satellite that has restarted since will not run it."""
+    """When this attempt was first planned. A satellite that has restarted since then will not run it."""
     inputs: tuple[Output, ...] = ()
     target: Target | None = None
 
 
-class Shipment(Struct, frozen=True, array_like=True):
-    """Some pieces of an output, going one way. They rest at the route's end, and the source keeps its own."""
+class Transfer(Struct, frozen=True, array_like=True):
+    """Some pieces of an output, on one route. The last node keeps them, and the source keeps its own copy."""
 
     output: Output
     pieces: tuple[int, ...]
     source: str
     route: Route
     needed_s: float
-    """When the plan next relies on them: a detour that arrives by then sets nothing back."""
+    """When the plan next relies on the pieces. A detour that arrives by then sets nothing back."""
     issued_s: float
 
     @property
@@ -76,7 +71,7 @@ class Shipment(Struct, frozen=True, array_like=True):
 
 
 class Copy(Struct, frozen=True, array_like=True):
-    """Pieces that rest at a node from `ready_s` on. On the ground, `node` is GROUND."""
+    """Pieces that a node keeps from `ready_s` on. At any station, `node` is GROUND."""
 
     output: Output
     pieces: tuple[int, ...]
@@ -84,49 +79,58 @@ class Copy(Struct, frozen=True, array_like=True):
     ready_s: float
 
 
-class OrderRoute(Struct, frozen=True, array_like=True):
-    """How a satellite's order gets there: from this station, along this route."""
+class CommandRoute(Struct, frozen=True, array_like=True):
+    """The way that a command takes to its satellite: the station that uplinks it, and the hops from there."""
 
     station: str
     route: Route
+
+
+class Reservations(Struct, frozen=True, array_like=True):
+    """All that one job holds in the ledger. `Ledger.describe` unpacks it. If it is empty, the job holds nothing."""
+
+    owner: str
+    packed: bytes = b""
 
 
 class Plan(Struct, frozen=True):
     job: str
     revision: int
     tasks: tuple[Task, ...]
-    """The one chosen attempt of every step but the downlink, in the job's order, finished or not."""
-    shipments: tuple[Shipment, ...]
-    orders: dict[str, OrderRoute]
-    """For each satellite that has something new to do in this revision."""
+    """The one chosen attempt of every step but the downlink, in the job's order, whether it has run or not."""
+    transfers: tuple[Transfer, ...]
+    command_routes: dict[str, CommandRoute]
+    """One for each satellite whose part changes in this revision."""
     protected: tuple[Output, ...]
     """The outputs, besides the product, that this plan keeps at two holders."""
     delivery_s: float
     """When the product's last piece reaches a station."""
-    bookings: bytes
-    """All that the plan holds in the ledger, in the ledger's own encoding."""
+    reservations: Reservations
     copies: tuple[Copy, ...] = ()
-    """What earlier revisions left in place, other than by the tasks and shipments above."""
+    """The copies that earlier revisions left, and that the tasks and transfers above do not account for."""
 
     def nodes(self) -> set[str]:
-        """All that the plan relies on."""
+        """Return every node that the plan relies on."""
         nodes = {task.node for task in self.tasks} | {copy.node for copy in self.copies}
-        nodes |= {order.station for order in self.orders.values()}
-        nodes.update(hop.to for shipment in self.shipments for hop in shipment.route)
-        nodes.update(hop.to for order in self.orders.values() for hop in order.route)
+        nodes |= {way.station for way in self.command_routes.values()}
+        nodes.update(hop.to for transfer in self.transfers for hop in transfer.route)
+        nodes.update(hop.to for way in self.command_routes.values() for hop in way.route)
         return nodes - {GROUND}
 
     def spans(self) -> dict[str, tuple[int, int]]:
-        """From when until when the plan relies on each node, in whole seconds.
+        """Return the span in which the plan relies on each node, in whole seconds.
 
-        A satellite that has work must stay up from the time of planning, since a restart loses its order.
+        A satellite that has work must stay up from the time of planning, since a restart loses its command.
         A relay is needed from the opening of the contact that brings it something until it has passed that on.
         """
         uses = [(task.node, task.issued_s, task.end_s) for task in self.tasks]
         uses += [(copy.node, copy.ready_s, self.delivery_s) for copy in self.copies if copy.node != GROUND]
-        uses += [(s.source, s.issued_s, s.route[0].end_s) for s in self.shipments]
-        ways = [(s.source, s.route) for s in self.shipments]
-        for first, route in (*ways, *((order.station, order.route) for order in self.orders.values())):
+        uses += [(s.source, s.issued_s, s.route[0].end_s) for s in self.transfers]
+        ways = [(s.source, s.route) for s in self.transfers]
+        for first, route in (
+            *ways,
+            *((command.station, command.route) for command in self.command_routes.values()),
+        ):
             sender = first
             for hop in route:
                 uses += [(sender, hop.opens_s, hop.end_s), (hop.to, hop.opens_s, hop.end_s)]
@@ -138,21 +142,27 @@ class Plan(Struct, frozen=True):
         return spans
 
 
+class PlanChange(Struct, frozen=True):
+    """New plans for one job or several, which take effect together or not at all. Admitting a job is the simplest."""
+
+    plans: tuple[Plan, ...]
+
+
 class Progress(Struct, frozen=True):
-    """What ground control believes is left of a broken plan."""
+    """Ground control's estimate of how far a plan has got, and of which parts still hold."""
 
     plan: Plan
     sound: frozenset[str]
-    """Steps whose task has run, or will run as booked."""
+    """The steps whose task has run, or will run as planned."""
     waiting: frozenset[str]
-    """Steps that their satellite would still run, but whose inputs or slot have slipped. Placed on the same
-    satellite with the same inputs, such a step keeps its attempt, so that it cannot run twice."""
-    shipments: tuple[Shipment, ...]
-    """Those that have arrived, or will as booked."""
+    """The steps that their satellite would still run, but whose inputs or slot have slipped. If such a step stays on
+    its satellite with the same inputs, it keeps its attempt, so that it cannot run twice."""
+    transfers: tuple[Transfer, ...]
+    """The transfers that have arrived, or will arrive as planned."""
     copies: tuple[Copy, ...]
-    """Every copy that can be relied on, now or later, those from sound tasks and shipments included."""
+    """Every copy that can be relied on, now or later, including those from sound tasks and transfers."""
     begun: frozenset[str] = frozenset()
-    """Steps whose task is known to have started."""
+    """The steps whose task is known to have started."""
     leftovers: tuple[Copy, ...] = ()
     """Reported copies of attempts that were given up. They are of no use, but take room until the job ends."""
 
@@ -160,18 +170,19 @@ class Progress(Struct, frozen=True):
 class PlanRequest(Struct, frozen=True):
     job: Job
     now_s: float
-    """Orders can leave a station from this time on."""
+    """Commands can leave a station from this time on."""
     start_s: float
     due_s: float
-    """A first plan meets this with a margin. A repair is as early as it can be, up to this limit."""
+    """A first plan must meet this with a margin. A repair is as early as it can be, and no later than this."""
     avoid: frozenset[str] = frozenset()
-    """Nodes that seem to be down."""
+    """The nodes that the plan must not rely on, because they seem to be down."""
     progress: Progress | None = None
+    """Given for a repair, and not for a first plan."""
     afresh: bool = False
     """For a repair: plan again all that has not begun, and not only what is broken."""
 
 
 class Refusal(Struct, frozen=True):
     reason: str
-    """Names what ran out, in an analyst's words."""
+    """What ran out, in an analyst's words."""
     earliest_deadline_s: float | None = None

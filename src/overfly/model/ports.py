@@ -8,10 +8,10 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from overfly.model.bundles import Bundle, Letter, Parcel
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.future import Future
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 
 
 class Clock(Protocol):
@@ -105,8 +105,8 @@ class Host(NodeClock, Protocol):
         """
 
     @property
-    def letter_key(self) -> bytes | None:
-        """For `dtn/seals.py`. None in a simulation, and at a plain station."""
+    def signing_key(self) -> bytes | None:
+        """For `dtn/signatures.py`. None in a simulation, and at a plain station."""
 
     def reject(self, door: str, caller: str, why: str, /) -> None:
         """Log that something was turned away."""
@@ -120,7 +120,9 @@ class Node(Protocol):
 
     def link_up(self, contact: Contact) -> None: ...
 
-    def link_down(self, contact: Contact, unsent: Sequence[Letter | Parcel], *, broken: bool) -> None:
+    def link_down(
+        self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
+    ) -> None:
         """The contact is over. `unsent` has what the peer's radio has not acknowledged.
 
         It is `broken` if it never came up, or went silent before its end. If it comes up after being
@@ -169,9 +171,8 @@ class Planners(Protocol):
     def reset(self) -> None:
         """Empty the replicas."""
 
-    def book(self, bookings: bytes) -> None: ...
-
-    def unbook(self, bookings: bytes) -> None: ...
+    def apply(self, change: Sequence[Reservations]) -> None:
+        """Make one change to every replica, as `Ledger.apply` does."""
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
         """Repairs go first, then urgent jobs. Fails with `Unavailable` if the worker dies."""

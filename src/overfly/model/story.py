@@ -4,16 +4,17 @@ from typing import Literal
 
 from msgspec import Struct
 
+from overfly.model.fleet import Fleet
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
-from overfly.model.plan import Plan, piece_count
+from overfly.model.plan import Plan
 
 Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage"]
 """Why a plan was made. It is `improved` when good news, such as a satellite's return, allowed a sooner one,
 and `outage` when the old one needed a node during its planned outage."""
 
 
-class Chapter(Struct, frozen=True):
+class Revision(Struct, frozen=True):
     """One revision of the plan."""
 
     revision: int
@@ -46,7 +47,7 @@ class Leg(Struct, frozen=True):
     end_s: float
 
 
-class Shipped(Struct, frozen=True):
+class PlannedTransfer(Struct, frozen=True):
     """Some pieces of a step's output, and their planned route."""
 
     step: str
@@ -60,10 +61,10 @@ class Shipped(Struct, frozen=True):
 class Story(Struct, frozen=True):
     record: JobRecord
     job: Job
-    revisions: tuple[Chapter, ...]
+    revisions: tuple[Revision, ...]
     tasks: tuple[Placed, ...]
-    """Of the latest plan, like the shipments."""
-    shipments: tuple[Shipped, ...]
+    """Of the latest plan, like the transfers."""
+    transfers: tuple[PlannedTransfer, ...]
 
 
 def placed(plan: Plan, runs: tuple[Run, ...]) -> tuple[Placed, ...]:
@@ -76,17 +77,17 @@ def placed(plan: Plan, runs: tuple[Run, ...]) -> tuple[Placed, ...]:
     )
 
 
-def shipped(plan: Plan, piece_mb: float) -> tuple[Shipped, ...]:
-    piece_of_mb = {task.output: task.size_mb / piece_count(task.size_mb, piece_mb) for task in plan.tasks}
+def shipped(plan: Plan, fleet: Fleet) -> tuple[PlannedTransfer, ...]:
+    artifacts = {task.output: fleet.artifact(task.size_mb) for task in plan.tasks}
     return tuple(
-        Shipped(
+        PlannedTransfer(
             s.output.step,
             s.output.attempt,
             s.pieces,
-            len(s.pieces) * piece_of_mb[s.output],
+            artifacts[s.output].size_of(len(s.pieces)),
             s.source,
             tuple(Leg(hop.to, hop.start_s, hop.end_s) for hop in s.route),
         )
-        for s in plan.shipments
-        if s.output in piece_of_mb
+        for s in plan.transfers
+        if s.output in artifacts
     )

@@ -13,9 +13,11 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
+from overfly.model.policy import Policy
 from overfly.orbits.blocks import BlockPlanner
 from overfly.orbits.recent import Recent
 from overfly.orbits.table import ContactTable, is_intact, join, map_table, senders, write_table
@@ -147,7 +149,9 @@ class ContactPlan:
 
 def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:
     """Of all that the plan depends on, this package's code included."""
-    return hashlib.sha256(_code_digest() + msgspec.msgpack.encode((fleet, tuning))).hexdigest()[:16]
+    return hashlib.sha256(
+        _code_digest() + msgspec.msgpack.encode((replace(fleet, policy=Policy()), tuning))
+    ).hexdigest()[:16]
 
 
 @once

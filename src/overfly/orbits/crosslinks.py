@@ -34,7 +34,7 @@ _RANGE_MARGIN_KM = 0.05
 _GRAZING_MARGIN_KM = 1.0
 _NEARLY_BEST = 0.97
 """An encounter this close to the front of the queue is not sent back to wait."""
-_LETTERS_ONLY = 0.1
+_CONTROL_BUNDLES_ONLY = 0.1
 """What a crosslink is worth if no piece fits in it."""
 
 
@@ -132,7 +132,7 @@ def _best_window(
                 break
             if length >= rules.shortest:
                 volume = rate * (length - rules.guards)
-                worth = volume / (length + cost) * (1.0 if volume >= rules.piece else _LETTERS_ONLY)
+                worth = volume / (length + cost) * (1.0 if volume >= rules.piece else _CONTROL_BUNDLES_ONLY)
                 if worth > best:
                     best = worth
                     contact[START], contact[END], contact[KBPS] = start, start + length, int(rate * 1000)

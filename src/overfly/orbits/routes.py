@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.plan import Hop, OrderRoute, Route
+from overfly.model.plan import CommandRoute, Hop, Route
 from overfly.orbits.contacts import FARTHEST_S, ContactPlan, Outlook
 from overfly.orbits.frontier import new_frontier
 from overfly.orbits.kernel import Floats
@@ -37,18 +37,18 @@ _NOBODY = np.empty(0, np.int64)
 
 
 class Reach:
-    """When a letter that leaves the ground now can be at each node."""
+    """When a control bundle that leaves the ground now can be at each node."""
 
     def __init__(self, fleet: Fleet, arrival_s: Floats, labels: NDArray[np.int64], times: Floats) -> None:
         self.arrival_s = arrival_s
         """By node. Infinite where there is no way."""
         self._fleet, self._labels, self._times = fleet, labels, times
 
-    def order_route(self, name: str) -> OrderRoute | None:
+    def command_route(self, name: str) -> CommandRoute | None:
         node = self._fleet.index[name]
         if self.arrival_s[node] == math.inf:
             return None
-        return OrderRoute(*_trace(self._fleet.names, self._labels, self._times, node))
+        return CommandRoute(*_trace(self._fleet.names, self._labels, self._times, node))
 
 
 class _Labels:
@@ -87,15 +87,15 @@ class Router:
         node = self._search(self._index[source], goal, at_s, math.inf, size_mb, self._numbers(avoid))
         return None if node == UNREACHED else self._trace(node)[1]
 
-    def to_satellite(self, name: str, at_s: float, avoid: Collection[str] = ()) -> OrderRoute | None:
-        """From whichever station gets a letter there first."""
+    def to_satellite(self, name: str, at_s: float, avoid: Collection[str] = ()) -> CommandRoute | None:
+        """From whichever station gets a control bundle there first."""
         if name in avoid:
             return None
         node, avoided = self._index[name], self._numbers(avoid)
         if self._search_cone(node, at_s, avoided) or node == self._search(
             ANY_STATION, node, at_s, math.inf, 0, avoided
         ):
-            return OrderRoute(*self._trace(node))
+            return CommandRoute(*self._trace(node))
         return None
 
     def from_ground(self, at_s: float, avoid: Collection[str] = (), until_s: float | None = None) -> Reach:

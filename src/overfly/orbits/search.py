@@ -5,7 +5,7 @@ at a time, and labels carry the number of the search that wrote them, so a searc
 nothing for the time and the nodes that it never reached.
 
 A search that starts from every station would still cover half the fleet before it met one satellite. So that
-satellite's *cone* is marked first, backward in time: the few nodes from which a letter could reach it soon.
+satellite's *cone* is marked first, backward in time: the few nodes from which a control bundle could reach it soon.
 """
 
 import heapq
@@ -138,9 +138,9 @@ def mark_cone(
     at_s: float,
     by_s: float,
 ) -> bool:
-    """Marks each node from which a letter can be at the goal by `by_s`, with the latest time to have it there.
+    """Marks each node from which a control bundle can be at the goal by `by_s`, with the latest time to have it there.
 
-    True if a station is among them. A letter takes no time on the air, so a contact serves it either way.
+    True if a station is among them. A control bundle takes no time on the air, so a contact serves it either way.
     """
     for node in avoided:
         labels[node, CONE], times[node, LATEST_S] = number, np.inf

@@ -18,7 +18,7 @@ from overfly.orbits.kernel import Floats, Ints
 from overfly.orbits.recent import Recent
 from overfly.orbits.windows import Sight, Windows, screen, windows
 
-Looks = Windows
+AccessWindows = Windows
 
 _NEAR_SIDE_DEG = 0.25
 """Above the horizon, whether that is the ellipsoid's or a sphere's."""
@@ -55,12 +55,12 @@ class Sky:
 
     def looks(
         self, lat: float, lon: float, start_s: float, end_s: float, min_sun_elevation_deg: float | None = None
-    ) -> Looks:
+    ) -> AccessWindows:
         """Cut to the span. A look may be too short for a capture."""
         target = Step("", CAPTURE, lat=lat, lon=lon, min_sun_elevation_deg=min_sun_elevation_deg)
-        return self.looks_at([target], start_s, end_s)[0]
+        return self.access_windows_of([target], start_s, end_s)[0]
 
-    def looks_at(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[Looks]:
+    def access_windows_of(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:
         end_s = max(start_s, end_s)
         ephemeris = self.ephemeris(start_s, end_s)
         within_km = _SHARED_SCREEN_KM if len(targets) > 1 else 0
@@ -98,8 +98,8 @@ class Sky:
         return self._all.ephemeris(hour * _HOUR_S, (hour + 1) * _HOUR_S)
 
 
-def _cut(looks: Looks, spans_s: Floats) -> Looks:
+def _cut(looks: AccessWindows, spans_s: Floats) -> AccessWindows:
     start_s = np.maximum(looks.start_s, spans_s[:, :1])
     end_s = np.minimum(looks.end_s, spans_s[:, 1:])
     kept = start_s < end_s
-    return Looks(np.broadcast_to(looks.satellite, kept.shape)[kept], start_s[kept], end_s[kept])
+    return AccessWindows(np.broadcast_to(looks.satellite, kept.shape)[kept], start_s[kept], end_s[kept])

@@ -1,14 +1,13 @@
-"""Why a job is refused, in an analyst's words. For a plan that is late, that is where its time goes."""
+"""Words the reason for a refusal, for an analyst. If a plan exists but is late, the reason is its longest delay."""
 
 from typing import NamedTuple
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan
-from overfly.planning.situation import usable_storage_mb
-from overfly.planning.survey import CAMERAS, LINKS, PASSES, PROCESSORS, STORAGE
-from overfly.planning.timeline import Ints
-from overfly.planning.work import Shape
+from overfly.planning.problem.job_graph import JobGraph
+from overfly.planning.tier import CAMERAS, LINKS, PASSES, PROCESSORS, STORAGE
+from overfly.resources.timelines import Ints
 
 _SHORTAGE = {
     CAMERAS: "the cameras that pass over its targets are fully booked",
@@ -17,23 +16,23 @@ _SHORTAGE = {
     LINKS: "the crosslinks cannot bring its inputs together in time",
     PASSES: "the passes over ground stations cannot bring its product down in time",
 }
-FEW_LOOKS = "there are too few looks at its targets in time"
+FEW_OVERFLIGHTS = "too few satellites pass over its targets before the deadline"
 RESERVED = (
     "it could meet its deadline only on camera time, processor time or storage "
     "that is kept for urgent jobs, smaller jobs and repairs"
 )
 NO_MARGIN = "it could meet its deadline, but not with the margin of time that is kept for repairs"
-NOT_BOOKED = "the plan that was to be repaired is no longer booked"
-NO_UPLINK = "the uplinks have no room for its orders"
+NOT_RESERVED = "the plan that was to be repaired no longer holds its reservations"
+NO_UPLINK = "the uplinks have no room for its commands"
 
 
 class Breakdown(NamedTuple):
-    """The wait, split along the path that ends last."""
+    """A plan's latency, split along its critical path."""
 
-    look_s: float
-    """Until the capture is over. The order's way up is part of this."""
+    capture_s: float
+    """The time until the capture is over, which includes the command's way up."""
     queue_s: float
-    """Waiting for a processor."""
+    """The time spent waiting for a processor."""
     compute_s: float
     gather_s: float
     downlink_s: float
@@ -42,9 +41,9 @@ class Breakdown(NamedTuple):
 def breakdown(job: Job, plan: Plan, start_s: float) -> Breakdown:
     tasks = {task.output: task for task in plan.tasks}
     arrivals_s = {(task.output, task.node): task.end_s for task in plan.tasks}
-    for shipment in plan.shipments:
-        place = shipment.output, shipment.destination
-        arrivals_s[place] = max(shipment.arrival_s, arrivals_s.get(place, 0))
+    for transfer in plan.transfers:
+        place = transfer.output, transfer.destination
+        arrivals_s[place] = max(transfer.arrival_s, arrivals_s.get(place, 0))
     task = next(task for task in plan.tasks if task.output.step == job.product)
     downlink_s = plan.delivery_s - task.end_s
     queue_s = compute_s = gather_s = 0.0
@@ -57,41 +56,42 @@ def breakdown(job: Job, plan: Plan, start_s: float) -> Breakdown:
     return Breakdown(task.end_s - start_s, queue_s, compute_s, gather_s, downlink_s)
 
 
-def no_look(capture: Step) -> str:
+def no_access(capture: Step) -> str:
     light = capture.min_sun_elevation_deg
     daylight = "" if light is None else f" in daylight (the sun {light:g} degrees high)"
-    return f"no satellite that an order can reach has a look at '{capture.id}'{daylight} in time"
+    return f"no satellite can be commanded in time to image '{capture.id}'{daylight} before the deadline"
 
 
-def too_large(shape: Shape, fleet: Fleet) -> str | None:
-    """If some part of the job would not fit even in an empty store."""
-    needs_mb, usable_mb = shape.needs_mb(), usable_storage_mb(fleet)
-    part = max(needs_mb, key=needs_mb.__getitem__)
-    if needs_mb[part] <= usable_mb:
+def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
+    """Return the reason if some part of the job would not fit even in an empty store."""
+    storage_mb, (part, needs_mb) = fleet.satellite.storage_mb, graph.largest_need()
+    spare_mb = storage_mb * fleet.settings.spare_storage_share
+    if needs_mb <= storage_mb - spare_mb:
         return None
-    storage_mb = fleet.satellite.storage_mb
     return (
-        f"Overfly books storage for {part} on one satellite, all at once: {needs_mb[part]:,.0f} MB. "
-        f"A satellite has {storage_mb:,.0f} MB, of which {storage_mb - usable_mb:,.0f} MB is kept for repairs"
+        f"Overfly books storage for {part} on one satellite, all at once: {needs_mb:,.0f} MB. "
+        f"A satellite has {storage_mb:,.0f} MB, of which {spare_mb:,.0f} MB is kept for repairs"
     )
 
 
 def no_plan(shortages: Ints) -> str:
-    """Links and passes are tried only once the rest has been found, so they come before counts of the rest."""
+    """Name what stood in the way most. Links and passes count first, as they are tried only once the rest is found."""
     for late_stage in (PASSES, LINKS):
         if shortages[late_stage] > shortages[STORAGE]:
             return _SHORTAGE[late_stage]
     if shortages[STORAGE] * 2 > shortages.max():
         return _SHORTAGE[STORAGE]
-    return _SHORTAGE[int(shortages.argmax())] if shortages.any() else FEW_LOOKS
+    return _SHORTAGE[int(shortages.argmax())] if shortages.any() else FEW_OVERFLIGHTS
 
 
-def too_slow(parts: Breakdown, first_look_s: float, shortages: Ints) -> str:
-    """For a plan that exists but is late: the largest part of its wait, and what looks were passed over for."""
+def too_slow(parts: Breakdown, first_access_s: float, shortages: Ints) -> str:
+    """Name the longest delay of a late plan. Time lost to skipped overflights counts against what made it skip them."""
     passed_over = max((PROCESSORS, CAMERAS, STORAGE), key=lambda kind: shortages[kind])
-    waits_s = dict.fromkeys([FEW_LOOKS, *_SHORTAGE.values()], 0.0)
-    waits_s[FEW_LOOKS] = first_look_s
-    waits_s[_SHORTAGE[passed_over] if shortages[passed_over] else FEW_LOOKS] += parts.look_s - first_look_s
-    waits_s[_SHORTAGE[PROCESSORS]] += parts.queue_s + parts.compute_s
-    waits_s[_SHORTAGE[LINKS]], waits_s[_SHORTAGE[PASSES]] = parts.gather_s, parts.downlink_s
-    return max(waits_s, key=waits_s.__getitem__)
+    delays_s = dict.fromkeys([FEW_OVERFLIGHTS, *_SHORTAGE.values()], 0.0)
+    delays_s[FEW_OVERFLIGHTS] = first_access_s
+    delays_s[_SHORTAGE[passed_over] if shortages[passed_over] else FEW_OVERFLIGHTS] += (
+        parts.capture_s - first_access_s
+    )
+    delays_s[_SHORTAGE[PROCESSORS]] += parts.queue_s + parts.compute_s
+    delays_s[_SHORTAGE[LINKS]], delays_s[_SHORTAGE[PASSES]] = parts.gather_s, parts.downlink_s
+    return max(delays_s, key=delays_s.__getitem__)

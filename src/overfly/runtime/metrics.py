@@ -6,12 +6,11 @@ read when they are scraped, and are 0 at a site that does not lead.
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
-from overfly.ground.control.leader import Leader
 from overfly.ground.site import SiteCore
 
 LAG_PROBE_WALL_S = 0.1
@@ -45,9 +44,6 @@ class Metrics:
         for status in ("delivered", "failed", "cancelled"):
             self._ended.labels(status)
 
-        def of_leader(read: Callable[[Leader], float]) -> Callable[[], float]:
-            return lambda: read(site.leader) if site.leader else 0
-
         for name, words, read in (
             ("leader", "1 if this site leads.", lambda: site.leads),
             ("leader_known", "1 if this site hears a leader.", lambda: site.serving),
@@ -58,13 +54,17 @@ class Metrics:
             ),
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),
-            ("jobs_under_way", "Admitted and not yet wound up.", of_leader(lambda leader: len(leader.cases))),
+            (
+                "jobs_under_way",
+                "Jobs that are admitted and not yet closed.",
+                lambda: len(site.jobs()) if site.leads else 0,
+            ),
             (
                 "damage_reports",
                 "Damaged disks that any node has reported in this term.",
-                of_leader(lambda leader: leader.office.logbook.damage_reports),
+                lambda: site.damage_reports,
             ),
-            ("nodes_down", "Nodes believed to be down.", of_leader(lambda leader: len(leader.office.down()))),
+            ("nodes_down", "Nodes believed to be down.", lambda: site.nodes_down),
         ):
             Gauge(name, words, **own).set_function(read)
 

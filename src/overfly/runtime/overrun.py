@@ -40,7 +40,7 @@ def tolerance_s(settings: Settings) -> float:
 
 def ground_tolerance_s(settings: Settings) -> float:
     """More than the guard on orders, because a leader that lags also plans from further ahead."""
-    return 2 * settings.order_guard_s
+    return 2 * settings.command_guard_s
 
 
 def guarded_for(fleet: Fleet, speed: float) -> Fleet:

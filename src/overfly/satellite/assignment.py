@@ -4,20 +4,20 @@ import math
 from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
-from overfly.model.messages import Detour, DetourKey, Order, StepError
-from overfly.model.plan import Output, Shipment, Task
+from overfly.model.messages import Command, Detour, DetourKey, StepError
+from overfly.model.plan import Output, Task, Transfer
 
 
 @dataclass(slots=True)
 class Assignment:
     mentioned_s: float
     """When the ground last had reason to know that this satellite has a part in the job."""
-    order: Order | None = None
+    command: Command | None = None
     made: dict[Output, float] = field(default_factory=dict)
     saved: set[Output] = field(default_factory=set)
     dropped: set[Output] = field(default_factory=set)
-    launched: set[Shipment] = field(default_factory=set)
-    to_ship: dict[Output, list[Shipment]] = field(default_factory=dict)
+    launched: set[Transfer] = field(default_factory=set)
+    to_ship: dict[Output, list[Transfer]] = field(default_factory=dict)
     ship_by_s: float = math.inf
     """The first slot of any of those."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
@@ -27,32 +27,32 @@ class Assignment:
 
     @property
     def tasks(self) -> tuple[Task, ...]:
-        return self.order.tasks if self.order else ()
+        return self.command.tasks if self.command else ()
 
     @property
     def is_off_plan(self) -> bool:
         """Whether the job has been set back, as far as this satellite knows."""
-        return self.troubled or (self.order is not None and self.order.revision > 1)
+        return self.troubled or (self.command is not None and self.command.revision > 1)
 
     def to_run(self) -> list[Task]:
         return [
             task for task in self.tasks if task.output not in self.made and task.output not in self.dropped
         ]
 
-    def expect(self, shipments: Iterable[Shipment]) -> None:
-        """Make these the shipments that wait for their pieces, but for any that has left already."""
+    def expect(self, transfers: Iterable[Transfer]) -> None:
+        """Make these the transfers that wait for their pieces, but for any that has left already."""
         self.to_ship = {}
-        for shipment in shipments:
-            if shipment not in self.launched:
-                self.to_ship.setdefault(shipment.output, []).append(shipment)
+        for transfer in transfers:
+            if transfer not in self.launched:
+                self.to_ship.setdefault(transfer.output, []).append(transfer)
         self._find_first_slot()
 
-    def launch(self, output: Output, pieces: Set[int]) -> list[Shipment]:
-        """The shipments that can leave, now that these pieces are here."""
-        ready: list[Shipment] = []
-        waiting: list[Shipment] = []
-        for shipment in self.to_ship.pop(output):
-            (ready if pieces >= set(shipment.pieces) else waiting).append(shipment)
+    def launch(self, output: Output, pieces: Set[int]) -> list[Transfer]:
+        """The transfers that can leave, now that these pieces are here."""
+        ready: list[Transfer] = []
+        waiting: list[Transfer] = []
+        for transfer in self.to_ship.pop(output):
+            (ready if pieces >= set(transfer.pieces) else waiting).append(transfer)
         if waiting:
             self.to_ship[output] = waiting
         if ready:
@@ -61,19 +61,19 @@ class Assignment:
         return ready
 
     def _find_first_slot(self) -> None:
-        slots_s = (shipment.route[0].start_s for waiting in self.to_ship.values() for shipment in waiting)
+        slots_s = (transfer.route[0].start_s for waiting in self.to_ship.values() for transfer in waiting)
         self.ship_by_s = min(slots_s, default=math.inf)
 
     def unneeded(self) -> list[Output]:
         """Outputs made here whose every reader is saved, or is itself unneeded, and that are not shipped."""
-        if self.order is None:
+        if self.command is None:
             return []
         covered: set[str] = set()
-        shipped = {shipment.output for shipment in self.order.shipments}
+        shipped = {transfer.output for transfer in self.command.transfers}
         unneeded = []
-        for task in reversed(self.order.tasks):
+        for task in reversed(self.command.tasks):
             step = task.output.step
-            if covered.issuperset(self.order.readers[step]):
+            if covered.issuperset(self.command.readers[step]):
                 covered.add(step)
                 if task.output not in shipped:
                     unneeded.append(task.output)
@@ -94,7 +94,7 @@ class Assignment:
         return self._is_read_only_by(output, ran)
 
     def _is_read_only_by(self, output: Output, steps: Set[str]) -> bool:
-        if self.order is None or any(shipment.output == output for shipment in self.order.shipments):
+        if self.command is None or any(transfer.output == output for transfer in self.command.transfers):
             return False
-        readers = self.order.readers.get(output.step)
+        readers = self.command.readers.get(output.step)
         return readers is not None and steps >= set(readers)

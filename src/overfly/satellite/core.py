@@ -11,23 +11,23 @@ from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
 from overfly.dtn.custody import MOST_DETOURS
-from overfly.dtn.seals import Seals
+from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import Imager
-from overfly.model.bundles import Piece, Waybill
+from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
     ON_TIME_S,
-    Bulletin,
+    Command,
     Detour,
     Holding,
-    Order,
+    MissedContact,
     Report,
     Run,
-    Silence,
     StepError,
+    Telemetry,
 )
-from overfly.model.plan import Hop, Output, Shipment, Task, piece_count
+from overfly.model.plan import Hop, Output, Task, Transfer
 from overfly.model.ports import SatelliteHost
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
@@ -47,10 +47,10 @@ SPARE_WITHIN_S = 3 * 3600
 LONGEST_ALONE_S = 3600
 """A piece that may be alone for longer gets a spare unasked: the ground may not know of it, or not get through."""
 NEAR_GROUND_S = 600
-"""A satellite whose letters take longer to get down does not wait for a repair, since its chances are few."""
+"""A satellite whose control bundles take longer to get down does not wait for a repair, since its chances are few."""
 ERROR_CHARACTERS = 300
 GATHER_NEWS_S = 2
-"""News that comes together leaves in one letter."""
+"""News that comes together leaves in one control bundle."""
 REPEAT_ALARM_S = 6 * 3600
 
 _ALARMS = "alarms"
@@ -60,14 +60,14 @@ class SatelliteCore(Agent):
     def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self._contacts = contacts
-        self._seals = Seals(host, on_ground=False)
+        self._signer = Signer(host, on_ground=False)
         imager = Imager(fleet)
         self._camera = Unit(host, Camera(host, fleet, imager, self))
         self._processor = Unit(host, Processor(host, fleet, self.store, imager, self))
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
         self._news: dict[str, None] = {}
-        self._silences: list[Silence] = []
+        self._missed_contacts: list[MissedContact] = []
         self._writing = False
         self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
         self._spooling: set[Output] = set()
@@ -87,38 +87,38 @@ class SatelliteCore(Agent):
 
     # Orders
 
-    def read_letter(self, body: bytes) -> None:
-        if (dispatch := self._seals.open_dispatch(body)) is None:
+    def read_control_bundle(self, body: bytes) -> None:
+        if (telecommand := self._signer.open_telecommand(body)) is None:
             return
-        for job in dispatch.ended:
+        for job in telecommand.ended:
             self._end(job)
-        if dispatch.order is not None:
-            self._take(dispatch.order)
-        elif dispatch.unneeded:
-            self._free(dispatch.unneeded)
-            self._tell(dispatch.unneeded[0].job)
-        elif dispatch.spare:
-            self._spare(dispatch.spare)
-        elif not dispatch.ended:
+        if telecommand.command is not None:
+            self._take(telecommand.command)
+        elif telecommand.unneeded:
+            self._free(telecommand.unneeded)
+            self._tell(telecommand.unneeded[0].job)
+        elif telecommand.spare:
+            self._spare(telecommand.spare)
+        elif not telecommand.ended:
             self._write_soon()
 
-    def _take(self, order: Order) -> None:
-        if not self.wants(order.job):
+    def _take(self, command: Command) -> None:
+        if not self.wants(command.job):
             return
-        assignment = self._assignment(order.job)
-        self._tell(order.job)
-        if assignment.order is not None and assignment.order.revision >= order.revision:
+        assignment = self._assignment(command.job)
+        self._tell(command.job)
+        if assignment.command is not None and assignment.command.revision >= command.revision:
             return
-        self.host.log("ordered", job=order.job, revision=order.revision)
-        assignment.order = order
-        self.custody.doubt(order.blamed)
-        assignment.dropped.update(task.output for task in order.tasks if task.issued_s < self.boot_s)
-        assignment.expect(s for s in order.shipments if s.issued_s >= self.boot_s)
-        wanted = {(s.output, i, s.route) for s in order.shipments for i in s.pieces}
+        self.host.log("ordered", job=command.job, revision=command.revision)
+        assignment.command = command
+        self.custody.doubt(command.blamed)
+        assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
+        assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
+        wanted = {(s.output, i, s.route) for s in command.transfers for i in s.pieces}
         self.custody.recall(
-            order.job, lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route) not in wanted
+            command.job, lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route) not in wanted
         )
-        self._assign(order.job, assignment.to_run())
+        self._assign(command.job, assignment.to_run())
         self._ship(assignment, *assignment.to_ship)
 
     def _assign(self, job: str, tasks: list[Task]) -> None:
@@ -141,7 +141,7 @@ class SatelliteCore(Agent):
     # Tasks
 
     def is_product(self, task: Task) -> bool:
-        return task.output.step == self._order_of(task).product
+        return task.output.step == self._command_of(task).product
 
     def made(self, task: Task, data: Yield, lineage: dict[str, int], event: str, **fields: object) -> None:
         output = task.output
@@ -153,9 +153,9 @@ class SatelliteCore(Agent):
         assignment.made[output] = self.host.now()
         # Before the slow work, or each capture of a row would be that much later than the last.
         self._camera.advance()
-        count = piece_count(task.size_mb, self.fleet.settings.piece_mb)
+        count = self.fleet.artifact(task.size_mb).piece_count
         lineage = {**lineage, output.step: output.attempt}
-        expires_s = self._order_of(task).expires_s
+        expires_s = self._command_of(task).expires_s
         if isinstance(data, Spool):
             self._await_spool(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
         else:
@@ -205,10 +205,10 @@ class SatelliteCore(Agent):
         self._assignments[task.output.job].errors.append(StepError(task.output, why[:ERROR_CHARACTERS]))
         self.drop(task, "operation_failed", why)
 
-    def _order_of(self, task: Task) -> Order:
-        order = self._assignments[task.output.job].order
-        assert order is not None
-        return order
+    def _command_of(self, task: Task) -> Command:
+        command = self._assignments[task.output.job].command
+        assert command is not None
+        return command
 
     # The store
 
@@ -246,18 +246,18 @@ class SatelliteCore(Agent):
     # Pieces
 
     def _ship(self, assignment: Assignment, *outputs: Output) -> None:
-        consignments: list[tuple[Held, Waybill]] = []
+        consignments: list[tuple[Held, SourceRoute]] = []
         for output in outputs:
             if output in assignment.to_ship and (resting := self.store.resting(output)):
                 here = self.store.pieces(output)
-                for shipment in assignment.launch(output, resting):
-                    consignments += [(here[i], self._waybill(shipment)) for i in shipment.pieces]
+                for transfer in assignment.launch(output, resting):
+                    consignments += [(here[i], self._source_route(transfer)) for i in transfer.pieces]
         if consignments:
             self.custody.ship(consignments)
 
-    def _waybill(self, shipment: Shipment) -> Waybill:
-        destination = GROUND if self.fleet.is_station(shipment.destination) else shipment.destination
-        return Waybill(self.host.name, destination, shipment.route, shipment.needed_s, shipment.issued_s)
+    def _source_route(self, transfer: Transfer) -> SourceRoute:
+        destination = GROUND if self.fleet.is_station(transfer.destination) else transfer.destination
+        return SourceRoute(self.host.name, destination, transfer.route, transfer.needed_s, transfer.issued_s)
 
     def _spare(self, holdings: tuple[Holding, ...]) -> None:
         waiting = [
@@ -266,7 +266,7 @@ class SatelliteCore(Agent):
             # What was made here and never shipped has had no second copy to lose.
             if self.custody.has_copied(holding.output) or holding.output not in self._made(holding.output.job)
             for i, held in self.store.pieces(holding.output).items()
-            if i in holding.pieces and held.resting and not any(w.spare for w in held.waybills)
+            if i in holding.pieces and held.resting and not any(w.spare for w in held.source_routes)
         ]
         self._leave_spares(waiting)
 
@@ -288,9 +288,9 @@ class SatelliteCore(Agent):
                 continue
             room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) / 2
             route = (Hop(peer, opens_s, opens_s, contact.end_s),)
-            waybill = Waybill(name, peer, route, contact.end_s, now_s, MOST_DETOURS, spare=True)
+            source_route = SourceRoute(name, peer, route, contact.end_s, now_s, MOST_DETOURS, spare=True)
             while waiting and (room_mb := room_mb - waiting[-1].piece.size_mb) >= 0:
-                self.custody.ship([(waiting.pop(), waybill)])
+                self.custody.ship([(waiting.pop(), source_route)])
 
     def _made(self, job: str) -> Collection[Output]:
         return self._assignments[job].made if job in self._assignments else ()
@@ -319,13 +319,13 @@ class SatelliteCore(Agent):
             self._processor.interrupt()
         if not held.resting:
             piece, now_s = held.piece, self.host.now()
-            for waybill in held.waybills:
+            for source_route in held.source_routes:
                 self.detoured(
                     Detour(
                         piece.output,
                         piece.index,
-                        waybill.destination,
-                        waybill.issued_s,
+                        source_route.destination,
+                        source_route.issued_s,
                         now_s,
                         None,
                         (self.host.name,),
@@ -335,8 +335,8 @@ class SatelliteCore(Agent):
 
     # Word to the ground
 
-    def witnessed(self, silence: Silence) -> None:
-        self._silences.append(silence)
+    def witnessed(self, silence: MissedContact) -> None:
+        self._missed_contacts.append(silence)
         self._write_soon()
 
     def report_damage(self, reason: str) -> None:
@@ -361,17 +361,17 @@ class SatelliteCore(Agent):
     def _write(self) -> None:
         overdue = self._overdue()
         reports = tuple(self._report(job, overdue=job in overdue) for job in self._news)
-        bulletin = Bulletin(
+        telemetry = Telemetry(
             self.host.name,
             self.boot_s,
             self.host.now(),
             reports,
-            tuple(self._silences),
+            tuple(self._missed_contacts),
             self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
             self._is_crowded(),
         )
-        self._writing, self._news, self._silences = False, {}, []
-        self.post.send(GROUND, self._seals.seal(self.host.name, bulletin))
+        self._writing, self._news, self._missed_contacts = False, {}, []
+        self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
 
     def _report(self, job: str, *, overdue: bool) -> Report:
         assignment = self._assignment(job)
@@ -381,7 +381,7 @@ class SatelliteCore(Agent):
         runs += self._camera.runs(job) + self._processor.runs(job)
         return Report(
             job,
-            revision=assignment.order.revision if assignment.order else 0,
+            revision=assignment.command.revision if assignment.command else 0,
             on_plan=not (assignment.troubled or assignment.dropped or overdue),
             held=self.store.holdings(job),
             runs=tuple(runs),
@@ -392,13 +392,13 @@ class SatelliteCore(Agent):
         )
 
     def _overdue(self) -> set[str]:
-        """The jobs with a step or a shipment that has missed its slot."""
+        """The jobs with a step or a transfer that has missed its slot."""
         now_s = self.host.now()
         unshipped = {job for job, a in self._assignments.items() if now_s > a.ship_by_s + ON_TIME_S}
         return unshipped | self._processor.late_jobs()
 
     def _sweep(self, count: int) -> None:
-        """Whatever a lost letter or a sleep has left undone is picked up here."""
+        """Whatever a lost control bundle or a sleep has left undone is picked up here."""
         now_s = self.host.now()
         self.host.at(now_s + SWEEP_S, lambda: self._sweep(count + 1))
         if count % SWEEPS_PER_SCRUB == 0:
@@ -408,7 +408,7 @@ class SatelliteCore(Agent):
         remind_s = CROWDED_REMIND_S if self._is_crowded() else REMIND_S
         for job in self.jobs():
             assignment = self._assignment(job)
-            dated = assignment.order or next((held.piece for held in self.store.of_job(job)), None)
+            dated = assignment.command or next((held.piece for held in self.store.of_job(job)), None)
             if dated is None and job not in self._news:
                 del self._assignments[job]
                 self.custody.forget(job)
@@ -418,6 +418,6 @@ class SatelliteCore(Agent):
                 self._tell(job)
         if orphans := self._forsaken() + self.custody.adopt(now_s + LONGEST_ALONE_S):
             self._leave_spares(orphans)
-        self.post.review()
+        self.forwarder.review()
         self.custody.review()
         self._processor.advance()

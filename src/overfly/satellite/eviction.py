@@ -27,7 +27,7 @@ def evictable(
         for assignment in assignments.values()
         for output in assignment.made
         if not custody.has_copied(output) and all(s.output != output for s in assignment.launched)
-        if not any(held.waybills for held in store.pieces(output).values())
+        if not any(held.source_routes for held in store.pieces(output).values())
     ]
     for assignment in assignments.values():
         yield from assignment.unneeded_inputs()

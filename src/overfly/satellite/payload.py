@@ -15,7 +15,7 @@ from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Task, piece_count
+from overfly.model.plan import Task
 from overfly.model.ports import Host, PlugInCall, SatelliteHost, breathe_then
 from overfly.orbits.sky import Sky
 from overfly.satellite.spool import Spool
@@ -69,7 +69,7 @@ class Camera:
     def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: Owner) -> None:
         self._host = host
         self._capture_s = fleet.satellite.capture_s
-        self._settings = fleet.settings
+        self._fleet = fleet
         self._sky = Sky(fleet)
         self._imager = imager
         self._owner = owner
@@ -83,11 +83,11 @@ class Camera:
         if self._host.now() + self._capture_s > task.target.until_s:
             return None
         shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
-        if not self._settings.is_bulky(task.size_mb):
+        if not self._fleet.settings.is_bulky(task.size_mb):
             data = _begun(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
             return partial(self._finish, execution, shot, data)
         film = self._imager.film(shot, task.size_mb, product=product)
-        count = piece_count(task.size_mb, self._settings.piece_mb)
+        count = self._fleet.artifact(task.size_mb).piece_count
         spool = Spool(self._host, task.output, film, count, lambda: self._owner.is_capturing(task))
         return partial(self._finish, execution, shot, spool)
 

@@ -8,7 +8,7 @@ from functools import partial
 
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import overhead_bytes
-from overfly.model.bundles import Bundle, Parcel
+from overfly.model.bundles import Bundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.orbits.contacts import ContactPlan
@@ -72,8 +72,8 @@ class Air:
         ready_s = self._timeline.now_s + HANDLING_S
         size_bytes = overhead_bytes(bundle) + TRANSFER_BYTES
         self.control_bytes[end.key] += size_bytes
-        if isinstance(bundle, Parcel):
-            end.pacer.offer_parcel(bundle, ready_s)
+        if isinstance(bundle, DataBundle):
+            end.pacer.offer_data_bundle(bundle, ready_s)
             if self.misses and end.carrying:
                 self._strike_miss(end, sender, peer)
         else:
@@ -149,11 +149,11 @@ class Air:
         end.wake_s = math.inf
         sender, receiver = end.machine.name, end.far.machine.core
         for taken in pacer.take(wake_s):
-            bundle = taken.loaded() if isinstance(taken, Parcel) else taken
+            bundle = taken.loaded() if isinstance(taken, DataBundle) else taken
             if (delays_s := self._luck.delays_s()) is None:
                 receiver.receive(sender, bundle)
-            elif isinstance(bundle, Parcel):
-                # A parcel that came twice or late would not fit its contact, so it is only ever lost.
+            elif isinstance(bundle, DataBundle):
+                # A data bundle that came twice or late would not fit its contact, so it is only ever lost.
                 if delays_s:
                     receiver.receive(sender, bundle)
             else:

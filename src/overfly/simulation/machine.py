@@ -16,7 +16,7 @@ class Machine:
     records: Records
     planners: Planners
     plug_ins: PlugIns
-    letter_key: bytes | None = None
+    signing_key: bytes | None = None
 
     def __init__(
         self,

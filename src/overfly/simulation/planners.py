@@ -1,10 +1,12 @@
 """Planner workers that take a modelled time, so that one seed gives one result on any computer."""
 
-from overfly.ground.control.booking import BACKLOG_S, workers_wanted
+from collections.abc import Sequence
+
+from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.site import SiteCore
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 
@@ -20,13 +22,10 @@ class TimedPlanners:
         self._plan_ms = plan_ms
 
     def reset(self) -> None:
-        self._replicas.change(Change(self._machine.name, "reset"))
+        self._replicas.change(Change(self._machine.name, None))
 
-    def book(self, bookings: bytes) -> None:
-        self._replicas.change(Change(self._machine.name, "book", bookings))
-
-    def unbook(self, bookings: bytes) -> None:
-        self._replicas.change(Change(self._machine.name, "unbook", bookings))
+    def apply(self, change: Sequence[Reservations]) -> None:
+        self._replicas.change(Change(self._machine.name, change))
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
         collect = self._replicas.start(self._machine.name, request)
@@ -44,6 +43,6 @@ class TimedPlanners:
     def _pace(self) -> float:
         """A real run slows its clock while the planners are behind, so that a plan takes less mission time."""
         site = self._machine.core
-        leader = site.leader if isinstance(site, SiteCore) else None
-        backlog_s = leader.office.booker.backlog_s if leader else 0
-        return (BACKLOG_S / max(BACKLOG_S, backlog_s)) ** 2
+        assert isinstance(site, SiteCore)
+        tolerated_s = site.fleet.policy.queue.slow_clock_backlog_s
+        return (tolerated_s / max(tolerated_s, site.planning_backlog_s)) ** 2

@@ -1,16 +1,16 @@
 """Where a simulation's plans are worked out: in its own process, or in others while it carries on.
 
-A plan follows from the request and the bookings made before it, and from nothing else. So a seed gives the same
+A plan follows from the request and the reservations made before it, and from nothing else. So a seed gives the same
 result with any number of processes.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Literal, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 from overfly.model.fleet import Fleet
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.simulation.aide import Aide
@@ -18,8 +18,8 @@ from overfly.simulation.aide import Aide
 
 class Change(NamedTuple):
     site: str
-    kind: Literal["reset", "book", "unbook"]
-    bookings: bytes = b""
+    reservations: Sequence[Reservations] | None
+    """None empties the replica."""
 
 
 class Result(NamedTuple):
@@ -42,12 +42,10 @@ class InlineReplicas:
         self._planners: dict[str, Planner] = {}
 
     def change(self, change: Change) -> None:
-        if change.kind == "reset":
+        if change.reservations is None:
             self._planners[change.site] = Planner(self._fleet, self._contacts)
-        elif change.kind == "book":
-            self._planners[change.site].ledger.book(change.bookings)
         else:
-            self._planners[change.site].ledger.unbook(change.bookings)
+            self._planners[change.site].ledger.apply(change.reservations)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
         began = time.thread_time()

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from overfly.ground.control.booking import workers_wanted
+from overfly.ground.planner_queue import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet_file import load_fleet

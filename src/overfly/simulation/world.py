@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.fleet import Fleet
@@ -65,14 +65,14 @@ class World:
 
         def serve() -> None:
             assert isinstance(machine.core, SiteCore)
-            desk = machine.core.desk
+            service = machine.core.service
             handlers: dict[str, Callable[[str, Principal], Future[Answer]]] = {
-                "status": desk.status,
-                "product": partial(_whole_product, desk),
-                "cancel": desk.cancel,
+                "status": service.status,
+                "product": partial(_whole_product, service),
+                "cancel": service.cancel,
             }
             served = (
-                desk.submit(call.job, FOUNDER)
+                service.submit(call.job, FOUNDER)
                 if call.kind == "submit"
                 else handlers[call.kind](call.key, FOUNDER)
             )
@@ -98,14 +98,14 @@ class World:
         return machine
 
 
-def _whole_product(desk: Desk, key: str, who: Principal) -> Future[Answer]:
+def _whole_product(service: JobService, key: str, who: Principal) -> Future[Answer]:
     """What the API would stream."""
 
     async def gather() -> Answer:
-        answer = await desk.product(key, who)
+        answer = await service.product(key, who)
         if (record := answer.record) is None or record.delivery is None or record.delivery.parts is None:
             return answer
-        parts = [await desk.part(record, index) for index in range(record.delivery.parts.count)]
+        parts = [await service.part(record, index) for index in range(record.delivery.parts.count)]
         return Answer(503) if None in parts else Answer(200, record, body=b"".join(filter(None, parts)))
 
     return spawn(gather())

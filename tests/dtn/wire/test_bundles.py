@@ -9,12 +9,12 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.dtn.wire.bundles import Codec, WireError, node_id, overhead_bytes
-from overfly.model.bundles import Bundle, CustodySignal, Parcel
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle
 from overfly.model.errors import InputError
 from overfly.model.fleet import Settings
-from tests.dtn.samples import FLEET, A, B, letter, parcel
+from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle
 
-SAMPLES = [parcel(), letter(), CustodySignal((70_000, 70_001, 70_005), (70_002,))]
+SAMPLES = [data_bundle(), control_bundle(), CustodySignal((70_000, 70_001, 70_005), (70_002,))]
 decode = Codec(FLEET, B).decode
 
 
@@ -39,7 +39,7 @@ def forge(blocks: list[list[Any]]) -> bytes:
 
 
 @pytest.mark.parametrize(
-    "bundle", [*SAMPLES, CustodySignal(), parcel(data=b""), parcel(data=bytes(9_000_000))]
+    "bundle", [*SAMPLES, CustodySignal(), data_bundle(data=b""), data_bundle(data=bytes(9_000_000))]
 )
 def test_round_trip(bundle: Bundle) -> None:
     assert decode(encode(bundle)) == bundle
@@ -53,15 +53,15 @@ def test_signals_keep_their_numbers_in_order(signal: CustodySignal) -> None:
     assert decode(encode(signal)) == signal
 
 
-def test_a_parcel_is_laid_out_as_rfc_9171_says() -> None:
-    data = encode(parcel(sequence=9))
+def test_a_data_bundle_is_laid_out_as_rfc_9171_says() -> None:
+    data = encode(data_bundle(sequence=9))
     primary, request, label, payload = blocks = cbor2.loads(data)
     created_ms = (9865 * 86400 + 60) * 1000
     source, destination = [1, "//a-001/"], [1, "//b-002/overfly"]
     assert primary[:-1] == [7, 4, 2, destination, source, [1, 0], [created_ms, 0], 32_340_000]
     assert (request[0], cbor2.loads(request[4])) == (13, [9, 1, source])
     assert label[0] == 192
-    assert payload[:-1] == [1, 1, 0, 2, parcel().data]
+    assert payload[:-1] == [1, 1, 0, 2, data_bundle().data]
     assert forge(blocks) == data
 
 
@@ -73,9 +73,9 @@ def test_a_signal_is_administrative_record_13_with_runs() -> None:
 
 def test_the_custody_block_type_is_a_setting() -> None:
     fleet = replace(FLEET, settings=Settings(custody_block=194))
-    data = Codec(fleet, A).encode(parcel(), B, 0)
+    data = Codec(fleet, A).encode(data_bundle(), B, 0)
     assert cbor2.loads(data)[1][0] == 194
-    assert Codec(fleet, B).decode(data) == parcel()
+    assert Codec(fleet, B).decode(data) == data_bundle()
     with pytest.raises(InputError, match="custody_block"):
         Codec(replace(FLEET, settings=Settings(custody_block=192)), A)
 
@@ -86,11 +86,11 @@ def test_any_name_makes_a_valid_uri() -> None:
 
 @pytest.mark.parametrize("bundle", SAMPLES)
 def test_the_estimate_of_overhead_is_close(bundle: Bundle) -> None:
-    real = len(encode(bundle)) - (len(bundle.data) if isinstance(bundle, Parcel) else 0)
+    real = len(encode(bundle)) - (len(bundle.data) if isinstance(bundle, DataBundle) else 0)
     assert overhead_bytes(bundle) == pytest.approx(real, rel=0.05)
 
 
-@pytest.mark.parametrize("bundle", [parcel(data=b"pixels"), *SAMPLES[1:]])
+@pytest.mark.parametrize("bundle", [data_bundle(data=b"pixels"), *SAMPLES[1:]])
 def test_every_flipped_bit_every_cut_and_any_tail_is_caught(bundle: Bundle) -> None:
     data = encode(bundle)
     flipped = [(int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
@@ -100,8 +100,8 @@ def test_every_flipped_bit_every_cut_and_any_tail_is_caught(bundle: Bundle) -> N
 
 
 def test_an_unknown_block_is_skipped_unless_it_is_essential() -> None:
-    *head, payload = cbor2.loads(encode(letter()))
-    assert decode(forge([*head, [10, 9, 0, 2, cbor2.dumps([30, 1]), b""], payload])) == letter()
+    *head, payload = cbor2.loads(encode(control_bundle()))
+    assert decode(forge([*head, [10, 9, 0, 2, cbor2.dumps([30, 1]), b""], payload])) == control_bundle()
     with pytest.raises(WireError, match="type 200 is unknown"):
         decode(forge([*head, [200, 9, 4, 2, b"", b""], payload]))
 
@@ -121,12 +121,12 @@ def test_an_unknown_block_is_skipped_unless_it_is_essential() -> None:
 )
 def test_a_label_that_would_trip_a_core_is_refused(part: str, change: dict[str, Any], message: str) -> None:
     with pytest.raises(WireError, match=message):
-        decode(encode(replace(parcel(), **{part: replace(getattr(parcel(), part), **change)})))
+        decode(encode(replace(data_bundle(), **{part: replace(getattr(data_bundle(), part), **change)})))
 
 
 def test_a_bundle_for_another_node_is_refused() -> None:
     with pytest.raises(WireError, match="destination"):
-        Codec(FLEET, A).decode(encode(letter()))
+        Codec(FLEET, A).decode(encode(control_bundle()))
 
 
 def test_a_huge_run_is_refused_before_it_is_spelled_out() -> None:
@@ -156,7 +156,7 @@ def mutated(value: Any, draw: st.DataObject) -> Any:
 
 
 @settings(max_examples=500, deadline=None)
-@given(st.sampled_from([parcel(data=b"x"), *SAMPLES[1:]]), st.booleans(), st.data())
+@given(st.sampled_from([data_bundle(data=b"x"), *SAMPLES[1:]]), st.booleans(), st.data())
 def test_fuzzed_fields_under_good_crcs_raise_only_wire_errors(
     bundle: Bundle, inside: bool, draw: st.DataObject
 ) -> None:

@@ -42,15 +42,15 @@ class EchoDesk:
 
 def with_api(story: Callable[[EchoDesk, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
     async def main(held: ExitStack) -> None:
-        desk, bugs, records = EchoDesk(), [], MemoryRecords()
+        service, bugs, records = EchoDesk(), [], MemoryRecords()
         tokens, path = Tokens(records, "secret"), Path(held.enter_context(TemporaryDirectory())) / "relay"
         relay = socket.create_server(str(path), family=socket.AF_UNIX)
-        site = await answer_relayed(make_api(desk, tokens), relay, bugs.append)
+        site = await answer_relayed(make_api(service, tokens), relay, bugs.append)
         front = make_front(relay_to(path), records, {}.get, tokens, Rejections(lambda *_, **__: None))
         door = socket.create_server((LOOPBACK, 0))
         porter = asyncio.create_task(serve(front, door, bugs.append))
         async with aiohttp.ClientSession(headers={"Authorization": "Bearer secret"}) as session:
-            await story(desk, session, f"http://{LOOPBACK}:{door.getsockname()[1]}")
+            await story(service, session, f"http://{LOOPBACK}:{door.getsockname()[1]}")
         porter.cancel()
         site.close()
         assert bugs == []
@@ -60,35 +60,35 @@ def with_api(story: Callable[[EchoDesk, aiohttp.ClientSession, str], Awaitable[N
 
 
 def test_any_key_reaches_the_desk_as_it_is() -> None:
-    async def story(desk: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+    async def story(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             call = HttpTransport(session, {"site": url}, tasks)
             for key in ("a/product", "a%2Fb", "..", ".", "a b?c#d", "größe 🛰", "/", "a\nb"):
                 for kind in ("status", "product", "cancel"):
                     await awaited(call("site", Call(kind, key)))
-                    assert desk.asked.pop() == (kind, key)
+                    assert service.asked.pop() == (kind, key)
 
     with_api(story)
 
 
 def test_each_kind_of_answer_reaches_the_client_whole() -> None:
-    async def story(desk: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+    async def story(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             call = HttpTransport(session, {"site": url}, tasks)
-            for desk.answer in (
+            for service.answer in (
                 Answer(201, RECORD),
                 Answer(200, body=b"II*\0"),
                 Answer(409, reason="refused: no camera is free", earliest_deadline_s=12000),
                 Answer(409, RECORD, "it has already ended"),
                 Answer(503, reason="ask again"),
             ):
-                assert await awaited(call("site", Call("submit", "k", {"key": "k"}))) == desk.answer
+                assert await awaited(call("site", Call("submit", "k", {"key": "k"}))) == service.answer
 
     with_api(story)
 
 
 def test_a_bad_request_is_explained_and_never_reaches_the_desk() -> None:
-    async def story(desk: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+    async def story(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
         for code, method, path, body, token in (
             (401, "GET", "/v1/jobs/k", None, "Bearer secre"),
             (401, "POST", "/v1/jobs", b"{}", "Basic secret"),
@@ -114,6 +114,6 @@ def test_a_bad_request_is_explained_and_never_reaches_the_desk() -> None:
             async with session.request(method, url + path, data=body, headers=headers) as response:
                 assert response.status == code
                 assert (await response.json())["reason"]
-        assert desk.asked == []
+        assert service.asked == []
 
     with_api(story)

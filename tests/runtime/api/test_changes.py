@@ -48,22 +48,22 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
     monkeypatch.setattr(changes, "POLL_WALL_S", 0.001)
 
     async def story() -> None:
-        desk = Desk()
-        feed, start = _Feed(desk, Cursors(bytes(32))), _Stretch(0, 0, False, [])
+        service = Desk()
+        feed, start = _Feed(service, Cursors(bytes(32))), _Stretch(0, 0, False, [])
         slow, ada = (feed.watch(start, who, None) for who in (FOUNDER, Principal("ada", "analyst")))
         crowd = [asyncio.create_task(cursors_in(feed.watch(start, FOUNDER, None), 6)) for _ in range(200)]
         hers = asyncio.create_task(cursors_in(ada, 2))
         await anext(slow)
         for owner in ("ada", "bob", "") * 2:
-            reads = desk.reads
-            while desk.reads < reads + 2:
+            reads = service.reads
+            while service.reads < reads + 2:
                 await asyncio.sleep(0)
-            desk.write(owner)
+            service.write(owner)
         assert await asyncio.gather(*crowd) == [[1, 2, 3, 4, 5, 6]] * 200
         assert await hers == [1, 4]
-        assert desk.reads < 200
+        assert service.reads < 200
         assert await cursors_in(slow, 6) == [1, 2, 3, 4, 5, 6]
-        desk.is_sure = False
+        service.is_sure = False
         assert not any([b"data:" in frame async for frame in slow])
 
     asyncio.run(story())

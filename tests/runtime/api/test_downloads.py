@@ -10,7 +10,7 @@ PRODUCT = bytes(range(100))
 
 @pytest.mark.parametrize("parts", [None, Parts(7, len(PRODUCT))], ids=["whole", "bulky"])
 def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
-    async def story(desk: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+    async def story(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
         lost: set[int] = set()
 
         async def part(_: JobRecord, index: int) -> bytes | None:
@@ -25,7 +25,7 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
                 return response.status, response.headers.get("Content-Range"), await response.read()
 
         record = replace(RECORD, delivery=Delivery("cap", {}, "abc", 1, parts))
-        desk.answer, desk.part = Answer(200, record, body=None if parts else PRODUCT), part
+        service.answer, service.part = Answer(200, record, body=None if parts else PRODUCT), part
         assert await get("bytes=13-57") == (206, "bytes 13-57/100", PRODUCT[13:58])
         assert await get("bytes=14-14") == (206, "bytes 14-14/100", PRODUCT[14:15])
         assert await get("bytes=90-", **{"If-Range": '"abc"'}) == (206, "bytes 90-99/100", PRODUCT[90:])
@@ -36,7 +36,7 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
         assert await get("bytes=90-", **{"If-Range": '"other"'}) == (200, None, PRODUCT)
         if parts:
             lost.add(3)
-            desk.why_no_product = why_no_product
+            service.why_no_product = why_no_product
             code, _, body = await get("bytes=45-")
             assert code == 503 and b"it is lost" in body
             with pytest.raises(aiohttp.ClientPayloadError):

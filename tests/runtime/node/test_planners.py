@@ -56,8 +56,8 @@ def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
         pool.book(b"old")
         assert await replicas() == {Refusal("old")}
         pool.reset()
-        for bookings in (b"a", b"b", b"b", b"c"):
-            pool.book(bookings)
+        for reservations in (b"a", b"b", b"b", b"c"):
+            pool.book(reservations)
         pool.unbook(b"b")
         pool.unbook(b"c")
         assert await replicas() == {Refusal("a b")}

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import uvloop
 
-from overfly.model.bundles import Bundle, Letter, Parcel
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.radio import Radio
@@ -23,7 +23,7 @@ LOOPBACK_KEY = b"known to the whole fleet"
 
 class HandClock:
     speed = 10.0
-    """Fast enough for a small letter to leave at once, and slow enough for no timeout to be stretched."""
+    """Fast enough for a small control bundle to leave at once, and slow enough for no timeout to be stretched."""
 
     def __init__(self) -> None:
         self.now_s = self.frozen_s = 0.0
@@ -59,7 +59,7 @@ class Listener:
         self.radio: Radio
         self.story: list[tuple[float, str]] = []
         self.received: list[tuple[float, Bundle]] = []
-        self.unsent: list[Letter | Parcel] = []
+        self.unsent: list[ControlBundle | DataBundle] = []
         self.failures: list[dict[str, object]] = []
         self.react: Callable[[Bundle], None] = lambda bundle: None
         self._clock = clock
@@ -67,7 +67,9 @@ class Listener:
     def link_up(self, contact: Contact) -> None:
         self.story.append((round(self._clock.now()), "up"))
 
-    def link_down(self, contact: Contact, unsent: Sequence[Letter | Parcel], *, broken: bool) -> None:
+    def link_down(
+        self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
+    ) -> None:
         self.story.append((round(self._clock.now()), "broken" if broken else "down"))
         self.unsent += unsent
 

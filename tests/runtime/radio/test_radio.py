@@ -5,7 +5,7 @@ from overfly.dtn.wire.messages import END, START, Init, Segment
 from overfly.model.bundles import Bundle, CustodySignal
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.proofs import Proofs
-from tests.dtn.samples import FLEET, A, B, C, letter, parcel
+from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.runtime.radio.bench import LOOPBACK_KEY, Bench, on_bench
 
 HEADER = b"dtn!\x04\x00"
@@ -30,22 +30,22 @@ async def test_every_contact_comes_up_and_goes_down_once(bench: Bench) -> None:
 
 
 @on_bench((10, 100))
-async def test_parcels_keep_to_the_rate_and_the_windows_end_cuts_them_off(bench: Bench) -> None:
+async def test_data_bundles_keep_to_the_rate_and_the_windows_end_cuts_them_off(bench: Bench) -> None:
     a, b = await bench.pair()
     b.react = lambda bundle: b.radio.transmit(A, CustodySignal((len(b.received),)))
     await bench.run_to(65)
     for sequence in range(1, 6):
-        a.radio.transmit(B, parcel(sequence))
+        a.radio.transmit(B, data_bundle(sequence))
     await bench.run_to(100)
     passed = len(bench.tap.passed)
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     await bench.run_to(110)
 
-    assert b.received == [(75, parcel(1)), (85, parcel(2)), (95, parcel(3))]
+    assert b.received == [(75, data_bundle(1)), (85, data_bundle(2)), (95, data_bundle(3))]
     assert a.received == [(75, CustodySignal((1,))), (85, CustodySignal((2,))), (95, CustodySignal((3,)))]
-    assert a.unsent == [letter(), parcel(4), parcel(5)]
+    assert a.unsent == [control_bundle(), data_bundle(4), data_bundle(5)]
     assert len(bench.tap.passed) == passed
-    for name, data_bytes in ((A, 3 * len(parcel().data)), (B, 0)):
+    for name, data_bytes in ((A, 3 * len(data_bundle().data)), (B, 0)):
         sent = sum(len(data) for sender, data in bench.tap.passed if sender == name)
         assert (bench.folder / name).read_text() == f"{A},{B},10,{sent - data_bytes}\n"
 
@@ -55,30 +55,35 @@ async def test_the_time_for_which_a_sender_is_frozen_is_no_airtime(bench: Bench)
     a, b = await bench.pair()
     await bench.run_to(35)
     for sequence in range(1, 7):
-        a.radio.transmit(B, parcel(sequence))
+        a.radio.transmit(B, data_bundle(sequence))
     await bench.run_to(50)
     bench.clock.pause(20)
     await bench.run_to(110)
-    assert b.received == [(45, parcel(1)), (75, parcel(2)), (85, parcel(3)), (95, parcel(4))]
-    assert a.unsent == [parcel(5), parcel(6)]
-    job = parcel().piece.output.job
+    assert b.received == [
+        (45, data_bundle(1)),
+        (75, data_bundle(2)),
+        (85, data_bundle(3)),
+        (95, data_bundle(4)),
+    ]
+    assert a.unsent == [data_bundle(5), data_bundle(6)]
+    job = data_bundle().piece.output.job
     assert a.failures == [{"event": "failure", "kind": "paused_sender", "about": [A], "jobs": [job]}]
 
 
 @on_bench((10, 100))
-async def test_letters_keep_to_the_rate(bench: Bench) -> None:
+async def test_control_bundles_keep_to_the_rate(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(20)
     for _ in range(40):
-        a.radio.transmit(B, letter(bytes(510_000)))
+        a.radio.transmit(B, control_bundle(bytes(510_000)))
     await bench.run_to(21)
     assert len(b.received) == 19  # 10 MB a second, envelopes included.
 
 
 @on_bench((10, 100))
-async def test_large_parcels_cross_both_ways_through_full_sockets(bench: Bench) -> None:
+async def test_large_data_bundles_cross_both_ways_through_full_sockets(bench: Bench) -> None:
     a, b = await bench.pair()
-    large = [parcel(sequence, 9, data=bytes([sequence]) * 9_000_000) for sequence in range(3)]
+    large = [data_bundle(sequence, 9, data=bytes([sequence]) * 9_000_000) for sequence in range(3)]
     await bench.run_to(20)
     bench.tap.flowing.clear()
     for bundle in large:
@@ -95,11 +100,11 @@ async def test_large_parcels_cross_both_ways_through_full_sockets(bench: Bench) 
 async def test_what_arrives_long_after_the_window_is_not_handed_over(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(99)
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     bench.clock.now_s = 102.5
     await bench.run_to(110)
-    assert letter().body in bench.tap.passed[-1][1]
-    assert (b.received, a.unsent, a.story[-1][1]) == ([], [letter()], "down")
+    assert control_bundle().body in bench.tap.passed[-1][1]
+    assert (b.received, a.unsent, a.story[-1][1]) == ([], [control_bundle()], "down")
 
 
 @on_bench((10, 100))
@@ -116,12 +121,12 @@ async def test_a_peer_that_starts_late_is_reported_and_then_comes_up(bench: Benc
 async def test_a_lost_session_stays_lost(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(30)
-    b.radio.transmit(A, parcel())
+    b.radio.transmit(A, data_bundle())
     a.radio.close()
     await bench.run_to(40)
     again = await bench.node(A)
     await bench.run_to(110)
-    assert (b.story, b.unsent) == ([(10, "up"), (30, "broken")], [parcel()])
+    assert (b.story, b.unsent) == ([(10, "up"), (30, "broken")], [data_bundle()])
     assert again.story == [(55, "broken")]
 
 
@@ -130,9 +135,9 @@ async def test_a_silent_peer_is_noticed_by_its_missing_acks(bench: Bench) -> Non
     a, _ = await bench.pair()
     await bench.run_to(30)
     bench.tap.flowing.clear()
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     await bench.run_to(110)
-    assert (a.story, a.unsent) == ([(10, "up"), (50, "broken")], [letter()])
+    assert (a.story, a.unsent) == ([(10, "up"), (50, "broken")], [control_bundle()])
 
 
 @on_bench((10, 200))
@@ -140,7 +145,7 @@ async def test_a_stalled_process_reads_its_sockets_before_blaming_anyone(bench: 
     a, _ = await bench.pair()
     await bench.run_to(30)
     bench.tap.flowing.clear()
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     bench.clock.now_s = 100
     await bench.run_to(101)
     bench.tap.flowing.set()
@@ -172,10 +177,10 @@ async def test_a_blackout_carries_nothing_from_the_moment_it_is_set(bench: Bench
     a, b = await bench.pair()
     await bench.run_to(31)
     passed = len(bench.tap.passed)
-    a.radio.transmit(B, parcel(size_mb=1))
+    a.radio.transmit(B, data_bundle(size_mb=1))
     bench.ether.set_blackout(B, True)
     await bench.run_to(242)
-    assert (len(bench.tap.passed), b.received, a.unsent) == (passed, [], [parcel(size_mb=1)])
+    assert (len(bench.tap.passed), b.received, a.unsent) == (passed, [], [data_bundle(size_mb=1)])
     bench.ether.set_blackout(B, False)
     await bench.run_to(310)
     assert a.story == b.story == [(10, "up"), (31, "broken"), (215, "broken"), (245, "up"), (302, "down")]
@@ -185,11 +190,11 @@ async def test_a_blackout_carries_nothing_from_the_moment_it_is_set(bench: Bench
 async def test_a_blackout_swallows_what_is_on_its_way(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(31)
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     bench.ether.set_blackout(A, True)
     await bench.run_to(110)
-    assert letter().body in bench.tap.passed[-1][1]
-    assert (b.received, a.unsent, b.story[-1][1]) == ([], [letter()], "broken")
+    assert control_bundle().body in bench.tap.passed[-1][1]
+    assert (b.received, a.unsent, b.story[-1][1]) == ([], [control_bundle()], "broken")
 
 
 @on_bench((10, 100))
@@ -206,19 +211,19 @@ async def test_a_miss_waits_for_job_data_and_spoils_one_contact(bench: Bench) ->
     a, b = await bench.pair()
     bench.ether.arm_miss(B)
     await bench.run_to(20)
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     await bench.run_to(30)
     assert not bench.ether.struck(B)
-    a.radio.transmit(B, parcel(1))
-    a.radio.transmit(B, letter(b"too late"))
+    a.radio.transmit(B, data_bundle(1))
+    a.radio.transmit(B, control_bundle(b"too late"))
     assert bench.ether.struck(B)
     assert a.story == [(10, "up")], "the core must not be called from inside its own call"
     await bench.run_to(210)
-    a.radio.transmit(B, parcel(2))
+    a.radio.transmit(B, data_bundle(2))
     await bench.run_to(310)
     assert a.story == b.story == [(10, "up"), (30, "broken"), (200, "up"), (302, "down")]
-    assert a.unsent == [letter(b"too late"), parcel(1)]
-    assert b.received == [(20, letter()), (220, parcel(2))]
+    assert a.unsent == [control_bundle(b"too late"), data_bundle(1)]
+    assert b.received == [(20, control_bundle()), (220, data_bundle(2))]
 
 
 @on_bench((10, 100))
@@ -228,7 +233,7 @@ async def test_a_miss_strikes_data_from_another_host(bench: Bench) -> None:
     b = await bench.node(B)
     bench.ether.arm_miss(B)
     await bench.run_to(30)
-    a.radio.transmit(B, parcel(1))
+    a.radio.transmit(B, data_bundle(1))
     await bench.run_to(110)
     assert bench.ether.struck(B) and b.received == []
     assert [word for _, word in a.story] == ["up", "broken"]
@@ -239,14 +244,14 @@ async def test_a_bad_bundle_is_dropped_and_bad_framing_ends_the_session(bench: B
     b = await bench.node(B)
     await bench.run_to(12)
     _, writer = await asyncio.open_connection(*bench.addresses[B])
-    good = Codec(FLEET, A).encode(letter(), B, 12)
+    good = Codec(FLEET, A).encode(control_bundle(), B, 12)
     writer.write(greeting(A))
     for transfer, data in enumerate([good.replace(b"report", b"REPORT"), good]):
         writer.write(Segment(START | END, transfer, data).pack())
     writer.write(b"\xee")
     await bench.run_to(20)
     writer.close()
-    assert (b.received, b.story) == ([(12, letter())], [(12, "up"), (12, "broken")])
+    assert (b.received, b.story) == ([(12, control_bundle())], [(12, "up"), (12, "broken")])
     common = {"event": "failure", "kind": "bad_bundle", "about": [A], "jobs": []}
     assert b.failures == [
         common | {"detail": f"block 2 at byte {good.index(b'report') - 7}: bad CRC or encoding"},
@@ -277,6 +282,6 @@ async def test_a_cores_error_reaches_the_loops_handler(bench: Bench) -> None:
     a, b = await bench.pair()
     b.react = fail
     await bench.run_to(20)
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     await bench.run_to(21)
     assert "keep quiet" in str(bench.errors.pop())

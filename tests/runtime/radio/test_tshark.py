@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.bundles import CustodySignal, Parcel
-from tests.dtn.samples import A, B, letter, parcel
+from overfly.model.bundles import CustodySignal, DataBundle
+from tests.dtn.samples import A, B, control_bundle, data_bundle
 from tests.runtime.radio.bench import Bench, on_bench
 
 PORTS = {A: 50000, B: 4556}
@@ -46,10 +46,10 @@ def dissect(path: Path, *fields: str) -> list[list[str]]:
 async def test_tshark_dissects_a_contact_as_tcpclv4_and_bpv7_with_good_crcs(bench: Bench) -> None:
     a, b = await bench.pair()
     b.react = lambda got: b.radio.transmit(
-        A, CustodySignal((got.sequence,)) if isinstance(got, Parcel) else got
+        A, CustodySignal((got.sequence,)) if isinstance(got, DataBundle) else got
     )
     await bench.run_to(20)
-    for bundle in (letter(), parcel(1), parcel(2, data=bytes(300_000))):
+    for bundle in (control_bundle(), data_bundle(1), data_bundle(2, data=bytes(300_000))):
         a.radio.transmit(B, bundle)
     await bench.run_to(45)
     while len(a.received) < 3:

@@ -17,8 +17,8 @@ from overfly.runtime.layout import LOOPBACK, Deployment, Folders, Layout, lay_ou
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.security.identity import Identity
 from overfly.runtime.security.rejections import Rejections
-from overfly.runtime.security.trust import issue_credentials, read_letter_key
-from tests.dtn.samples import FLEET, A, B, C, letter, parcel
+from overfly.runtime.security.trust import issue_credentials, read_control_bundle_key
+from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.fleets import small
 from tests.runtime.radio.bench import Bench, Listener, on_bench
 
@@ -44,11 +44,11 @@ def rejections(core: Listener) -> set[object]:
 async def test_a_contact_is_in_tls_after_its_headers(bench: Bench) -> None:
     a, b = await bench.pair(issued(bench.folder / "keys"))
     await bench.run_to(11)
-    a.radio.transmit(B, parcel())
+    a.radio.transmit(B, data_bundle())
     b.radio.transmit(A, CustodySignal((1,)))
     await bench.run_to(110)
     assert a.story == b.story == [(10, "up"), (102, "down")]
-    assert [bundle for _, bundle in a.received + b.received] == [CustodySignal((1,)), parcel()]
+    assert [bundle for _, bundle in a.received + b.received] == [CustodySignal((1,)), data_bundle()]
     for name in (A, B):
         sent = b"".join(data for sender, data in bench.tap.passed if sender == name)
         assert sent.startswith(b"dtn!\x04\x01\x16\x03") and b"dtn://" not in sent
@@ -124,7 +124,7 @@ async def test_a_forged_custody_signal_is_rejected(bench: Bench) -> None:
 async def test_a_recorded_contact_cannot_be_played_in_the_next(bench: Bench) -> None:
     a, b = await bench.pair(issued(bench.folder / "keys"))
     await bench.run_to(11)
-    a.radio.transmit(B, letter())
+    a.radio.transmit(B, control_bundle())
     await bench.run_to(150)
     a.radio.close()
     await bench.run_to(201)
@@ -247,7 +247,7 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
 def test_a_node_has_no_secret_but_its_own(tmp_path: Path) -> None:
     fleet = small()
     issue_credentials(fleet, dict.fromkeys(fleet.names, LOOPBACK), tmp_path)
-    keys = {name: read_letter_key(tmp_path / f"{name}.key") for name in fleet.names}
+    keys = {name: read_control_bundle_key(tmp_path / f"{name}.key") for name in fleet.names}
     assert len({keys[satellite.name] for satellite in fleet.satellites} - {keys["oregon"]}) == len(
         fleet.satellites
     )

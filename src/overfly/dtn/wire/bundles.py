@@ -1,10 +1,10 @@
-"""Parcels, letters and custody signals as BPv7 bundles (RFC 9171).
+"""Data bundles, control bundles and custody signals as BPv7 bundles (RFC 9171).
 
 Each crossing is a bundle of its own, from this node to its peer, because every holder rewrites the route.
 The two ends of the whole journey ride in a private block.
 
-    parcel   block 13: custody request   block 192: [piece, waybill]   payload: the piece's bytes
-    letter                               block 193: its envelope       payload: its body
+    data bundle   block 13: custody request   block 192: [piece, source route]   payload: the piece's bytes
+    control bundle                               block 193: its envelope       payload: its body
     signal                                                             payload: administrative record 13
 
 Whatever `decode` returns is fit for a core: types, node names and numbers have been checked.
@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from overfly.dtn.wire import blocks, custody
 from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
 from overfly.dtn.wire.errors import WireError as WireError
-from overfly.model.bundles import Bundle, CustodySignal, Letter, Parcel, Piece, Waybill
+from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.plan import Route
@@ -39,7 +39,7 @@ _LONGEST_LIFETIME_S = 365 * 86400
 
 class _Label(Struct, array_like=True, forbid_unknown_fields=True):
     piece: Piece
-    waybill: Waybill
+    source_route: SourceRoute
 
 
 def node_id(node: str) -> str:
@@ -60,11 +60,14 @@ class Codec:
     def encode(self, bundle: Bundle, peer: str, now_s: float) -> bytes:
         flags, service = blocks.MUST_NOT_FRAGMENT, _SERVICE
         extensions: dict[int, object] = {}
-        if isinstance(bundle, Parcel):
+        if isinstance(bundle, DataBundle):
             request = custody.CustodyRequest(bundle.sequence, custody.SEQUENCE_ID, self._source)
-            extensions = {self._custody_block: request, LABEL_BLOCK: _Label(bundle.piece, bundle.waybill)}
+            extensions = {
+                self._custody_block: request,
+                LABEL_BLOCK: _Label(bundle.piece, bundle.source_route),
+            }
             payload, lifetime_s = bundle.data, bundle.piece.expires_s - now_s
-        elif isinstance(bundle, Letter):
+        elif isinstance(bundle, ControlBundle):
             extensions = {ENVELOPE_BLOCK: replace(bundle, body=b"")}
             payload, lifetime_s = bundle.body, bundle.expires_s - now_s
         else:
@@ -98,33 +101,44 @@ class Codec:
         if primary.flags & blocks.IS_ADMINISTRATIVE:
             return custody.read_signal(payload.data)
         if found.keys() == {ENVELOPE_BLOCK}:
-            return self._letter(found[ENVELOPE_BLOCK], payload.data)
+            return self._control_bundle(found[ENVELOPE_BLOCK], payload.data)
         if found.keys() == {LABEL_BLOCK, self._custody_block}:
-            return self._parcel(found[LABEL_BLOCK], found[self._custody_block], payload.data)
-        raise WireError(f"bundle: blocks {sorted(found)} make neither a parcel nor a letter")
+            return self._data_bundle(found[LABEL_BLOCK], found[self._custody_block], payload.data)
+        raise WireError(f"bundle: blocks {sorted(found)} make neither a data bundle nor a control bundle")
 
-    def _letter(self, envelope: bytes, body: bytes) -> Letter:
-        letter = blocks.read(envelope, Letter, "envelope")
-        names = (letter.source, letter.destination, *letter.avoid)
-        self._check("envelope", letter.route, names, [letter.expires_s])
-        return replace(letter, body=body)
+    def _control_bundle(self, envelope: bytes, body: bytes) -> ControlBundle:
+        control_bundle = blocks.read(envelope, ControlBundle, "envelope")
+        names = (control_bundle.source, control_bundle.destination, *control_bundle.avoid)
+        self._check("envelope", control_bundle.route, names, [control_bundle.expires_s])
+        return replace(control_bundle, body=body)
 
-    def _parcel(self, label: bytes, request: bytes, data: bytes) -> Parcel:
+    def _data_bundle(self, label: bytes, request: bytes, data: bytes) -> DataBundle:
         sequence = blocks.read(request, custody.CustodyRequest, "custody block").sequence
         content = blocks.read(label, _Label, "label")
-        piece, waybill = content.piece, content.waybill
-        names = (waybill.anchor, waybill.destination, *waybill.avoid)
-        self._check("label", waybill.route, names, [piece.expires_s, waybill.needed_s, waybill.issued_s])
+        piece, source_route = content.piece, content.source_route
+        names = (source_route.origin, source_route.destination, *source_route.avoid)
+        self._check(
+            "label",
+            source_route.route,
+            names,
+            [piece.expires_s, source_route.needed_s, source_route.issued_s],
+        )
         if not (0 <= piece.index < piece.count and 0 <= piece.output_mb < math.inf):
             raise WireError(
                 f"label: there is no piece {piece.index} of {piece.count} in {piece.output_mb} MB"
             )
-        counts = (piece.count, piece.crc32c, piece.output.attempt, waybill.detours, *piece.lineage.values())
+        counts = (
+            piece.count,
+            piece.crc32c,
+            piece.output.attempt,
+            source_route.detours,
+            *piece.lineage.values(),
+        )
         if max(map(abs, counts)) >= 2**63:
             raise WireError("label: a number is out of range")
-        if not waybill.route:
+        if not source_route.route:
             raise WireError("label: the route is empty")
-        return Parcel(piece, waybill, data, sequence)
+        return DataBundle(piece, source_route, data, sequence)
 
     def _check(self, place: str, route: Route, names: Iterable[str], times_s: list[float]) -> None:
         for name in (*names, *(hop.to for hop in route)):
@@ -137,14 +151,14 @@ class Codec:
 
 
 def overhead_bytes(bundle: Bundle) -> int:
-    """About how long `encode` makes it, less a parcel's data, without the work. Taken from short names."""
-    if isinstance(bundle, Letter):
+    """About how long `encode` makes it, less a data bundle's data, without the work. Taken from short names."""
+    if isinstance(bundle, ControlBundle):
         return 115 + len(bundle.body) + 35 * len(bundle.route) + 6 * len(bundle.avoid)
     if isinstance(bundle, CustodySignal):
         return 72 + 6 * (len(bundle.accepted) + len(bundle.refused))
-    piece, waybill = bundle.piece, bundle.waybill
+    piece, source_route = bundle.piece, bundle.source_route
     names = len(piece.output.job) + len(piece.output.step) + sum(map(len, piece.lineage))
-    return 174 + names + 2 * len(piece.lineage) + 35 * len(waybill.route) + 6 * len(waybill.avoid)
+    return 174 + names + 2 * len(piece.lineage) + 35 * len(source_route.route) + 6 * len(source_route.avoid)
 
 
 @lru_cache(maxsize=1024)

@@ -1,6 +1,6 @@
 """Custody on the wire, after CCSDS 734.6-O-1 and draft-flentge-dtn-bpv7-custody-transfer.
 
-A parcel asks for custody with an extension block. The answer is administrative record 13, which maps a
+A data bundle asks for custody with an extension block. The answer is administrative record 13, which maps a
 disposition to runs of sequence numbers: `[13, {1: [[sequence id, first, length], ...], -1: [...]}]`.
 """
 
@@ -47,7 +47,7 @@ def write_signal(signal: CustodySignal) -> bytes:
 def read_signal(data: bytes) -> CustodySignal:
     dispositions = read(data, _Record, "custody signal").dispositions
     if sum(run.length for runs in dispositions.values() for run in runs) > MOST_ANSWERS:
-        raise WireError(f"custody signal: answers more than {MOST_ANSWERS} parcels")
+        raise WireError(f"custody signal: answers more than {MOST_ANSWERS} data bundles")
     return CustodySignal(_numbers(dispositions.get(_ACCEPTED, [])), _numbers(dispositions.get(_REFUSED, [])))
 
 

@@ -1,1 +1,1 @@
-"""What an analyst may have of the fleet and its planners. Operators have no such limits."""
+"""Admits or refuses each new job: checks its analyst's limits, has it planned, and writes it to the records."""

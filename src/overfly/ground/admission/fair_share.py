@@ -99,7 +99,7 @@ class FairShare:
         if not _overlap_s(own, start_s, end_s).any():
             return
         places = {(s.lat // PLACE_DEG, s.lon // PLACE_DEG): s for s in job.steps if s.op == CAPTURE}
-        for looks in self._sky.looks_at(list(places.values())[:MOST_PLACES], start_s, end_s):
+        for looks in self._sky.access_windows_of(list(places.values())[:MOST_PLACES], start_s, end_s):
             used_s = (
                 _overlap_s(u[:, None], looks.start_s, looks.end_s)[
                     u["node"][:, None] == looks.satellite
@@ -126,8 +126,8 @@ class FairShare:
                 hop.start_s,
                 hop.end_s,
             )
-            for shipment in plan.shipments
-            for hop in shipment.route
+            for transfer in plan.transfers
+            for hop in transfer.route
         ]
         return np.array(tasks + hops, _USE)
 

@@ -133,7 +133,7 @@ class AnalystLimits:
         own = [b for b in booked if b.record.owner == name]
         under_way = {b.job.key: b.job for b in own if not b.record.ended} | self._requests[name].planning
         _check_quota(name, quota, job, list(under_way.values()))
-        # A cancelled job keeps its bookings until its satellites have heard, so it still counts here.
+        # A cancelled job keeps its reservations until its satellites have heard, so it still counts here.
         others = [b.plan for b in booked if b.record.owner != name]
         start_s = max(start_s, self._clock.now())
         if share := self._fair_share.used_up(job, start_s, [b.plan for b in own], others):

@@ -1,7 +1,7 @@
-"""How the pieces of a bulky product get from the stations to its depots, and are summed there.
+"""How the pieces of a bulky product get from the stations to its product sites, and are summed there.
 
-Sending them unasked, as is done with a small product, would queue gigabytes for a slow depot. So a station only
-says what it has, and a depot asks for what it lacks, one piece at a time from each station.
+Sending them unasked, as is done with a small product, would queue gigabytes for a slow product site. So a station only
+says what it has, and a product site asks for what it lacks, one piece at a time from each station.
 """
 
 import hashlib
@@ -10,7 +10,7 @@ from functools import partial
 
 from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import Offer, Want
+from overfly.ground.network.messages import Offer, Want
 from overfly.model.future import spawn
 from overfly.model.job import Delivery, Parts
 from overfly.model.plan import Output

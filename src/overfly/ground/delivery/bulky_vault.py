@@ -15,8 +15,8 @@ from msgspec import msgpack
 from overfly.dtn.store import Store, log_span
 from overfly.ground.delivery.bulky_transfer import PIECE_WALL_S
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import Fetch
-from overfly.ground.network.roll import Roll
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Fetch
 from overfly.model.future import Future
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
@@ -41,10 +41,10 @@ def put_part(disk: Disk, key: str, index: int, data: bytes) -> None:
 
 class BulkyVault:
     def __init__(
-        self, host: Host, store: Store, roll: Roll, calls: Calls, on_loss: Callable[[], None]
+        self, host: Host, store: Store, membership: Membership, calls: Calls, on_loss: Callable[[], None]
     ) -> None:
         self._host, self._disk, self._store = host, host.disk, store
-        self._roll, self._calls, self._on_loss = roll, calls, on_loss
+        self._membership, self._calls, self._on_loss = membership, calls, on_loss
         self._securing: dict[str, Future[bool]] = {}
         self._sound_s: dict[str, float] = {}
 
@@ -84,7 +84,7 @@ class BulkyVault:
     async def fetch(self, key: str, delivery: Delivery, index: int) -> tuple[str, bytes] | None:
         """One part from another site, and that site's name."""
         question = partial(Fetch, self._host.name, key=key, delivery=delivery, part=index)
-        for site in self._roll.depots(key):
+        for site in self._membership.product_sites(key):
             if site != self._host.name:
                 answer = await self._calls.ask(site, question, PIECE_WALL_S)
                 if answer.body is not None:

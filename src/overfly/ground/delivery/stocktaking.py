@@ -1,14 +1,14 @@
 """A control site's care for its share of the products.
 
-A product belongs at the first two depots that are up, in its job's own order of them. Each control site sees to
+A product belongs at the first two product sites that are up, in its job's own order of them. Each control site sees to
 its own share, and fetches what it lacks. So a lost copy is made again with no list of copies to keep right. A lone
 control site also sees to the share of the plain stations, which cannot read the records.
 
 The work of a routine round does not grow with history: it reads the products of the jobs that are still in the
-records, and those of the next few thousand in the archive, in turn. Only when a depot comes or goes, and every
+records, and those of the next few thousand in the archive, in turn. Only when a product site comes or goes, and every
 share changes, is the whole archive gone through; and that reads no product that is in its place.
 
-A product that no depot within reach has is *missing*. Its first depot says so, once, and asks for it again only in
+A product that no product site within reach has is *missing*. Its first product site says so, once, and asks for it again only in
 the next round that would have looked at it anyway.
 """
 
@@ -16,8 +16,8 @@ import math
 from collections.abc import Callable, Iterable
 
 from overfly.ground.delivery.vault import Absence, Vault
-from overfly.ground.network.notes import Finding
-from overfly.ground.network.roll import SILENT_WALL_S, Roll
+from overfly.ground.network.membership import SILENT_WALL_S, Membership
+from overfly.ground.network.messages import Alarm
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model.errors import Unavailable
@@ -40,18 +40,18 @@ class Stocktaking:
         self,
         host: SiteHost,
         fleet: Fleet,
-        roll: Roll,
+        membership: Membership,
         vault: Vault,
         archive: Archive,
-        report: Callable[[Finding], None],
+        report: Callable[[Alarm], None],
     ) -> None:
         self._host = host
         self._fleet = fleet
-        self._roll = roll
+        self._membership = membership
         self._vault = vault
         self._archive = archive
         self._counted = 0
-        """This many segments have been gone through since a depot last came or went."""
+        """This many segments have been gone through since a product site last came or went."""
         self._lacking: set[int] = set()
         """Those of them in which something could not be put right."""
         self._read = 0
@@ -67,7 +67,7 @@ class Stocktaking:
         due_s, changed = 0.0, False
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
-            checked, self._roster = self._roster, self._roll.roster()
+            checked, self._roster = self._roster, self._membership.roster()
             changed |= self._roster != checked
             if changed or self._vault.has_lost_one:
                 self._counted, self._vault.has_lost_one, due_s = 0, False, -math.inf
@@ -94,7 +94,7 @@ class Stocktaking:
         self._reported = {(key, absence.kind) for key, absence in self.missing.items()}
         for absence, keys in fresh.items():
             about = list(absence.silent)
-            self._report(Finding(self._host.name, absence.kind, about, keys[:MOST_NAMED], self._host.now()))
+            self._report(Alarm(self._host.name, absence.kind, about, keys[:MOST_NAMED], self._host.now()))
 
     async def _round(self) -> bool:
         """False if something is left to do. The records come first, since jobs move from there to the archive."""
@@ -139,14 +139,16 @@ class Stocktaking:
 
     async def _secure_one(self, key: str, delivery: Delivery, *, reading: bool) -> bool:
         """False if it is worth trying again soon."""
-        name, depots, secured = self._host.name, self._roll.depots(key)[:2], True
-        for depot in depots:
-            if depot not in self._fleet.sites or (depot == name and (reading or not self._vault.has(key))):
-                secured &= await self._vault.secure_at(depot, key, delivery)
+        name, product_sites, secured = self._host.name, self._membership.product_sites(key)[:2], True
+        for product_site in product_sites:
+            if product_site not in self._fleet.sites or (
+                product_site == name and (reading or not self._vault.has(key))
+            ):
+                secured &= await self._vault.secure_at(product_site, key, delivery)
         absence = None if secured else await self._vault.absence(key, delivery)
-        if absence is not None and depots[0] == name:
+        if absence is not None and product_sites[0] == name:
             self.missing[key] = absence
         else:
             self.missing.pop(key, None)
-        # A depot that is silent now must be one whose return will start a round.
+        # A product site that is silent now must be one whose return will start a round.
         return secured or (absence is not None and self._roster.keys().isdisjoint(absence.silent))

@@ -13,8 +13,8 @@ from msgspec import msgpack
 from overfly.dtn.store import Store, log_span
 from overfly.ground.delivery.bulky_vault import BulkyVault, output_of, put_part
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import Fetch, Keep
-from overfly.ground.network.roll import Roll
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Fetch, Keep
 from overfly.model.fleet import Fleet
 from overfly.model.job import Delivery
 from overfly.model.ports import PRODUCTS, Disk, Host
@@ -25,7 +25,7 @@ _decode = msgpack.Decoder(Delivery).decode
 
 
 class Absence(NamedTuple):
-    """Every depot that can be heard has said that it does not have a product."""
+    """Every product site that can be heard has said that it does not have a product."""
 
     silent: tuple[str, ...]
     """The others."""
@@ -62,7 +62,7 @@ class Vault:
         host: Host,
         fleet: Fleet,
         store: Store,
-        roll: Roll,
+        membership: Membership,
         calls: Calls,
         on_damage: Callable[[str], None],
     ) -> None:
@@ -70,9 +70,9 @@ class Vault:
         self._host = host
         self._fleet = fleet
         self._store = store
-        self._roll = roll
+        self._membership = membership
         self._calls = calls
-        self._bulky = BulkyVault(host, store, roll, calls, self._lost_one)
+        self._bulky = BulkyVault(host, store, membership, calls, self._lost_one)
         self.has_lost_one = False
 
     def load(self) -> None:
@@ -126,7 +126,7 @@ class Vault:
         """The product from another site, and that site's name."""
         if delivery.parts is not None:
             return await self._bulky.fetch(key, delivery, part)
-        for site in self._roll.depots(key):
+        for site in self._membership.product_sites(key):
             if site != self._host.name:
                 answer = await self._calls.ask(
                     site, lambda ticket: Fetch(self._host.name, ticket, key, delivery), FETCH_WALL_S
@@ -136,13 +136,13 @@ class Vault:
         return None
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """For when a fetch has failed. None if a depot has the product after all, or is slow to say."""
+        """For when a fetch has failed. None if a product site has the product after all, or is slow to say."""
         question = partial(Fetch, self._host.name, key=key, delivery=delivery)
-        asked = {site: self._calls.ask(site, question, FETCH_WALL_S) for site in self._roll.roster()}
+        asked = {site: self._calls.ask(site, question, FETCH_WALL_S) for site in self._membership.roster()}
         for answer in asked.values():
             if (await answer).code != 404:
                 return None
-        return Absence(tuple(site for site in self._fleet.depots if site not in asked))
+        return Absence(tuple(site for site in self._fleet.product_sites if site not in asked))
 
     async def secure(self, key: str, delivery: Delivery) -> bool:
         """Whether the product is intact here, after fetching it if need be."""
@@ -157,16 +157,16 @@ class Vault:
         return fetched is not None
 
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
-        """Ask the product's two depots to make sure of it."""
-        depots = self._roll.depots(key)[:2]
-        kept = [await self.secure_at(depot, key, delivery) for depot in depots]
-        return sum(kept) >= min(2, len(self._fleet.depots))
+        """Ask the product's two product sites to make sure of it."""
+        product_sites = self._membership.product_sites(key)[:2]
+        kept = [await self.secure_at(product_site, key, delivery) for product_site in product_sites]
+        return sum(kept) >= min(2, len(self._fleet.product_sites))
 
-    async def secure_at(self, depot: str, key: str, delivery: Delivery) -> bool:
-        if depot == self._host.name:
+    async def secure_at(self, product_site: str, key: str, delivery: Delivery) -> bool:
+        if product_site == self._host.name:
             return await self.secure(key, delivery)
         answer = await self._calls.ask(
-            depot, lambda ticket: Keep(self._host.name, ticket, key, delivery), FETCH_WALL_S
+            product_site, lambda ticket: Keep(self._host.name, ticket, key, delivery), FETCH_WALL_S
         )
         return answer.code == 200
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from itertools import count
 
-from overfly.ground.network.notes import Note, Reply
+from overfly.ground.network.messages import Message, Reply
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import Clock
@@ -14,7 +14,7 @@ UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here 
 
 
 class Calls:
-    def __init__(self, clock: Clock, tell: Callable[[str, Note], None]) -> None:
+    def __init__(self, clock: Clock, tell: Callable[[str, Message], None]) -> None:
         self._clock = clock
         self._tell = tell
         self._boot_s = clock.now()
@@ -22,7 +22,7 @@ class Calls:
         self._open: dict[str, tuple[str, Future[Answer]]] = {}
         self._heard: set[tuple[str, str]] = set()
 
-    def ask(self, site: str, question: Callable[[str], Note], limit_wall_s: float) -> Future[Answer]:
+    def ask(self, site: str, question: Callable[[str], Message], limit_wall_s: float) -> Future[Answer]:
         # The ticket names this incarnation, so a reply to an earlier one cannot be mistaken.
         ticket = f"{self._boot_s}/{next(self._serial)}"
         answer: Future[Answer] = Future()

@@ -5,7 +5,7 @@ After trouble it may have been lost, or answered 503, and the leader cannot know
 
 - A client that got no answer has asked again, at a site that works, within `CLIENT_RETRY_WALL_S`.
 - While no site led, no try could succeed. So a span that reaches into such a spell reaches back to before it.
-- If no site or depot was in trouble in that span, no try was lost.
+- If no site or product site was in trouble in that span, no try was lost.
 
 The guess changes no deadline. If the first plan does not make up for it, the job is logged as held up at admission.
 """
@@ -26,7 +26,7 @@ class FirstTries:
 
     def __init__(self, host: Host, fleet: Fleet, hears: Callable[[str], bool]) -> None:
         self._host = host
-        self._depots = fleet.depots
+        self._product_sites = fleet.product_sites
         self._hears = hears
         self._troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
         """When each station was last found to have been away."""
@@ -58,10 +58,10 @@ class FirstTries:
         return now_s - first_try_s if sites else 0.0, sites
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
-        """Of these nodes and the depots. If a depot is silent, it may be this station that is cut off."""
+        """Of these nodes and the product sites. If a product site is silent, it may be this station that is cut off."""
         troubled = {name for name, at_s in self._troubled_s.items() if at_s >= time_s}
-        silent = {site for site in self._depots if not self._hears(site)}
-        ours = {name for name in troubled if name in nodes or name in self._depots}
+        silent = {site for site in self._product_sites if not self._hears(site)}
+        ours = {name for name in troubled if name in nodes or name in self._product_sites}
         return ours | silent | ({self._host.name} if silent else set())
 
     def _earliest_s(self, time_s: float) -> float:

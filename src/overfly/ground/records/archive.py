@@ -13,8 +13,8 @@ from collections.abc import Callable, Iterator
 from msgspec import Struct, msgpack
 
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import Lend
-from overfly.ground.network.roll import Roll
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Lend
 from overfly.ground.records.schema import SEGMENT, decode_record, encode
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -73,13 +73,18 @@ _decode_spine = msgpack.Decoder(_Spine).decode
 
 class Archive:
     def __init__(
-        self, host: SiteHost, fleet: Fleet, roll: Roll, calls: Calls, on_damage: Callable[[str], None]
+        self,
+        host: SiteHost,
+        fleet: Fleet,
+        membership: Membership,
+        calls: Calls,
+        on_damage: Callable[[str], None],
     ) -> None:
         self._on_damage = on_damage
         self._host = host
         self._disk = host.disk
         self._sites = fleet.sites
-        self._roll = roll
+        self._membership = membership
         self._calls = calls
         self._fetching: Future[None] | None = None
         if host.disk.label(DAMAGE, DAMAGE) is not None:
@@ -161,7 +166,7 @@ class Archive:
         entry = await self._host.records.get(SEGMENT + str(number))
         segment = _opened(entry.value if entry else None, number)
         answered = {self._host.name}
-        for site in self._roll.sites_by_leisure():
+        for site in self._membership.sites_by_leisure():
             if segment is None and site != self._host.name:
                 answer = await self._calls.ask(
                     site, lambda ticket: Lend(self._host.name, ticket, number), LEND_WALL_S

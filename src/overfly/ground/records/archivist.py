@@ -26,8 +26,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.notes import Finding, Hold
-from overfly.ground.network.roll import Roll
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Alarm, Hold
 from overfly.ground.records.archive import Archive, Filed, Segment, SegmentLost
 from overfly.ground.records.schema import (
     HEAD,
@@ -58,14 +58,14 @@ class Archivist:
         self,
         host: SiteHost,
         fleet: Fleet,
-        roll: Roll,
+        membership: Membership,
         calls: Calls,
         archive: Archive,
-        report: Callable[[Finding], None],
+        report: Callable[[Alarm], None],
     ) -> None:
         self._host = host
         self._fleet = fleet
-        self._roll = roll
+        self._membership = membership
         self._calls = calls
         self._archive = archive
         self._after_s = fleet.settings.archive_after_h * 3600
@@ -80,13 +80,13 @@ class Archivist:
             try:
                 await self._archive.catch_up(head_of(await host.records.get(HEAD)).count)
                 self._is_lost = False
-                if host.now() >= self._look_s and self._roll.sites_by_leisure()[:1] == [host.name]:
+                if host.now() >= self._look_s and self._membership.sites_by_leisure()[:1] == [host.name]:
                     await self._move_old_jobs()
                     self._look_s = host.now() + max(self._after_s / LOOKS, LEAST_LOOK_GAP_WALL_S * host.speed)
             except SegmentLost:
                 if not self._is_lost:
                     self._is_lost = True
-                    self._report(Finding(host.name, "archive_lost", [], [], host.now()))
+                    self._report(Alarm(host.name, "archive_lost", [], [], host.now()))
             except Unavailable:
                 pass  # the next round starts from what the records say then
             await sleep(host, ROUND_WALL_S * host.speed)
@@ -141,7 +141,7 @@ class Archivist:
         name = self._host.name
         if await self._host.records.get(SEGMENT + str(count)) is None:
             return
-        sites = self._roll.sites_by_leisure()
+        sites = self._membership.sites_by_leisure()
         asked = [
             self._calls.ask(site, lambda ticket: Hold(name, ticket, count), HOLD_WALL_S) for site in sites
         ]

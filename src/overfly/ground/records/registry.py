@@ -19,7 +19,7 @@ from overfly.ground.records.schema import (
     LIVE,
     STORY,
     UNLOGGED,
-    Live,
+    LiveJob,
     decode_live,
     decode_record,
     head_of,
@@ -74,7 +74,7 @@ class Registry:
                     found[key] = msgpack.decode(entry.value, type=float)
         return found
 
-    async def story(self, key: str) -> Story | tuple[JobRecord, Live] | None:
+    async def story(self, key: str) -> Story | tuple[JobRecord, LiveJob] | None:
         """The story of a job that has ended, or what the records have of one that has not."""
         head, job, live, story = await self._host.records.get_many([HEAD, JOB + key, LIVE + key, STORY + key])
         if story is not None:

@@ -12,7 +12,7 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.job import JobRecord
 from overfly.model.ports import Records
 from overfly.runtime.api.access import guard, token_routes
@@ -42,14 +42,14 @@ def make_front(
     return guard(with_statuses(with_limits(site), records, archived), public_pages(site), tokens, reject)
 
 
-def make_api(desk: Desk, tokens: Tokens, *more: APIRouter) -> ASGIApp:
+def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     """`more` is for the areas that need something besides the desk."""
     app, cursors = described_app(), Cursors(tokens.derived_key("cursors"))
     for routes in (
-        job_routes(desk),
-        product_routes(desk),
-        list_routes(desk, cursors),
-        change_routes(desk, cursors),
+        job_routes(service),
+        product_routes(service),
+        list_routes(service, cursors),
+        change_routes(service, cursors),
         token_routes(tokens),
         *more,
     ):
@@ -64,4 +64,4 @@ def make_api(desk: Desk, tokens: Tokens, *more: APIRouter) -> ASGIApp:
         faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors()[:10])
         return as_json(422, {"reason": "; ".join(faults)})
 
-    return with_stapi(app, desk)
+    return with_stapi(app, service)

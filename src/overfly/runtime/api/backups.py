@@ -4,7 +4,7 @@ from collections.abc import Awaitable
 
 from fastapi import APIRouter, Request, Response
 
-from overfly.ground.control.outages import read_outages
+from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of, unpack
 from overfly.ground.site import SiteCore

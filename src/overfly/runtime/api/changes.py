@@ -20,7 +20,7 @@ import msgspec
 from fastapi import APIRouter, Header, Query, Request, Response
 from starlette.responses import StreamingResponse
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
 from overfly.model.listing import Change, Changes
 from overfly.model.principal import FOUNDER, Principal
@@ -53,8 +53,8 @@ class _Stretch(NamedTuple):
 class _Feed:
     """Polls the desk for as long as anyone is waiting."""
 
-    def __init__(self, desk: Desk, cursors: Cursors) -> None:
-        self._desk, self._cursors = desk, cursors
+    def __init__(self, service: JobService, cursors: Cursors) -> None:
+        self._service, self._cursors = service, cursors
         self._catching_up = asyncio.Semaphore(_MOST_CATCHING_UP)
         self._next: asyncio.Future[_Stretch | None] | None = None
         self._polling: asyncio.Task[None] | None = None
@@ -81,7 +81,7 @@ class _Feed:
                     stretch = await self._read(cursor, who)
 
     async def _read(self, after: int | None, who: Principal) -> _Stretch | None:
-        changes = await awaited(self._desk.changes(after, who))
+        changes = await awaited(self._service.changes(after, who))
         if isinstance(changes, Answer):
             return None
         return _Stretch.of(after, changes)
@@ -102,8 +102,8 @@ class _Feed:
             await asyncio.sleep(POLL_WALL_S)
 
 
-def change_routes(desk: Desk, cursors: Cursors) -> APIRouter:
-    routes, feed = APIRouter(tags=["jobs"]), _Feed(desk, cursors)
+def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
+    routes, feed = APIRouter(tags=["jobs"]), _Feed(service, cursors)
 
     @routes.get("/v1/changes", response_class=StreamingResponse)
     async def changes(
@@ -115,7 +115,7 @@ def change_routes(desk: Desk, cursors: Cursors) -> APIRouter:
         """Each job's record whenever it changes, as server-sent events; for an analyst, only their own."""
         cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
         revision = None if cursor is None else cursors.read(cursor, who)
-        first = await awaited(desk.changes(revision, who))
+        first = await awaited(service.changes(revision, who))
         if isinstance(first, Answer):
             return respond(first)
         events = feed.watch(_Stretch.of(revision, first), who, key)

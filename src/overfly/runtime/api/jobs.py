@@ -2,7 +2,7 @@
 
 from fastapi import APIRouter, Request, Response
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.runtime.api.access import holder_of
@@ -11,50 +11,50 @@ from overfly.runtime.api.replies import json_body, key_in, respond
 from overfly.runtime.bridge import awaited
 
 
-def job_routes(desk: Desk) -> APIRouter:
+def job_routes(service: JobService) -> APIRouter:
     routes = APIRouter(tags=["jobs"])
 
     @routes.post("/v1/jobs")
     async def submit(request: Request) -> Response:
         """Submit a job. Sending the same job again is safe."""
-        return respond(await awaited(desk.submit(await json_body(request), holder_of(request))))
+        return respond(await awaited(service.submit(await json_body(request), holder_of(request))))
 
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:
         """Whether a job fits, and when its product would arrive. Nothing is booked."""
-        return respond(await awaited(desk.quote(await json_body(request), holder_of(request))))
+        return respond(await awaited(service.quote(await json_body(request), holder_of(request))))
 
     @routes.get("/v1/jobs/{key}")
     async def status(request: Request, key: str) -> Response:
         """A job's record. Its status never moves backward, whichever site is asked."""
-        return respond(await awaited(desk.status(key_in(key), holder_of(request))))
+        return respond(await awaited(service.status(key_in(key), holder_of(request))))
 
     @routes.get("/v1/jobs/{key}/product")
     async def product(request: Request, key: str) -> Response:
         """The product of a delivered job, or the one `Range` of it that is asked for."""
-        answer = await awaited(desk.product(key_in(key), holder_of(request)))
+        answer = await awaited(service.product(key_in(key), holder_of(request)))
         if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
             return respond(answer)
         if delivery.parts is None:
             return send_whole(answer.body or b"", delivery, request.headers)
         try:
             return await send_parts(
-                lambda index: awaited(spawn(desk.part(record, index))),
+                lambda index: awaited(spawn(service.part(record, index))),
                 delivery,
                 delivery.parts,
                 request.headers,
             )
         except Unavailable:
-            return respond(await awaited(spawn(desk.why_no_product(record))))
+            return respond(await awaited(spawn(service.why_no_product(record))))
 
     @routes.get("/v1/jobs/{key}/story")
     async def story(request: Request, key: str) -> Response:
         """The job as submitted, its latest plan, when each step really ended, and why the plan changed."""
-        return respond(await awaited(desk.story(key_in(key), holder_of(request))))
+        return respond(await awaited(service.story(key_in(key), holder_of(request))))
 
     @routes.delete("/v1/jobs/{key}")
     async def cancel(request: Request, key: str) -> Response:
         """Cancel a job that has not ended."""
-        return respond(await awaited(desk.cancel(key_in(key), holder_of(request))))
+        return respond(await awaited(service.cancel(key_in(key), holder_of(request))))
 
     return routes

@@ -8,7 +8,7 @@ from fastapi import Query as Parameter
 from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.fields import suggestion
 from overfly.model.job import Status
 from overfly.model.listing import MOST_PER_PAGE, Page, Query
@@ -24,7 +24,7 @@ _NEXT = "^([0-9]{16}|$)"
 _PARAMETERS = ("status", "priority", "owner", "since_s", "until_s", "after", "limit")
 
 
-def list_routes(desk: Desk, cursors: Cursors) -> APIRouter:
+def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
     routes = APIRouter(tags=["jobs"])
 
     @routes.get("/v1/jobs")
@@ -44,7 +44,7 @@ def list_routes(desk: Desk, cursors: Cursors) -> APIRouter:
             raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, _PARAMETERS)}")
         since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s
         query = Query(frozenset(status), priority, owner, since_s, until_s, after, limit)
-        page = await awaited(desk.list_jobs(query, who := holder_of(request)))
+        page = await awaited(service.list_jobs(query, who := holder_of(request)))
         if isinstance(page, Page):
             page = replace(page, cursor=cursors.write(int(page.cursor), who))
         return respond(page)

@@ -4,7 +4,7 @@ import asyncio
 
 from fastapi import APIRouter, Request, Response
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.imaging.product import HEAD_BYTES, quicklook
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
@@ -13,19 +13,19 @@ from overfly.runtime.api.replies import as_json, key_in, respond
 from overfly.runtime.bridge import awaited
 
 
-def product_routes(desk: Desk) -> APIRouter:
+def product_routes(service: JobService) -> APIRouter:
     routes = APIRouter(prefix="/v1/jobs/{key}", tags=["jobs"])
 
     async def head_of(request: Request, key: str) -> Answer:
         """As for a product, but a bulky one's `product` is only its first parts."""
-        answer = await awaited(desk.product(key_in(key), holder_of(request)))
+        answer = await awaited(service.product(key_in(key), holder_of(request)))
         record = answer.record
         if answer.code != 200 or record is None or record.delivery is None or record.delivery.parts is None:
             return answer
         head = b""
         for index in range(record.delivery.parts.count):
-            if (part := await awaited(spawn(desk.part(record, index)))) is None:
-                return await awaited(spawn(desk.why_no_product(record)))
+            if (part := await awaited(spawn(service.part(record, index)))) is None:
+                return await awaited(spawn(service.why_no_product(record)))
             head += part
             if len(head) >= HEAD_BYTES:
                 break
@@ -35,7 +35,7 @@ def product_routes(desk: Desk) -> APIRouter:
     def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
         from overfly.products.stac import stac_item
 
-        return stac_item(desk.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook")
+        return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook")
 
     @routes.get("/stac")
     async def stac(request: Request, key: str) -> Response:

@@ -16,8 +16,7 @@ import os
 import signal
 import socket
 import time
-from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -27,7 +26,7 @@ from msgspec.structs import replace
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.planning.planner import Planner
 from overfly.processes.forks import fork
 from overfly.runtime.frames import frame, read_frame, wait_for_frame
@@ -37,7 +36,7 @@ HUNG_WALL_S = 60.0
 
 _BATCH = 16
 """Changes wait for the next request, or until there are this many: waking a worker costs the site time."""
-_RESET, _BOOK, _UNBOOK, _PLAN = b"R", b"B", b"U", b"P"
+_RESET, _APPLY, _PLAN = b"R", b"A", b"P"
 _encode = msgspec.msgpack.Encoder(enc_hook=lambda number: number.item()).encode
 
 
@@ -81,10 +80,8 @@ def _work(planner: Planner, line: socket.socket) -> None:
         kind, body = message[:1], message[1:]
         if kind == _RESET:
             planner.ledger.clear()
-        elif kind == _BOOK:
-            planner.ledger.book(body)
-        elif kind == _UNBOOK:
-            planner.ledger.unbook(body)
+        elif kind == _APPLY:
+            planner.ledger.apply(msgspec.msgpack.decode(body, type=list[Reservations]))
         else:
             began = time.perf_counter()
             try:
@@ -153,7 +150,7 @@ class PlannerPool:
         self._recruiter = recruiter
         self._log = log
         self._on_crash = on_crash
-        self._booked: Counter[bytes] = Counter()
+        self._held: dict[str, Reservations] = {}
         self._workers: list[Worker] = []
         self._queue: list[_Errand] = []
         self._order = itertools.count()
@@ -169,18 +166,15 @@ class PlannerPool:
         return all(worker.errand is not None for worker in self._workers)
 
     def reset(self) -> None:
-        self._booked.clear()
+        self._held.clear()
         self._tell_all(_RESET, b"")
 
-    def book(self, bookings: bytes) -> None:
-        self._booked[bookings] += 1
-        self._tell_all(_BOOK, bookings)
-
-    def unbook(self, bookings: bytes) -> None:
-        self._booked[bookings] -= 1
-        if not self._booked[bookings]:
-            del self._booked[bookings]
-        self._tell_all(_UNBOOK, bookings)
+    def apply(self, change: Sequence[Reservations]) -> None:
+        for new in change:
+            self._held[new.owner] = new
+            if not new.packed:
+                del self._held[new.owner]
+        self._tell_all(_APPLY, _encode(change))
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
         rank = 0 if request.progress is not None else 1 if request.job.priority == "urgent" else 2
@@ -236,8 +230,8 @@ class PlannerPool:
                     outcome.fail(Unavailable("the planner worker died"))
 
     def _enrol(self, worker: Worker) -> None:
-        for bookings in self._booked.elements():
-            worker.send(_BOOK, bookings)
+        for reservations in self._held.values():
+            worker.send(_APPLY, _encode([reservations]))
         self._workers.append(worker)
         self._workers.sort(key=lambda worker: worker.lender is not None)
 

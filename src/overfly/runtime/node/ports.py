@@ -36,7 +36,7 @@ class ProcessHost:
             self.listeners.append(NotableLog(folders.record / NOTABLE, name, self.clock.now).note)
         self.reject = Rejections(self.log)
         self.identity = Identity(deployment.credentials, name, self.reject)
-        self.letter_key = self.identity.letter_key
+        self.signing_key = self.identity.signing_key
         addresses = deployment.layout.addresses("radio")
         self.radio = Radio(
             fleet,

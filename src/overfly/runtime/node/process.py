@@ -13,7 +13,7 @@ from typing import Any
 
 import uvloop
 
-from overfly.ground.control.booking import BACKLOG_S, workers_wanted
+from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.records.restored import commit_initial_records
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
@@ -125,7 +125,7 @@ class NodeProcess:
         metrics = Metrics(core)
         host.listeners.append(metrics.note)
         await self._start(host, core)
-        borrower = Borrower(pool, host.network.hotline, core.roll.hears, host.log)
+        borrower = Borrower(pool, host.network.hotline, core.membership.hears, host.log)
         short = workers_wanted(self._fleet) - self._deployment.planner_workers
         await asyncio.gather(
             self._beat(host, core),
@@ -141,7 +141,7 @@ class NodeProcess:
         await awaited(spawn(commit_initial_records(host)))
         tokens = Tokens(host.records, self._deployment.token)
         routes = operator_routes(core, self._contacts, metrics)
-        api = make_api(core.desk, tokens, backup_routes(core, tokens), *routes)
+        api = make_api(core.service, tokens, backup_routes(core, tokens), *routes)
         self._api = await answer_relayed(api, relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
@@ -179,7 +179,7 @@ class NodeProcess:
     async def _watch_backlog(self, site: SiteCore) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            if site.leader and site.leader.office.booker.backlog_s > BACKLOG_S:
+            if site.planning_backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
                 self._count(Vital.LAGS)
 
     def _count(self, vital: Vital) -> None:

@@ -19,7 +19,7 @@ from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
-from overfly.model.bundles import Bundle, CustodySignal, Letter, Parcel
+from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.runtime.radio.line import Line
 from overfly.runtime.radio.rig import SKEW_S, Rig, tell
@@ -47,7 +47,7 @@ class Link:
         self._frozen_s = rig.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()
-        """The pacer's letters and signals, in its order. They are encoded early to learn their size."""
+        """The pacer's control bundles and signals, in its order. They are encoded early to learn their size."""
         self._due: deque[Bundle] = deque()
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
@@ -96,8 +96,8 @@ class Link:
     def transmit(self, bundle: Bundle) -> None:
         self._allow_for_pause()
         now_s, peer = self._clock.now(), self.contact.peer
-        if isinstance(bundle, Parcel):
-            self._pacer.offer_parcel(bundle, now_s)
+        if isinstance(bundle, DataBundle):
+            self._pacer.offer_data_bundle(bundle, now_s)
             if self.phase is Phase.UP and self.may_write() and self._rig.ether.strike(self._rig.name, peer):
                 self._lose(broken=True)
         else:
@@ -113,7 +113,7 @@ class Link:
         self._drop_line()
         if not self._reported:
             taken = (*self._in_flight.values(), *self._due)
-            unsent: list[Letter | Parcel] = [b for b in taken if not isinstance(b, CustodySignal)]
+            unsent: list[ControlBundle | DataBundle] = [b for b in taken if not isinstance(b, CustodySignal)]
             tell(self._rig.core.link_down, self.contact, unsent + self._pacer.unsent(), broken=self._broken)
 
     def close(self) -> None:
@@ -179,7 +179,9 @@ class Link:
                 self._rig.complain(self.contact.peer, str(error))
             else:
                 # A sender on another host cannot see that this end is to miss a contact.
-                if isinstance(bundle, Parcel) and self._rig.ether.strike(self._rig.name, self.contact.peer):
+                if isinstance(bundle, DataBundle) and self._rig.ether.strike(
+                    self._rig.name, self.contact.peer
+                ):
                     self._lose(broken=True)
                 else:
                     tell(self._rig.core.receive, self.contact.peer, bundle)
@@ -195,7 +197,7 @@ class Link:
         self._due += self._pacer.take(now_s, self._vigil.burst_s)
         while self._due and not line.full and self.may_write():
             bundle = self._due[0]
-            if isinstance(bundle, Parcel):
+            if isinstance(bundle, DataBundle):
                 bundle = bundle.loaded()
                 data = self._rig.codec.encode(bundle, self.contact.peer, now_s)
             else:
@@ -208,7 +210,7 @@ class Link:
             if not self._in_flight:
                 self._silent_since_s = now_s
             self._in_flight[transfer] = self._due.popleft()
-            self._control_bytes -= len(bundle.data) if isinstance(bundle, Parcel) else 0
+            self._control_bytes -= len(bundle.data) if isinstance(bundle, DataBundle) else 0
             line.flush()
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
@@ -219,7 +221,7 @@ class Link:
         before_s, self._frozen_s = self._frozen_s, self._clock.frozen_s
         if self._frozen_s > before_s:
             self._pacer.delay(self._frozen_s - before_s, self._clock.now())
-            if jobs := {b.piece.output.job for b in self._pacer.unsent() if isinstance(b, Parcel)}:
+            if jobs := {b.piece.output.job for b in self._pacer.unsent() if isinstance(b, DataBundle)}:
                 self._rig.log("failure", kind="paused_sender", about=[self._rig.name], jobs=sorted(jobs))
 
     def _ring(self) -> None:

@@ -15,7 +15,7 @@ from urllib.parse import unquote
 from overfly.model.errors import InputError
 from overfly.runtime.security.crowd import Crowd, accept_for_ever
 from overfly.runtime.security.rejections import Rejections
-from overfly.runtime.security.trust import AUTHORITY, certified_node_id, read_letter_key
+from overfly.runtime.security.trust import AUTHORITY, certified_node_id, read_control_bundle_key
 
 HANDSHAKE_WALL_S = 5.0
 _STREAM_BYTES = 2**20
@@ -32,7 +32,7 @@ class Identity:
         self.reject = reject
         self._folder, self._name = folder, name
         try:
-            self.letter_key = read_letter_key(folder / f"{name}.key")
+            self.signing_key = read_control_bundle_key(folder / f"{name}.key")
         except (OSError, ValueError) as error:
             raise self._unusable(error) from None
 

@@ -4,7 +4,7 @@ ca.pem      the authority's certificate. Every node and client needs it.
 ca.key      issues credentials. No node needs it.
 NODE.pem    names the node by its DTN node ID, as RFC 9174 asks. Only a control site's names its host as well,
             so no other node can pass for the API.
-NODE.key    its private key, and then its key for letters: its own at a satellite, the one that those are
+NODE.key    its private key, and then its key for control bundles: its own at a satellite, the one that those are
             derived from at a control site, and none at a plain station.
 """
 
@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from overfly.dtn.seals import key_of
+from overfly.dtn.signatures import key_of
 from overfly.dtn.wire.bundles import node_id
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
@@ -36,7 +36,9 @@ _BUNDLE_SECURITY = x509.ObjectIdentifier("1.3.6.1.5.5.7.3.35")
 _USES = x509.ExtendedKeyUsage(
     [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH, _BUNDLE_SECURITY]
 )
-_LETTER_KEY = "-----BEGIN OVERFLY LETTER KEY-----\n{}\n-----END OVERFLY LETTER KEY-----\n"
+_CONTROL_BUNDLE_KEY = (
+    "-----BEGIN OVERFLY Control bundle KEY-----\n{}\n-----END OVERFLY Control bundle KEY-----\n"
+)
 
 
 def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> None:
@@ -51,11 +53,11 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> N
     authority = _Authority(folder)
     for node, host in hosts.items():
         names: list[x509.GeneralName] = [x509.OtherName(_BUNDLE_EID, _ia5_string(node_id(node)))]
-        letter_key = None if fleet.is_station(node) else key_of(authority.letter_key, node)
+        signing_key = None if fleet.is_station(node) else key_of(authority.signing_key, node)
         if node in fleet.sites:
-            names, letter_key = [*names, _host_name(host)], authority.letter_key
+            names, signing_key = [*names, _host_name(host)], authority.signing_key
         key = ec.generate_private_key(ec.SECP256R1())
-        _write_key(folder / f"{node}.key", key, letter_key)
+        _write_key(folder / f"{node}.key", key, signing_key)
         (folder / f"{node}.pem").write_bytes(authority.certify(key, names))
 
 
@@ -68,8 +70,8 @@ def certified_node_id(certificate: bytes) -> str | None:
     return None
 
 
-def read_letter_key(key_file: Path) -> bytes | None:
-    found = re.search(_LETTER_KEY.format("(.+)"), key_file.read_text())
+def read_control_bundle_key(key_file: Path) -> bytes | None:
+    found = re.search(_CONTROL_BUNDLE_KEY.format("(.+)"), key_file.read_text())
     return base64.b64decode(found[1]) if found else None
 
 
@@ -79,12 +81,12 @@ class _Authority:
         damaged = f"{path}: is missing or damaged; restore it, or issue all anew in an empty folder"
         try:
             key = serialization.load_pem_private_key(path.read_bytes(), None)
-            letter_key = read_letter_key(path)
+            signing_key = read_control_bundle_key(path)
         except (OSError, ValueError):
             raise InputError(damaged) from None
-        if not isinstance(key, ec.EllipticCurvePrivateKey) or letter_key is None:
+        if not isinstance(key, ec.EllipticCurvePrivateKey) or signing_key is None:
             raise InputError(damaged)
-        self._key, self.letter_key = key, letter_key
+        self._key, self.signing_key = key, signing_key
         self._name = x509.load_pem_x509_certificate((folder / AUTHORITY).read_bytes()).subject
         self._identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
 
@@ -154,11 +156,11 @@ def _ia5_string(text: str) -> bytes:
     return b"\x16" + (length if len(text) < 0x80 else bytes([0x80 | len(length)]) + length) + text.encode()
 
 
-def _write_key(path: Path, key: ec.EllipticCurvePrivateKey, letter_key: bytes | None) -> None:
+def _write_key(path: Path, key: ec.EllipticCurvePrivateKey, signing_key: bytes | None) -> None:
     text = key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     ).decode()
-    if letter_key is not None:
-        text += _LETTER_KEY.format(base64.b64encode(letter_key).decode())
+    if signing_key is not None:
+        text += _CONTROL_BUNDLE_KEY.format(base64.b64encode(signing_key).decode())
     with open(path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(text)

@@ -10,19 +10,19 @@ import traceback
 
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 
 PREFIX = "/v1/stapi"
 DOCS = "/docs/stapi"
 
 
-def with_stapi(native: ASGIApp, desk: Desk) -> ASGIApp:
+def with_stapi(native: ASGIApp, service: JobService) -> ASGIApp:
     loading: asyncio.Task[ASGIApp] | None = None
 
     def load() -> ASGIApp:
         from overfly.runtime.api.stapi.app import make_stapi
 
-        return make_stapi(desk, PREFIX, DOCS)
+        return make_stapi(service, PREFIX, DOCS)
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         nonlocal loading

@@ -14,7 +14,7 @@ from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.products.recipes import RECIPES
 from overfly.runtime.api.description import MEANINGS, offline_app, with_token
 from overfly.runtime.api.limits import replaying
@@ -36,18 +36,18 @@ _ERRORS = (400, 401, 404, 409, 413, 503)
 """Those that the library's description leaves out."""
 
 
-def make_stapi(desk: Desk, prefix: str, docs_url: str) -> ASGIApp:
+def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
     # The library logs a traceback for each bad page token that a client sends, and warns of odd boxes.
     logging.getLogger("stapi_fastapi").setLevel(logging.CRITICAL)
     warnings.filterwarnings("ignore", module="geojson_pydantic")
     geometry = GeometryWorker()
-    orders, opportunities = Orders(desk, geometry), Opportunities(desk, geometry)
+    orders, opportunities = Orders(service, geometry), Opportunities(service, geometry)
     root = RootRouter(orders.page, orders.find, orders.statuses, docs_endpoint_name="custom_swagger_ui_html")
     for name, recipe in RECIPES.items():
-        if recipe.ops <= desk.fleet.ops.keys():
+        if recipe.ops <= service.fleet.ops.keys():
             product = Product(
                 id=name,
-                title=f"{desk.fleet.name} {name}",
+                title=f"{service.fleet.name} {name}",
                 description=recipe.description,
                 license="other",
                 conformsTo=_GEOMETRIES,

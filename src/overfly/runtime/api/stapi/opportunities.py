@@ -14,7 +14,7 @@ from returns.result import ResultE, Success
 from stapi_fastapi.routers.product_router import ProductRouter
 from stapi_pydantic import Link, Opportunity, OpportunityPayload, OpportunityProperties
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer, Quote
 from overfly.model.job_format import job_to_json
 from overfly.runtime.api.access import holder_of
@@ -36,8 +36,8 @@ class Outlook(OpportunityProperties):
 
 
 class Opportunities:
-    def __init__(self, desk: Desk, geometry: GeometryWorker) -> None:
-        self._desk, self._geometry = desk, geometry
+    def __init__(self, service: JobService, geometry: GeometryWorker) -> None:
+        self._service, self._geometry = service, geometry
 
     async def search(
         self,
@@ -48,7 +48,7 @@ class Opportunities:
         request: Request,
     ) -> ResultE[tuple[list[Opportunity[Any, Any]], Maybe[str]]]:
         job = await job_for(router.product.id, asked, Parameters(key=None), request, self._geometry)
-        from_s, until_s = (seconds_of(self._desk, date) for date in asked.datetime)
+        from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
         if after is not None:
             if not (after.isascii() and after.isdigit() and len(after) < 12):
                 raise HTTPException(422, "`next` must be as the page before gave it")
@@ -56,8 +56,8 @@ class Opportunities:
         found: list[Opportunity[Any, Any]] = []
         room = _PAGE_BYTES // len(asked.geometry.model_dump_json())
         while len(found) < max(1, min(limit, room, MOST_PER_PAGE)):
-            raw = job_to_json(timed(job, self._desk, from_s, until_s))
-            quote = await awaited(self._desk.quote(raw, holder_of(request)))
+            raw = job_to_json(timed(job, self._service, from_s, until_s))
+            quote = await awaited(self._service.quote(raw, holder_of(request)))
             if isinstance(quote, Answer):
                 if quote.code == 409 and quote.limit is None:
                     return Success((found, Nothing))
@@ -75,13 +75,13 @@ class Opportunities:
     ) -> Opportunity[Any, Any]:
         """Its `datetime` is one that admission would take, so it can be ordered as it stands."""
         until_s = min(quote.start_s + quote.earliest_deadline_s, quote.due_s)
-        span = date_of(self._desk, quote.start_s), date_of(self._desk, until_s)
+        span = date_of(self._service, quote.start_s), date_of(self._service, until_s)
         outlook = Outlook(
             datetime=span,
             product_id=router.product.id,
             satellites=list(quote.satellites),
-            first_capture=date_of(self._desk, quote.first_capture_s),
-            expected_delivery=date_of(self._desk, quote.expected_s),
+            first_capture=date_of(self._service, quote.first_capture_s),
+            expected_delivery=date_of(self._service, quote.expected_s),
         )
         order: Link = router.order_link(request, asked.model_copy(update={"datetime": span}))
         order.body["order_parameters"] = {}

@@ -10,7 +10,7 @@ from stapi_fastapi.routers.product_router import ProductRouter
 from stapi_pydantic import Link, Order, OrderPayload, OrderStatus
 from stapi_pydantic import OrderStatusCode as Code
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Query, place_of
@@ -42,8 +42,8 @@ _ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "im
 
 
 class Orders:
-    def __init__(self, desk: Desk, geometry: GeometryWorker) -> None:
-        self._desk, self._geometry = desk, geometry
+    def __init__(self, service: JobService, geometry: GeometryWorker) -> None:
+        self._service, self._geometry = service, geometry
 
     async def create(
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
@@ -52,20 +52,20 @@ class Orders:
         # The same order, sent later, makes a job with other times. So a repeat is known by its steps.
         story = await self._story(job.key, request) if asked.order_parameters.key else None
         if story is None or (story.job.steps, story.job.priority) != (job.steps, job.priority):
-            job = timed(job, self._desk, *(seconds_of(self._desk, date) for date in asked.datetime))
-            answer = await awaited(self._desk.submit(job_to_json(job), holder_of(request)))
+            job = timed(job, self._service, *(seconds_of(self._service, date) for date in asked.datetime))
+            answer = await awaited(self._service.submit(job_to_json(job), holder_of(request)))
             if answer.code == 503:
                 raise HTTPException(503, f"it may have been admitted; send it again with the key {job.key!r}")
             if answer.record is None or answer.code >= 300:
                 raise failure(answer)
-            story = Story(answer.record, job, revisions=(), tasks=(), shipments=())
+            story = Story(answer.record, job, revisions=(), tasks=(), transfers=())
         return Success(await self._order(story, request))
 
     async def page(
         self, after: str | None, limit: int, request: Request
     ) -> ResultE[tuple[list[Order[OrderStatus]], Maybe[str], Maybe[int]]]:
         query = Query(after=after or "", limit=min(max(limit, 1), MOST_PER_PAGE))
-        page = await awaited(self._desk.list_jobs(query, holder_of(request)))
+        page = await awaited(self._service.list_jobs(query, holder_of(request)))
         if isinstance(page, Answer):
             raise failure(page)
         orders, steps = [], 0
@@ -89,7 +89,7 @@ class Orders:
         return Success(Some((self._history(story)[::-1], Nothing)) if story else Nothing)
 
     async def _story(self, key: str, request: Request) -> Story | None:
-        story = await awaited(self._desk.story(key, holder_of(request)))
+        story = await awaited(self._service.story(key, holder_of(request)))
         if isinstance(story, Story):
             return story if recipe_of(story.job) else None
         if story.code == 503:
@@ -108,13 +108,13 @@ class Orders:
             geometry = await self._geometry.footprint([Tile(step.lat, step.lon) for step in captures])
         properties = {
             "product_id": recipe_of(story.job),
-            "created": date_of(self._desk, record.submitted_s),
+            "created": date_of(self._service, record.submitted_s),
             "status": self._history(story)[-1],
             "search_parameters": {
-                "datetime": (date_of(self._desk, record.start_s), date_of(self._desk, record.due_s)),
+                "datetime": (date_of(self._service, record.start_s), date_of(self._service, record.due_s)),
                 "geometry": geometry,
             },
-            "opportunity_properties": {"expected_delivery": date_of(self._desk, record.expected_s)},
+            "opportunity_properties": {"expected_delivery": date_of(self._service, record.expected_s)},
             "order_parameters": {"key": record.key, "priority": record.priority},
         }
         order = Order[OrderStatus].model_validate(
@@ -138,12 +138,12 @@ class Orders:
             entries += [(min(task.start_s for task in captures), Code.tasked)]
         if captures and captured:
             entries += [(max(task.end_s for task in captures), Code.processing)]
-        latest_s = self._desk.now() if record.ended_s is None else record.ended_s
+        latest_s = self._service.now() if record.ended_s is None else record.ended_s
         history = [
-            OrderStatus(timestamp=date_of(self._desk, min(time_s, latest_s)), status_code=code)
+            OrderStatus(timestamp=date_of(self._service, min(time_s, latest_s)), status_code=code)
             for time_s, code in entries
         ]
         if record.ended:
-            ending, when = _ENDINGS[record.status], date_of(self._desk, latest_s)
+            ending, when = _ENDINGS[record.status], date_of(self._service, latest_s)
             history.append(OrderStatus(timestamp=when, status_code=ending, reason_text=record.reason))
         return history

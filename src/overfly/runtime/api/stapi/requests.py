@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pydantic import Field
 from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Queryables
 
-from overfly.ground.desk import Desk
+from overfly.ground.service.jobs import JobService
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.job import Answer, Job
 from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S
@@ -76,24 +76,24 @@ def as_http_errors() -> Iterator[None]:
         raise HTTPException(503, str(error)) from None
 
 
-def timed(job: Job, desk: Desk, from_s: float, until_s: float) -> Job:
-    now_s = desk.now()
+def timed(job: Job, service: JobService, from_s: float, until_s: float) -> Job:
+    now_s = service.now()
     start_s = max(from_s, now_s)
     if until_s <= start_s or start_s - now_s > MAX_NOT_BEFORE_S:
         raise HTTPException(
             422,
             f"`datetime` must take in some of the next {MAX_NOT_BEFORE_S // 86_400} days, "
-            f"and by this fleet's clock it is {date_of(desk, now_s).isoformat()}",
+            f"and by this fleet's clock it is {date_of(service, now_s).isoformat()}",
         )
     return replace(job, not_before_s=start_s - now_s, deadline_s=min(until_s - start_s, MAX_DEADLINE_S))
 
 
-def date_of(desk: Desk, time_s: float) -> datetime:
-    return desk.fleet.epoch + timedelta(seconds=round(time_s))
+def date_of(service: JobService, time_s: float) -> datetime:
+    return service.fleet.epoch + timedelta(seconds=round(time_s))
 
 
-def seconds_of(desk: Desk, date: datetime) -> float:
-    return (date - desk.fleet.epoch).total_seconds()
+def seconds_of(service: JobService, date: datetime) -> float:
+    return (date - service.fleet.epoch).total_seconds()
 
 
 def failure(answer: Answer) -> HTTPException:

@@ -1,0 +1,140 @@
+"""Where a job is admitted.
+
+A job is acknowledged only once it has a committed plan that meets its deadline, and both are in the records. A dry
+run takes the same path, and stops short of the commit.
+"""
+
+from collections.abc import Iterator
+from functools import partial
+
+from overfly.ground.admission.limits import AnalystLimits, BookedJob, OverLimit
+from overfly.ground.admission.submissions import Submissions
+from overfly.ground.answers import answer_repeat
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs.events import Started
+from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.planner_queue import PlannerQueue, Priority
+from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import LiveJob
+from overfly.model.errors import Unavailable
+from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
+from overfly.model.job_format import fingerprint
+from overfly.model.plan import PlanRequest, Refusal
+from overfly.model.ports import Host
+from overfly.model.principal import Principal
+from overfly.model.story import Revision
+from overfly.planning.admission import Admission
+from overfly.resources.ledger import Ledger
+
+
+class Admissions:
+    def __init__(
+        self,
+        host: Host,
+        state: FleetState,
+        registry: Registry,
+        ledger: Ledger,
+        planners: PlannerQueue,
+        jobs: JobRunner,
+    ) -> None:
+        self._host, self._state, self._registry = host, state, registry
+        self._ledger, self._planners, self._jobs = ledger, planners, jobs
+        self.submissions = Submissions(host, state, self._decide)
+        self._limits = AnalystLimits(host, state.fleet, self._live_jobs)
+        self._dry_runs = 0
+
+    async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
+        """Answer with what the job would get if it were submitted now."""
+        start_s = received_s + job.not_before_s
+        try:
+            return await self._limits.dry_run(who, job, start_s, partial(self._quote, job, start_s))
+        except OverLimit as over:
+            return _refusal(over)
+
+    async def _decide(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
+        if record := await self._registry.shown(job.key):
+            return answer_repeat(record, job, who)
+        admit = partial(self._admit, job, first_s, received_s, who)
+        try:
+            return await self._limits.submission(who, job, received_s + job.not_before_s, admit)
+        except OverLimit as over:
+            return await self._refuse(job, over)
+
+    async def _admit(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
+        due_s = first_s + job.not_before_s + job.deadline_s
+        # The client may have heard the first try's refusal after all, and then `not_before_s` counts from this try.
+        start_s = received_s + job.not_before_s if job.not_before_s else first_s
+        priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
+        plan = await self._planners.plan(priority, partial(self._request, job, start_s, due_s))
+        if isinstance(plan, Refusal):
+            return await self._refuse(job, plan)
+        record = JobRecord(
+            job.key,
+            "accepted",
+            fingerprint(job),
+            job.priority,
+            start_s,
+            due_s,
+            plan.delivery_s,
+            owner=who.name,
+            submitted_s=first_s,
+        )
+        unseen_s, held_up_by = self._state.membership.first_tries.unseen()
+        live = LiveJob(
+            job,
+            plan,
+            frozenset(plan.nodes()),
+            unseen_s=unseen_s,
+            held_up_by=held_up_by,
+            revisions=(Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted"),),
+            planned_by=self._host.name,
+        )
+        await self._state.term.writer.save((record, live))
+        self._host.log("admitted", job=job.key, priority=job.priority, owner=who.name)
+        self._planners.note_saved(job.key)
+        self._jobs.handle(self._jobs.add(record, live), Started())
+        return Answer(201, record)
+
+    async def _refuse(self, job: Job, why: Refusal | OverLimit) -> Answer:
+        # A deposed leader's ledger is out of date, and the key may be in use by now.
+        await self._state.term.writer.check()
+        reason = why.reason if isinstance(why, Refusal) else str(why)
+        self._host.log("refused", job=job.key, priority=job.priority, reason=reason)
+        return _refusal(why)
+
+    async def _quote(self, job: Job, start_s: float) -> Answer:
+        policy, due_s = self._state.fleet.policy, start_s + job.deadline_s
+        if self._dry_runs >= policy.queue.max_dry_runs:
+            raise Unavailable("other dry runs are being planned")
+        self._dry_runs += 1
+        try:
+            plan = await self._planners.plan(Priority.DRY_RUN, partial(self._request, job, start_s, due_s))
+        finally:
+            self._dry_runs -= 1
+        if isinstance(plan, Refusal):
+            return _refusal(plan)
+        admission = Admission(
+            self._request(job, start_s, due_s, self._host.now()), self._ledger, policy.admission
+        )
+        captures = [task for task in plan.tasks if task.op == CAPTURE]
+        quote = Quote(
+            start_s,
+            due_s,
+            first_capture_s=min(task.start_s for task in captures),
+            expected_s=plan.delivery_s,
+            earliest_deadline_s=admission.earliest_deadline_s(plan.delivery_s),
+            satellites=tuple(sorted({task.node for task in captures})),
+        )
+        return Answer(200, quote=quote)
+
+    def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
+        return PlanRequest(job, from_s, start_s, due_s, self._state.to_avoid())
+
+    def _live_jobs(self) -> Iterator[BookedJob]:
+        return (BookedJob(job.record, job.live.job, job.live.plan) for job in self._jobs.controllers.values())
+
+
+def _refusal(why: Refusal | OverLimit) -> Answer:
+    if isinstance(why, OverLimit):
+        return Answer(409, reason=f"refused: {why}", limit=why.limit)
+    return Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)

@@ -1,0 +1,83 @@
+"""Treats all of a client's tries for one job as one submission. A client asks again until it hears an answer.
+
+- One submission of a key is decided at a time.
+- A try that comes meanwhile shares its refusal. To plan it anew would only lengthen the queue that made the client ask.
+- An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
+- A try that was held up on its way shows trouble on the ground, which `network/first_try.py` accounts for, unless an
+  earlier try was seen. If its client can have been refused meanwhile, it is not decided at all.
+"""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.job import Answer, Job
+from overfly.model.ports import Clock
+from overfly.model.principal import Principal
+
+
+@dataclass
+class _Submission:
+    job: Job
+    who: Principal
+    first_s: float
+    refusal: Answer | None = None
+    decided: Future[None] = field(default_factory=Future)
+
+
+class Submissions:
+    def __init__(
+        self,
+        clock: Clock,
+        state: FleetState,
+        decide: Callable[[Job, float, float, Principal], Awaitable[Answer]],
+    ) -> None:
+        """`decide` admits or refuses a job, given the times of its first try and of this one."""
+        self._clock, self._state, self._decide = clock, state, decide
+        self.open: dict[str, _Submission] = {}
+        """By key: the submissions that are being decided, or whose client may try again."""
+        self._refused_s = self._clock.now()
+        """When any job was last refused. An earlier leader may have done so until this term began."""
+
+    async def answer(self, job: Job, received_s: float, who: Principal) -> Answer:
+        was_held_up = not self._is_listening(received_s)
+        first_s = received_s
+        while earlier := self.open.get(job.key):
+            is_again = (earlier.job, earlier.who.name) == (job, who.name)
+            first_s = min(first_s, earlier.first_s) if is_again else first_s
+            if earlier.decided.done:
+                break
+            await earlier.decided
+            if is_again and earlier.refusal:
+                # This try may have come after another leader admitted the job.
+                await self._state.term.writer.check()
+                return earlier.refusal
+        submission = self.open[job.key] = _Submission(job, who, first_s)
+        may_come_again = True
+        try:
+            if was_held_up and received_s < self._refused_s:
+                raise Unavailable
+            answer = await self._decide(job, first_s, received_s, who)
+            if answer.code == 409:
+                submission.refusal, self._refused_s = answer, self._clock.now()
+            may_come_again = submission.refusal is not None and not self._is_listening(received_s)
+            return answer
+        finally:
+            first_tries, now_s = self._state.membership.first_tries, self._clock.now()
+            if may_come_again and was_held_up:
+                first_tries.trouble(self._state.site)
+            knows_first_try = first_s < received_s or not was_held_up
+            forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
+            self._clock.at(now_s, lambda: submission.decided.resolve(None))
+            self._clock.at(forget_s, lambda: self._forget(submission))
+
+    def _is_listening(self, received_s: float) -> bool:
+        """Return whether the client of a try is sure to be still waiting for its answer."""
+        return self._clock.now() - received_s <= self._state.wall(CLIENT_LISTENS_WALL_S)
+
+    def _forget(self, submission: _Submission) -> None:
+        if self.open.get(submission.job.key) is submission:
+            del self.open[submission.job.key]

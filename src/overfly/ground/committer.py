@@ -1,0 +1,46 @@
+"""The one place where plans take effect.
+
+Planner workers propose plans side by side, each against its own replica of the ledger, and the committer checks each
+proposal against the real one. This is the shared-state scheduling of Omega (Schwarzkopf and others, 2013).
+"""
+
+from collections.abc import Sequence
+
+from overfly.ground.term import Term
+from overfly.model.fleet import Fleet
+from overfly.model.plan import Plan, PlanChange, Reservations
+from overfly.model.ports import Planners
+from overfly.resources.ledger import Ledger
+
+
+class Committer:
+    def __init__(self, fleet: Fleet, replicas: Planners, term: Term) -> None:
+        self.ledger = Ledger(fleet)
+        self._replicas, self._term = replicas, term
+        self._revisions: dict[str, int] = {}
+        replicas.reset()
+
+    def commit(self, change: PlanChange) -> bool:
+        """Reserve all of a change, or nothing if it conflicts. The caller then writes it with `FencedWriter.save`.
+
+        It conflicts if it does not fit, or if one of its jobs has ended or got another plan since it was made.
+        """
+        is_current = all(plan.revision == self._revisions.get(plan.job, 0) + 1 for plan in change.plans)
+        if not is_current or not self.ledger.fits([plan.reservations for plan in change.plans]):
+            return False
+        self.adopt(change.plans)
+        return True
+
+    def adopt(self, plans: Sequence[Plan]) -> None:
+        """Reserve plans without any check, as a new leader does with those in the records."""
+        self._revisions.update((plan.job, plan.revision) for plan in plans)
+        self._apply([plan.reservations for plan in plans])
+
+    def release(self, job: str) -> None:
+        del self._revisions[job]
+        self._apply([Reservations(job)])
+
+    def _apply(self, change: Sequence[Reservations]) -> None:
+        self.ledger.apply(change)
+        if self._term.is_open:  # Otherwise the replicas belong to the next term.
+            self._replicas.apply(change)

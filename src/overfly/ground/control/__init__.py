@@ -1,1 +1,0 @@
-"""What only the leading site does: admit jobs, follow each to its end, and repair what a failure touches."""

@@ -1,0 +1,111 @@
+"""Leader election among the control sites.
+
+A compare-and-swap on the records decides who leads. The timing only makes clashes rare:
+
+- A site *claims* its term in every heartbeat, from winning it, through its recovery, until it resigns.
+- Rivals wait for as long as they hear the claim. So a winner has all the time that it needs, and one that falls
+  silent is replaced just as a leader is.
+- A claim cannot outlast its use. A winner waits only for the records and a leader keeps checking them, and either
+  resigns at the first call that fails.
+- A winner that could not recover stands aside, or it would win again before its rivals had stopped waiting.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from overfly.ground.leader.leader import Leader
+from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.records.schema import LEADER
+from overfly.ground.records.writer import Deposed
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.ports import SiteHost, sleep
+
+FIRST_CLAIM_WALL_S = 2.0
+"""How long to wait for the first claim of a term that is in the records. Its winner may have to connect again."""
+STAND_ASIDE_WALL_S = FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S
+
+
+class _Claim(NamedTuple):
+    term: int
+    at_s: float
+    good_for_wall_s: float
+
+
+class Election:
+    def __init__(
+        self,
+        host: SiteHost,
+        fleet: Fleet,
+        membership: Membership,
+        make_leader: Callable[[int], Leader],
+        send_heartbeat: Callable[[], None],
+    ) -> None:
+        self._host, self._fleet, self._membership = host, fleet, membership
+        self._make_leader, self._send_heartbeat = make_leader, send_heartbeat
+        self._leader: Leader | None = None
+        self.recovering_term = 0
+        """The term that this site has won and does not serve yet, or 0."""
+        self._claims: dict[str, _Claim] = {}
+        """The latest claim of each site."""
+
+    @property
+    def leader(self) -> Leader | None:
+        """Ground control, if this site leads."""
+        return self._leader if self._leader and self._leader.term.is_open else None
+
+    def hear_claim(self, site: str, term: int) -> None:
+        self._claims[site] = _Claim(term, self._host.now(), SILENT_WALL_S)
+
+    async def run(self) -> None:
+        """Lead, or watch whoever does, for ever."""
+        host, first_tries = self._host, self._membership.first_tries
+        while True:
+            try:
+                if self.leader is not None:
+                    await self.leader.term.writer.check()
+                elif self._membership.leader in (None, host.name):
+                    await self._campaign()
+            except (Deposed, Unavailable):
+                first_tries.trouble(host.name)
+                if self._leader is not None:
+                    self._leader.term.resign()
+            asleep_s = host.now()
+            await sleep(host, BEAT_WALL_S * host.speed)
+            if host.now() - asleep_s > SILENT_WALL_S * host.speed:
+                # It is this site that was paused, so it listens before it concludes that the leader is gone.
+                first_tries.trouble(host.name)
+                await sleep(host, 2 * BEAT_WALL_S * host.speed)
+
+    async def _campaign(self) -> None:
+        name, entry = self._host.name, await self._host.records.get(LEADER)
+        # The first term is the first site's to take, so that operators know where to look.
+        holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
+        if holder != name and not self._has_lapsed(holder, seen):
+            return
+        term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
+        if term is not None:
+            if (
+                entry is not None
+            ):  # The old leader may never have been silent, if only its API process was stuck.
+                self._membership.first_tries.trouble(holder)
+            await self._become_leader(term)
+
+    async def _become_leader(self, term: int) -> None:
+        leader, self.recovering_term = self._make_leader(term), term
+        self._send_heartbeat()
+        try:
+            await leader.recover()
+        except Unavailable:
+            self.recovering_term = 0
+            await sleep(self._host, STAND_ASIDE_WALL_S * self._host.speed)
+            raise
+        self._leader, self.recovering_term = leader, 0
+        self._host.log("elected", term=term, jobs=len(leader.jobs.controllers))
+        self._send_heartbeat()
+
+    def _has_lapsed(self, holder: str, term: int) -> bool:
+        if holder not in self._claims or self._claims[holder].term != term:
+            self._claims[holder] = _Claim(term, self._host.now(), FIRST_CLAIM_WALL_S)
+        claim = self._claims[holder]
+        return self._host.now() - claim.at_s >= claim.good_for_wall_s * self._host.speed

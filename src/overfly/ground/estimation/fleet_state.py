@@ -1,0 +1,65 @@
+"""The leader's estimate of the fleet: which nodes are down, which are in doubt, and which will be out.
+
+The leader updates it from telemetry and heartbeats. Everything else only reads it.
+"""
+
+from overfly.ground.estimation.failure_detector import FailureDetector
+from overfly.ground.estimation.outages import Outages
+from overfly.ground.network.membership import SILENT_WALL_S, Membership
+from overfly.ground.term import Term
+from overfly.model.fleet import Fleet
+from overfly.model.ports import Host
+
+
+class FleetState:
+    def __init__(self, host: Host, fleet: Fleet, membership: Membership, term: Term) -> None:
+        self._host = host
+        self.site = host.name
+        """The control site that holds this estimate."""
+        self.fleet, self.membership, self.term = fleet, membership, term
+        self.detector = FailureDetector(
+            fleet.policy.detection, membership.lead.down if membership.lead else {}
+        )
+        self.outages = Outages()
+
+    @property
+    def now_s(self) -> float:
+        return self._host.now()
+
+    @property
+    def frozen_s(self) -> float:
+        """The total time for which this site has been paused."""
+        return self._host.frozen_s
+
+    def wall(self, seconds: float) -> float:
+        """Convert wall time to mission seconds."""
+        return seconds * self._host.speed
+
+    def unreachable_stations(self) -> set[str]:
+        """Return the stations whose heartbeats are missing."""
+        silent = self.membership.silent()
+        if self.now_s - self.term.since_s < self.wall(SILENT_WALL_S):
+            silent.intersection_update(
+                self.fleet.product_sites
+            )  # The others speak only once they know who leads.
+        return silent
+
+    def down(self) -> dict[str, float]:
+        """Return the nodes that are down or unreachable, and since when."""
+        since_s, heard_s = self.term.since_s, self.membership.heard_s
+        return {
+            name: max(since_s, heard_s(name)) for name in self.unreachable_stations()
+        } | self.detector.down
+
+    def to_avoid(self) -> frozenset[str]:
+        """Return the nodes that no new plan or route should rely on."""
+        broken = (
+            node for node in self.detector.with_broken_contact(self.now_s) if not self.fleet.is_station(node)
+        )
+        return frozenset(self.unreachable_stations().union(self.detector.suspected, broken))
+
+    def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
+        """Return those of these nodes, and of the control sites, that have shown some trouble since then."""
+        troubled = {node for node in nodes if self.detector.troubled_since(node, time_s)}
+        on_the_ground = self.membership.first_tries.troubled_since(nodes, time_s)
+        return troubled | (self.unreachable_stations() & nodes) | on_the_ground

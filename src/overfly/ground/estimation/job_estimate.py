@@ -1,0 +1,247 @@
+"""The state estimate of one job: where its data is and will be, as well as the ground can tell from minutes away.
+
+The plan is a timetable, and it is taken to hold wherever nothing contradicts it. Two things can: an outage of a node
+at a time when the plan needs it, and telemetry that shows otherwise. A wrong estimate costs only time. A repair that
+is built on it sends commands, the commands draw telemetry, and that corrects the estimate.
+"""
+
+import math
+from collections.abc import Collection
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.model.fleet import GROUND
+from overfly.model.messages import ON_TIME_S, Detour
+from overfly.model.plan import Copy, Output, Plan, Progress, Task, Transfer
+
+
+class JobEstimate:
+    def __init__(
+        self, state: FleetState, plan: Plan, telemetry: JobTelemetry, leaving: dict[str, float] | None = None
+    ) -> None:
+        """Estimate the job as of now. The nodes in `leaving` are supposed to go down at the times given."""
+        self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
+        self._detector = state.detector.supposing(leaving) if leaving else state.detector
+        self._on_ground, self._unreachable = telemetry.on_ground(state), state.unreachable_stations()
+        self._counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
+        self._product = plan.tasks[-1].output
+        self._ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self._counts}
+        """By output, node and piece: from when the node holds it."""
+        self._sound: set[str] = set()
+        self._waiting: set[str] = set()
+        self._transfers: list[Transfer] = []
+        self.blamed: set[str] = set()
+        """The nodes that are known to have broken the plan, and all on a part that broke for no known reason."""
+        self._follow_timetable()
+
+    @property
+    def delivery_s(self) -> float:
+        """When the whole product will be on the ground without a repair. It is infinite if it will not be."""
+        ready_s = self._surviving(self._product).get(GROUND, {})
+        return max(ready_s.values()) if len(ready_s) == self._counts[self._product] else math.inf
+
+    @property
+    def is_delayed(self) -> bool:
+        """Whether the product will come so late, or not at all, that the plan needs a repair."""
+        return self.delivery_s > max(
+            self._plan.delivery_s + self._fleet.policy.repair.tolerated_delay_s, self._now_s
+        )
+
+    @property
+    def lacks_second_copy(self) -> bool:
+        """Whether a protected output is down to one holder, while there is still time to copy it."""
+        leaves_s = [s.route[0].end_s for s in self._transfers if s.output == self._product]
+        if max(leaves_s, default=-math.inf) < self._now_s + self._fleet.policy.repair.too_late_to_copy_s:
+            return False
+        for output in (output for output in self._plan.protected if output not in self._telemetry.freed):
+            holders = self._surviving(output).values()
+            if any(sum(i in pieces for pieces in holders) < 2 for i in range(self._counts[output])):
+                return True
+        return False
+
+    def progress(self) -> Progress:
+        """Return the estimate in the form that the planner repairs from."""
+        copies = []
+        for output in self._counts:
+            for node, ready_s in self._surviving(output).items():
+                together: dict[float, list[int]] = {}
+                for piece, time_s in sorted(ready_s.items()):
+                    together.setdefault(max(time_s, self._now_s), []).append(piece)
+                copies += [Copy(output, tuple(pieces), node, time_s) for time_s, pieces in together.items()]
+        return Progress(
+            self._plan,
+            frozenset(self._sound),
+            frozenset(self._waiting),
+            tuple(self._transfers),
+            tuple(copies),
+            frozenset(o.step for o in self._counts if o in self._telemetry.ends_s),
+            tuple(
+                Copy(output, tuple(sorted(pieces)), node, report.at_s)
+                for node, report in self._telemetry.satellites.items()
+                for output, pieces in report.held.items()
+                if output not in self._counts and report.boot_s >= self._detector.boot_s(node)
+            ),
+        )
+
+    def _follow_timetable(self) -> None:
+        """Play the plan through, step by step, and note which parts of it hold."""
+        policy, lost = self._fleet.policy.detection, set()
+        for detour in self._telemetry.detours.values():
+            if detour.output in self._counts and detour.arrival_s is not None:
+                output, piece, node = detour.output, detour.piece, detour.destination
+                arrival_s = detour.arrival_s + policy.detour_slack_s
+                if self._can_leave(detour):
+                    self._expect(output, (piece,), node, arrival_s, arrival_s + policy.unreported_s)
+                else:
+                    lost.add((output, piece, node, arrival_s))
+        for copy in self._plan.copies:
+            if copy.output in self._counts:
+                # A repair may have counted on a detour that has since been lost.
+                pieces = [i for i in copy.pieces if (copy.output, i, copy.node, copy.ready_s) not in lost]
+                self._expect(copy.output, pieces, copy.node, copy.ready_s, copy.ready_s + policy.unreported_s)
+        transfers: dict[Output, list[Transfer]] = {}
+        for transfer in sorted(self._plan.transfers, key=lambda s: s.route[0].start_s):
+            transfers.setdefault(transfer.output, []).append(transfer)
+        holders: dict[Output, list[str]] = {}
+        for node, report in self._telemetry.satellites.items():
+            for output in report.held:
+                holders.setdefault(output, []).append(node)
+        for task in self._plan.tasks:
+            self._follow_task(task)
+            self._add_reported(task.output, holders.get(task.output, ()))
+            for transfer in transfers.get(task.output, ()):
+                self._follow_transfer(transfer)
+
+    def _follow_task(self, task: Task) -> None:
+        output, node = task.output, task.node
+        end_s = self._telemetry.ends_s.get(output, task.end_s)
+        report = self._telemetry.satellites.get(node)
+        if output not in self._telemetry.made:
+            restarted = self._detector.boot_s(node) > task.issued_s
+            if (
+                output in self._telemetry.dropped
+                or restarted
+                or self._detector.down.get(node, math.inf) < end_s
+            ):
+                self.blamed.add(node)
+                if output in self._telemetry.dropped and not restarted:
+                    self._blame_command(task)
+                return
+            if output not in self._telemetry.ends_s:
+                missed = report is not None and report.at_s > task.start_s + ON_TIME_S
+                if missed or not self._has_inputs(task):
+                    if missed:
+                        self.blamed.add(node)
+                        self._blame_command(task)
+                    if task.target is None and node not in self._detector.down:
+                        self._waiting.add(output.step)
+                    return
+        if end_s > task.end_s + ON_TIME_S:
+            self._blame_command(task)
+        self._sound.add(output.step)
+        ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
+        self._expect(output, range(self._counts[output]), node, ready_s, end_s + 1)
+
+    def _blame_command(self, task: Task) -> None:
+        """Blame the nodes that carried the command of a task that had its inputs and still missed its slot."""
+        if self._has_inputs(task):
+            self.blamed.update(self._telemetry.command_paths.get(task.output.attempt, {}).get(task.node, ()))
+
+    def _has_inputs(self, task: Task) -> bool:
+        return all(self._is_whole(source, task.node, task.start_s) for source in task.inputs)
+
+    def _follow_transfer(self, transfer: Transfer) -> None:
+        output = transfer.output
+        destination = self._fleet.address(transfer.destination)
+        at_source = self._ready_s[output].get(transfer.source, {})
+        leaves_s = transfer.route[0].start_s
+        # A source that has the pieces by now, but had them too late for their slot, has reported a detour.
+        by_s = max(
+            leaves_s + ON_TIME_S,
+            report.at_s if (report := self._telemetry.satellites.get(transfer.source)) else 0,
+        )
+        on_its_way = self._is_clear(transfer) and all(
+            at_source.get(i, math.inf) <= by_s for i in transfer.pieces
+        )
+        if not on_its_way:
+            return
+        detours, arrival_s = self._telemetry.detours, transfer.arrival_s
+        on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
+        due_s = max(arrival_s + ON_TIME_S, transfer.needed_s)
+        if not self._expect(output, on_route, destination, arrival_s, due_s):
+            self.blamed.update((transfer.source, *(hop.to for hop in transfer.route)))
+        elif len(on_route) == len(transfer.pieces):
+            self._transfers.append(transfer)
+
+    def _can_leave(self, detour: Detour) -> bool:
+        """Return whether a detour's holder stays up until it has left. A restart loses it, but a past pause does not."""
+        holder, detector = detour.about[-1], self._detector
+        is_gone = holder in detector.down or detector.boot_s(holder) > detour.at_s
+        if is_gone and detector.was_out(holder, detour.at_s, detour.leaves_s):
+            self.blamed.add(holder)
+            return False
+        return True
+
+    def _is_clear(self, transfer: Transfer) -> bool:
+        """Return whether each holder is up from when it takes the pieces until it has passed them on."""
+        holder, since_s = transfer.source, transfer.issued_s
+        for hop in transfer.route:
+            if self._detector.was_out(holder, since_s, hop.end_s):
+                self.blamed.add(holder)
+                return False
+            holder, since_s = hop.to, hop.start_s
+        if holder in self._unreachable or self._detector.was_out(holder, since_s, transfer.arrival_s):
+            self.blamed.add(holder)
+            return False
+        return True
+
+    def _expect(
+        self, output: Output, pieces: Collection[int], node: str, ready_s: float, due_s: float
+    ) -> bool:
+        """Expect pieces at a node from `ready_s`, unless it has denied that after `due_s`. Return whether all are."""
+        expected: Collection[int] = pieces
+        if node == GROUND:
+            if self._now_s > due_s:
+                expected = self._on_ground.get(output, set()).intersection(pieces)
+        elif (report := self._telemetry.satellites.get(node)) and (
+            report.at_s > due_s or report.boot_s > ready_s
+        ):
+            expected = set(report.held.get(output, ())).intersection(pieces)
+        self._place(output, node, dict.fromkeys(expected, ready_s))
+        return len(expected) == len(pieces)
+
+    def _add_reported(self, output: Output, holders: Collection[str]) -> None:
+        for node in holders:
+            self._place(output, node, self._telemetry.satellites[node].held[output])
+        if output in self._on_ground:
+            self._place(output, GROUND, dict.fromkeys(self._on_ground[output], self._now_s))
+
+    def _place(self, output: Output, node: str, ready_s: dict[int, float]) -> None:
+        """Note that a node holds these pieces. Of two times for one piece, the earlier counts."""
+        if known := self._ready_s[output].get(node):
+            for piece, time_s in ready_s.items():
+                if time_s < known.get(piece, math.inf):
+                    known[piece] = time_s
+        elif ready_s:
+            self._ready_s[output][node] = ready_s.copy()
+
+    def _is_whole(self, output: Output, node: str, by_s: float) -> bool:
+        ready_s = self._ready_s[output].get(node, {})
+        return len(ready_s) == self._counts[output] and max(ready_s.values()) <= by_s + ON_TIME_S
+
+    def _surviving(self, output: Output) -> dict[str, dict[int, float]]:
+        """Return the copies that still exist. A node that has restarted holds only what it has reported since."""
+        surviving = {}
+        for node, ready_s in self._ready_s[output].items():
+            boot_s, report = self._detector.boot_s(node), self._telemetry.satellites.get(node)
+            reconciled = report is not None and report.boot_s >= boot_s
+            pieces = (
+                {}
+                if node in self._detector.down
+                else {i: s for i, s in ready_s.items() if reconciled or s >= boot_s}
+            )
+            if len(pieces) < len(ready_s):
+                self.blamed.add(node)
+            if pieces:
+                surviving[node] = pieces
+        return surviving

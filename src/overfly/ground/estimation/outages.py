@@ -1,0 +1,88 @@
+"""Outages that an operator has announced, and which plans and routes they cross.
+
+- A plan may use a node only if it is done with it before the outage, or is made after it. A restart loses the node's
+  commands, and while a node is down ground control trusts no plan that counts on its return.
+- A relay or a station is done when its last piece has passed. A node that runs a step or keeps a copy is needed until
+  the delivery.
+- An announcement is not a fault. It makes no node count as down, and excuses no late job.
+"""
+
+import math
+from collections.abc import Iterable, Iterator
+
+from msgspec import msgpack
+
+from overfly.ground.records.schema import read_all
+from overfly.model.outage import PlannedOutage
+from overfly.model.plan import CommandRoute, Plan, Route
+from overfly.model.ports import Records
+
+OUTAGE = "outage/"
+MARGIN_S = 120
+"""The time before an outage for the last telemetry to leave, and after it for the node to start."""
+MAX_OUTAGES = 1000
+
+_Need = tuple[str, float]
+"""A node, and the time until which it is needed."""
+
+
+def key_of(outage: PlannedOutage) -> str:
+    return f"{OUTAGE}{outage.node}/{outage.from_s + 0.0!r}"
+
+
+async def read_outages(records: Records) -> list[PlannedOutage]:
+    return [msgpack.decode(entry.value, type=PlannedOutage) async for entry in read_all(records, OUTAGE)]
+
+
+class Outages:
+    """The leader's copy of the planned outages in the records."""
+
+    def __init__(self) -> None:
+        self._of: dict[str, dict[float, PlannedOutage]] = {}
+
+    def __iter__(self) -> Iterator[PlannedOutage]:
+        return (outage for outages in self._of.values() for outage in outages.values())
+
+    def add(self, outage: PlannedOutage) -> None:
+        self._of.setdefault(outage.node, {})[outage.from_s] = outage
+
+    def remove(self, outage: PlannedOutage) -> None:
+        self._of.get(outage.node, {}).pop(outage.from_s, None)
+        self._of = {node: outages for node, outages in self._of.items() if outages}
+
+    def during(self, from_s: float, to_s: float) -> set[str]:
+        return set(self._crossing(((node, to_s) for node in self._of), from_s))
+
+    def crossing(self, plan: Plan, now_s: float) -> dict[str, float]:
+        """Return the nodes that will be out while the plan still needs them, and from when."""
+        return self._crossing(_needs(plan), now_s) if self._of else {}
+
+    def crossing_route(self, way: CommandRoute, now_s: float) -> dict[str, float]:
+        """Return the station and the relays of a command that will be out while they carry it, and from when."""
+        return self._crossing(_carriers(way.station, way.route), now_s) if self._of else {}
+
+    def _crossing(self, needs: Iterable[_Need], now_s: float) -> dict[str, float]:
+        out_s: dict[str, float] = {}
+        for node, to_s in needs:
+            for outage in self._of.get(node, {}).values():
+                leaves_s = outage.from_s - MARGIN_S
+                if max(now_s, leaves_s) <= min(to_s, outage.until_s + MARGIN_S):
+                    out_s[node] = min(leaves_s, out_s.get(node, math.inf))
+        return out_s
+
+
+def _needs(plan: Plan) -> Iterator[_Need]:
+    for holder in (*(task.node for task in plan.tasks), *(copy.node for copy in plan.copies)):
+        yield holder, plan.delivery_s
+    product = plan.tasks[-1].output
+    for transfer in plan.transfers:
+        yield from _carriers(transfer.source, transfer.route)
+        yield transfer.destination, transfer.arrival_s if transfer.output == product else plan.delivery_s
+    for way in plan.command_routes.values():
+        yield from _carriers(way.station, way.route)
+
+
+def _carriers(source: str, route: Route) -> Iterator[_Need]:
+    for hop in route:
+        yield source, hop.end_s
+        source = hop.to

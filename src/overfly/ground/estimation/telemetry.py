@@ -1,0 +1,89 @@
+"""All that has been reported of one job, by satellites and by stations.
+
+It is kept in memory only. A new leader sends every command again, and the answers rebuild it.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.messages import StationReport
+from overfly.model.messages import Detour, DetourKey, Report, Run, Telemetry
+from overfly.model.plan import Output
+
+_STATION_REPORT_WALL_S = 5.0
+"""Stations repeat their reports more often than this, so an older one is from a station that has lost its pieces."""
+
+
+class SatelliteReport(NamedTuple):
+    at_s: float
+    boot_s: float
+    held: dict[Output, dict[int, float]]
+    """The pieces that the satellite holds, and when each was first reported."""
+
+
+@dataclass(slots=True)
+class JobTelemetry:
+    satellites: dict[str, SatelliteReport] = field(default_factory=dict)
+    """The latest report of each satellite."""
+    stations: dict[str, StationReport] = field(default_factory=dict)
+    """The latest report of each station that has received pieces of the product."""
+    ends_s: dict[Output, float] = field(default_factory=dict)
+    """When each execution that has begun did end, or will end."""
+    made: set[Output] = field(default_factory=set)
+    saved: set[Output] = field(default_factory=set)
+    freed: set[Output] = field(default_factory=set)
+    """The outputs that are no longer needed, and that a holder with a crowded store was told to delete."""
+    dropped: set[Output] = field(default_factory=set)
+    """The attempts that will never run."""
+    detours: dict[DetourKey, Detour] = field(default_factory=dict)
+    missed: set[str] = field(default_factory=set)
+    """Both ends of every contact that a piece has missed. One miss leads to others, and the first shows the cause."""
+    errors: dict[Output, str] = field(default_factory=dict)
+    """Why each failed plug-in failed."""
+    command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
+    """By revision and satellite: the nodes that carried its command. A missed slot may be reported revisions later."""
+
+    def add(self, telemetry: Telemetry, report: Report) -> bool:
+        """Take in a satellite's report. Return False, and ignore it, if a later one has overtaken it."""
+        last = self.satellites.get(telemetry.node)
+        if last is not None and last.at_s >= telemetry.at_s:
+            return False
+        held = {}
+        for holding in report.held:
+            before = last.held.get(holding.output, {}) if last else {}
+            held[holding.output] = {piece: before.get(piece, telemetry.at_s) for piece in holding.pieces}
+        self.satellites[telemetry.node] = SatelliteReport(telemetry.at_s, telemetry.boot_s, held)
+        self.ends_s.update((run.output, run.end_s) for run in report.runs)
+        self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
+        self.saved.update(report.saved)
+        self.dropped.update(report.dropped)
+        self.errors.update((error.output, error.why) for error in report.errors)
+        for detour in report.detours:
+            self.missed.update(detour.about)
+            if self.is_new(detour):
+                self.detours[detour.key] = detour
+        return True
+
+    def is_new(self, detour: Detour) -> bool:
+        known = self.detours.get(detour.key)
+        return known is None or known.at_s < detour.at_s
+
+    def runs(self) -> tuple[Run, ...]:
+        return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
+
+    def on_ground(self, state: FleetState, since_s: float | None = None) -> dict[Output, set[int]]:
+        """Return the pieces that stations hold, going by their reports since that time or else by their recent ones."""
+        since_s = state.now_s - state.wall(_STATION_REPORT_WALL_S) if since_s is None else since_s
+        pieces: dict[Output, set[int]] = {}
+        for report in self.stations.values():
+            if report.at_s >= since_s:
+                for arrival in report.arrivals:
+                    pieces.setdefault(arrival.output, set()).update(arrival.pieces)
+        return pieces
+
+    def is_product_down(self, state: FleetState) -> bool:
+        """Return whether the stations hold every piece of some attempt of the product between them."""
+        pieces = self.on_ground(state)
+        arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)
+        return any(len(pieces.get(arrival.output, ())) == arrival.count for arrival in arrivals)

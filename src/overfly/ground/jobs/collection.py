@@ -1,0 +1,56 @@
+"""Gets a product from the stations that received it onto two sites' disks, and decides when it is delivered."""
+
+import math
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.actions import Action, SendToStation
+from overfly.ground.network.messages import Resend, StationReport
+from overfly.model.job import Delivery
+
+CONFIRMATION_WALL_S = 0.5
+"""A product is accepted only if two sites have confirmed this recently that it is on their disks."""
+
+
+class Collection:
+    def __init__(self, key: str, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
+        self._key, self._state, self._reports, self._actions = key, state, telemetry.stations, actions
+        self.resend_s: float | None = None
+        """When the stations will next be asked to send the product on. None while it is not on the ground."""
+        self._confirm_after_s = -math.inf
+
+    def add(self, report: StationReport) -> bool:
+        """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
+        known = self._reports.get(report.station)
+        if known is not None and known.at_s > report.at_s:
+            return False
+        if known is None and report.at_s < self._confirm_after_s:
+            self._actions.append(SendToStation(report.station, Resend(self._key)))
+        self._reports[report.station] = report
+        return True
+
+    def confirm_again(self) -> None:
+        """Accept only confirmations from now on, and ask for them at once."""
+        self._confirm_after_s = self.resend_s = self._state.now_s
+
+    def delivery(self) -> Delivery | None:
+        """Return the product that two sites have just confirmed, if there is one.
+
+        A site that has restarted or missed a contact since it confirmed may have lost its disk, so it does not count.
+        """
+        state = self._state
+        since_s = max(state.now_s - state.wall(CONFIRMATION_WALL_S), self._confirm_after_s)
+        fresh = (
+            r for r in self._reports.values() if r.at_s >= max(since_s, state.detector.troubled_s(r.station))
+        )
+        confirmed = [arrival.whole for report in fresh for arrival in report.arrivals if arrival.whole]
+        needed = min(2, len(state.fleet.product_sites))
+        return next((delivery for delivery in confirmed if confirmed.count(delivery) >= needed), None)
+
+    def pursue(self) -> None:
+        """Ask the stations to send the product on again, whenever two sites have failed to confirm it in time."""
+        now_s = self._state.now_s
+        if self.resend_s is not None and now_s >= self.resend_s:
+            self._actions += (SendToStation(station, Resend(self._key)) for station in self._reports)
+        if self.resend_s is None or now_s >= self.resend_s:
+            self.resend_s = now_s + self._state.wall(CONFIRMATION_WALL_S)

@@ -1,0 +1,93 @@
+"""Sends each satellite its part of a job's plan, and sends it again until the satellite has confirmed it.
+
+A command is a whole state and not a change, so sending it twice does no harm. A missing answer therefore causes
+nothing but another copy of the command.
+"""
+
+import math
+from collections.abc import Iterable
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs.actions import Action, SendToSatellite
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.uplink import Awaited, CommandRouter
+from overfly.model.messages import Command, Telecommand
+from overfly.model.plan import CommandRoute
+
+
+class Commands:
+    def __init__(self, state: FleetState, router: CommandRouter, actions: list[Action]) -> None:
+        self._state, self._router, self._actions = state, router, actions
+        self.latest: dict[str, Command] = {}
+        """The latest command of each satellite that has had one."""
+        self._awaited: dict[str, Awaited] = {}
+
+    def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
+        """Send a command to each satellite whose part of the plan has changed."""
+        plan = live.plan
+        working = sorted(
+            {task.node for task in plan.tasks} | {transfer.source for transfer in plan.transfers}
+        )
+        blamed = {node: revision.at_s for revision in live.revisions for node in revision.about}
+        for node in dict.fromkeys([*self.latest, *working]):
+            old, new = self.latest.get(node), _command(live, node, expires_s, blamed)
+            if (
+                old
+                and node not in plan.command_routes
+                and (old.tasks, old.transfers) == (new.tasks, new.transfers)
+            ):
+                continue
+            self.latest[node], way = new, plan.command_routes.get(node) if use_reserved_routes else None
+            if self._send_command(node, way) and way and len(way.route) > 1:
+                # By the time that a lost command was missed, its capture would be too. So it also goes by other relays.
+                self.send(node, Telecommand(new), avoid=[hop.to for hop in way.route])
+
+    def confirmed(self, satellite: str, revision: int) -> None:
+        """Note that a satellite has reported having the command of this revision."""
+        if satellite in self.latest and revision >= self.latest[satellite].revision:
+            self._awaited.pop(satellite, None)
+
+    def node_changed(self, node: str) -> None:
+        """Make the commands due again that are for this node, or that it may have been carrying."""
+        for satellite, awaited in self._awaited.items():
+            if satellite == node or node in awaited.via:
+                self._awaited[satellite] = Awaited(self._state.now_s)
+
+    def next_due_s(self) -> float:
+        return min((awaited.answer_due_s for awaited in self._awaited.values()), default=math.inf)
+
+    def resend_overdue(self) -> None:
+        for satellite, awaited in self._awaited.items():
+            if awaited.answer_due_s <= self._state.now_s:
+                self._send_command(satellite, None)
+
+    def send(
+        self,
+        satellite: str,
+        telecommand: Telecommand,
+        way: CommandRoute | None = None,
+        avoid: Iterable[str] = (),
+    ) -> CommandRoute | None:
+        """Send a telecommand once, by this route or else by the quickest. Return the route, if there is one."""
+        if way := way or self._router.route(satellite, avoid):
+            self._actions.append(SendToSatellite(satellite, telecommand, way))
+        return way
+
+    def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
+        """Send a satellite its latest command, unless it is down. Then the command waits for its return."""
+        if satellite in self._state.detector.down:
+            self._awaited[satellite] = Awaited(math.inf)
+            return False
+        way = self.send(satellite, Telecommand(self.latest[satellite]), way)
+        self._awaited[satellite] = self._router.awaited(satellite, way)
+        return True
+
+
+def _command(live: LiveJob, node: str, expires_s: float, blamed: dict[str, float]) -> Command:
+    job, plan = live.job, live.plan
+    tasks = tuple(task for task in plan.tasks if task.node == node)
+    transfers = tuple(transfer for transfer in plan.transfers if transfer.source == node)
+    readers = {
+        output.step: job.readers[output.step] for task in tasks for output in (*task.inputs, task.output)
+    }
+    return Command(job.key, plan.revision, tasks, transfers, readers, job.product, expires_s, blamed)

@@ -1,0 +1,352 @@
+"""The job controller: a state machine that follows one admitted job from its first commands to its end.
+
+`handle` takes one event and returns the actions to carry out. The controller does no I/O itself, so a test can drive
+it line by line. It is the only writer of its job's records and has one write or plan under way at a time. Nothing is
+said to a satellite, a station or a client before the records have it.
+
+Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
+"""
+
+import math
+from collections.abc import Callable
+from enum import Enum, auto
+
+from msgspec.structs import replace
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs import actions as act
+from overfly.ground.jobs import events
+from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.collection import Collection
+from overfly.ground.jobs.commands import Commands
+from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
+from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.network.messages import Ended, StationReport
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.uplink import CommandRouter
+from overfly.model.job import UNDER_WAY, JobRecord, Status
+from overfly.model.messages import EXPIRY_S, Telecommand
+from overfly.model.plan import Plan, PlanRequest
+from overfly.model.story import Revision
+
+
+class State(Enum):
+    NEW = auto()
+    """The controller has not been started."""
+    EVALUATING = auto()
+    """It is deciding what the job needs. It is in this state only within `handle`, or once the leader has resigned."""
+    FOLLOWING = auto()
+    """The job runs by its plan. The controller waits for telemetry or for its timer."""
+    COLLECTING = auto()
+    """The product is on the ground, and the controller waits for two sites to confirm it."""
+    PLANNING = auto()
+    SAVING_PLAN = auto()
+    SAVING_STATUS = auto()
+    SAVING_END = auto()
+    DRAINING = auto()
+    """The job has ended, but satellites may use its reservations until they hear of that."""
+    CLOSED = auto()
+
+
+TRANSITIONS = {
+    State.NEW: {State.EVALUATING, State.DRAINING, State.CLOSED},
+    State.EVALUATING: {
+        State.EVALUATING,
+        State.FOLLOWING,
+        State.COLLECTING,
+        State.PLANNING,
+        State.SAVING_STATUS,
+        State.SAVING_END,
+    },
+    State.FOLLOWING: {State.EVALUATING},
+    State.COLLECTING: {State.EVALUATING},
+    State.PLANNING: {State.EVALUATING, State.SAVING_PLAN},
+    State.SAVING_PLAN: {State.EVALUATING},
+    State.SAVING_STATUS: {State.EVALUATING},
+    State.SAVING_END: {State.DRAINING, State.CLOSED},
+    State.DRAINING: {State.CLOSED},
+}
+
+
+class JobController:
+    def __init__(
+        self,
+        fleet_state: FleetState,
+        router: CommandRouter,
+        planners_are_behind: Callable[[], bool],
+        record: JobRecord,
+        live: LiveJob,
+        *,
+        is_logged: bool = False,
+    ) -> None:
+        """`is_logged` says that an earlier leader has logged the job's end."""
+        self.state, self.record, self.live = State.NEW, record, live
+        self.telemetry = JobTelemetry()
+        self._fleet_state, self._is_logged = fleet_state, is_logged
+        self._actions: list[act.Action] = []
+        self._commands = Commands(fleet_state, router, self._actions)
+        self._collection = Collection(record.key, fleet_state, self.telemetry, self._actions)
+        self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
+        self._attempts = Attempts(fleet_state, self.telemetry)
+        self._replanner = Replanner(
+            fleet_state, self.telemetry, self._attempts, self._setbacks, live.plan, planners_are_behind
+        )
+        self._is_cancelled = False
+        self._has_news = False
+        """Whether an event has come since the last evaluation began."""
+        self._timer = 0
+        """The serial number of the only timer that counts."""
+        self._asked: act.RequestPlan | None = None
+
+    def handle(self, event: events.Event) -> list[act.Action]:
+        match self.state, event:
+            case State.NEW, events.Started():
+                self._start(is_inherited=event.is_inherited)
+            case State.FOLLOWING | State.COLLECTING, events.TimerFired(self._timer):
+                self._evaluate()
+            case State.DRAINING, events.TimerFired(self._timer):
+                self._enter(State.CLOSED, act.Close())
+            case State.PLANNING, events.Planned():
+                self._planned(event)
+            case _, events.Saved():
+                self.record, self.live = event.record, event.live
+                self._saved()
+            case _ if self._take_in(event):
+                self._has_news = True
+                if self.state in (State.FOLLOWING, State.COLLECTING):
+                    self._evaluate()
+        actions = self._actions.copy()
+        self._actions.clear()
+        return actions
+
+    def plan_request(self, asked: act.RequestPlan, from_s: float) -> PlanRequest:
+        """Return what to ask the planner, once a `RequestPlan` has its turn."""
+        return self._replanner.plan_request(asked, self.record, self.live, from_s)
+
+    def _enter(self, state: State, *actions: act.Action) -> None:
+        assert state in TRANSITIONS[self.state], f"{self.record.key} cannot go from {self.state} to {state}"
+        self.state = state
+        self._actions += actions
+
+    def _start(self, *, is_inherited: bool) -> None:
+        if self.record.ended:
+            return self._announce_end()
+        self._issue_commands(use_reserved_routes=not is_inherited)
+        if self.record.setback is None:
+            self._setbacks.notice_late_admission(self.record, self.live)
+        self._replanner.needs_review |= is_inherited
+        self._evaluate()
+
+    def _take_in(self, event: events.Event) -> bool:
+        """Note what an event says about the job. Return whether it says anything new."""
+        match event:
+            case events.Reported():
+                return self._reported(event)
+            case StationReport():
+                return self._collection.add(event)
+            case events.NodeChanged():
+                self._commands.node_changed(event.node)
+                self._replanner.node_changed(event.node)
+            case events.OutageAnnounced():
+                self._replanner.check_outages(self.live.plan)
+            case events.CancelRequested():
+                self._is_cancelled = True
+            case _:
+                return False
+        return True
+
+    def _reported(self, event: events.Reported) -> bool:
+        node, report, plan = event.telemetry.node, event.report, self.live.plan
+        if not self.telemetry.add(event.telemetry, report):
+            return False
+        self._commands.confirmed(node, report.revision)
+        if spares := self._attempts.spares_wanted(node, report, plan, is_stalled=self._replanner.is_stalled):
+            self._commands.send(node, Telecommand(spare=spares))
+        # A job that was set back holds storage that others have reserved, so it gives up what it no longer needs.
+        is_in_the_way = event.telemetry.crowded and (plan.revision > 1 or self.telemetry.missed)
+        if is_in_the_way and (unneeded := self._attempts.to_free(report, plan)):
+            self._commands.send(node, Telecommand(unneeded=unneeded))
+        self._replanner.reported(event, plan)
+        return True
+
+    # While the job is under way
+
+    def _evaluate(self) -> None:
+        """Do the most pressing thing that the job needs."""
+        self._enter(State.EVALUATING)
+        state, plan, errors = self._fleet_state, self.live.plan, self.telemetry.errors
+        if not state.term.is_open:
+            return
+        self._has_news, self._timer = False, self._timer + 1
+        is_down, grace_s = self.telemetry.is_product_down(state), state.fleet.policy.repair.grace_s
+        if self._setbacks.notice_wait_on_ground(self.live, is_down=is_down):
+            self._collection.confirm_again()  # The entry may blame the very sites that have confirmed the product.
+        if delivery := self._collection.delivery():
+            self._end(replace(self.record, status="delivered", delivery=delivery))
+        elif self._is_cancelled:
+            self._end(replace(self.record, status="cancelled"))
+        elif state.now_s > self.record.due_s + grace_s:
+            self._decide(GiveUp(f"still not delivered {grace_s / 3600:.0f} hours after its deadline"))
+        elif is_down:
+            self._collection.pursue()
+            self._wait()
+        elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
+            self._setbacks.log("plug_in_failed", [failed.node], self.live)
+            self._end(
+                replace(
+                    self.record, status="failed", reason=f"step {failed.output.step}: {errors[failed.output]}"
+                )
+            )
+        else:
+            self._collection.resend_s = None
+            is_due = state.now_s >= self._replanner.next_review_s(plan)
+            self._decide(self._replanner.review(self.record, self.live) if is_due else None)
+
+    def _decide(self, decision: Decision) -> None:
+        if isinstance(decision, GiveUp):
+            blamed = self._replanner.blamed or self.live.revisions[-1].about
+            cause = (
+                f"set back by {', '.join(blamed)}"
+                if blamed
+                else self._setbacks.latest or "the cause is unknown"
+            )
+            self._end(replace(self.record, status="failed", reason=f"{decision.reason}; {cause}"))
+        elif decision is None:
+            self._follow()
+        else:
+            self._asked = decision if isinstance(decision, act.RequestPlan) else None
+            self._enter(State.PLANNING, decision)
+
+    def _planned(self, event: events.Planned) -> None:
+        asked, plan, live = self._asked, event.outcome, self.live
+        if not isinstance(plan, Plan):
+            assert asked is not None, "storage can always be extended"
+            self._enter(State.EVALUATING)
+            return self._decide(self._replanner.refused(asked, plan, self.record, live))
+        if asked:
+            self._replanner.planned(asked, plan)
+        chosen, cause = {task.output for task in plan.tasks}, asked.cause if asked else "plan_broken"
+        runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
+        revision = Revision(
+            plan.revision, self._fleet_state.now_s, plan.delivery_s, cause, tuple(self._replanner.blamed)
+        )
+        live = replace(
+            live,
+            plan=plan,
+            relied_on=live.relied_on | plan.nodes(),
+            reruns=live.reruns + self._attempts.replan(live.plan, plan),
+            revisions=(*live.revisions, revision),
+            runs=tuple(runs.values()),
+            planned_by=self._fleet_state.site,
+        )
+        record = replace(self.record, expected_s=plan.delivery_s, setback=self._setbacks.latest)
+        self._enter(State.SAVING_PLAN, act.Save(record, live))
+
+    def _saved(self) -> None:
+        state, plan = self.state, self.live.plan
+        if state is State.SAVING_END:
+            return self._announce_end()
+        if state is State.DRAINING:
+            return self._actions.append(act.SetTimer(self._drained_s, self._timer))
+        self._enter(State.EVALUATING)
+        if state is State.SAVING_STATUS:
+            return self._wait()
+        self._actions.append(
+            act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision})
+        )
+        self._issue_commands(use_reserved_routes=True)
+        self._replanner.check_outages(plan)
+        self._follow()
+
+    def _issue_commands(self, *, use_reserved_routes: bool) -> None:
+        plan, fleet = self.live.plan, self._fleet_state.fleet
+        nodes = sorted(plan.nodes() | set(fleet.product_sites) - set(fleet.sites))
+        fields = {
+            "nodes": nodes,
+            "revision": plan.revision,
+            "expected_s": plan.delivery_s,
+            "spans": plan.spans(),
+        }
+        self._actions.append(act.Log("booked", fields))
+        self.telemetry.command_paths[plan.revision] = {
+            node: (self.live.planned_by, way.station, *(hop.to for hop in way.route))
+            for node, way in plan.command_routes.items()
+        }
+        self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
+
+    def _follow(self) -> None:
+        """Carry on with the plan: repeat unanswered commands, and bring the job's status up to date."""
+        self._commands.resend_overdue()
+        self._actions += self._attempts.supersede(self.live.plan)
+        status = self._reported_status()
+        if UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status):
+            self._enter(
+                State.SAVING_STATUS,
+                act.Save(replace(self.record, status=status, setback=self._setbacks.latest)),
+            )
+        else:
+            self._wait()
+
+    def _reported_status(self) -> Status:
+        telemetry, tasks = self.telemetry, self.live.plan.tasks
+        if telemetry.stations or any(output.step == self.live.job.product for output in telemetry.made):
+            return "downlinking"
+        if all(task.output in telemetry.made for task in tasks if task.target):
+            return "processing"
+        return "capturing" if any(task.output in telemetry.ends_s for task in tasks) else "accepted"
+
+    def _wait(self) -> None:
+        """Wait for the next event, or evaluate again at once if one has come meanwhile."""
+        state = self._fleet_state
+        if self._has_news:
+            self._evaluate()
+        elif self._collection.resend_s is not None:
+            self._enter(State.COLLECTING, act.SetTimer(self._collection.resend_s, self._timer))
+        else:
+            give_up_s = self.record.due_s + state.fleet.policy.repair.grace_s + 1
+            due_s = min(self._replanner.next_review_s(self.live.plan), give_up_s, self._commands.next_due_s())
+            self._enter(State.FOLLOWING, act.SetTimer(max(state.now_s, due_s), self._timer))
+
+    # The end
+
+    def _end(self, record: JobRecord) -> None:
+        record = replace(record, ended_s=self._fleet_state.now_s, setback=self._setbacks.latest)
+        story = self.live.story(record, self.telemetry.runs(), self._fleet_state.fleet)
+        self._enter(State.SAVING_END, act.SaveEnd(story, earliest_due_s=record.due_s - self.live.unseen_s))
+
+    def _announce_end(self) -> None:
+        """Log the end and tell every holder. A leader that dies before `Close` leaves its successor to repeat this."""
+        state, record, plan = self._fleet_state, self.record, self.live.plan
+        fields: dict[str, object] = {"reason": record.reason} if record.status == "failed" else {}
+        if delivery := record.delivery:
+            if not self._is_logged:
+                self._setbacks.notice_wait_for_log(record, self.live)
+            wait_s = (record.ended_s or 0) - record.start_s
+            fields = {
+                "attempts": delivery.attempts,
+                "sha256": delivery.sha256,
+                "priority": record.priority,
+                "wait_s": wait_s,
+            }
+        self._actions += act.Log(record.status, fields), act.AnswerCancellations()
+        self._actions += (
+            act.SendToStation(station, Ended(record.key, delivery)) for station in self.telemetry.stations
+        )
+        holders = {*self._commands.latest, *self.telemetry.satellites, *(copy.node for copy in plan.copies)}
+        holders.update(transfer.destination for transfer in plan.transfers)
+        told_s = state.now_s
+        for node in sorted(holders & state.fleet.index.keys()):
+            if not state.fleet.is_station(node) and node not in state.detector.down:
+                way = self._commands.send(node, Telecommand(ended=(record.key,)))
+                told_s = max(told_s, way.route[-1].end_s if way else math.inf)
+        if delivery and plan.revision == 1:
+            return self._enter(State.CLOSED, act.Close())
+        # Satellites follow the plan until they hear, and pieces that have left travel on. That holds after a repair
+        # too, since the product may have come by another way than the one that is reserved.
+        under_way_s = (
+            transfer.arrival_s for transfer in plan.transfers if transfer.route[0].opens_s <= told_s
+        )
+        last_s = max([plan.delivery_s, *(transfer.arrival_s for transfer in plan.transfers)])
+        self._drained_s = min(max([told_s, *under_way_s]), last_s)
+        self._enter(State.DRAINING, act.MarkLogged())

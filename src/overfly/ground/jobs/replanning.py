@@ -1,0 +1,226 @@
+"""Decides when a job is planned again, and when it is given up.
+
+A job is *reviewed* when telemetry shows it off plan, when a node that it depends on changes, when an outage is
+announced, and when its product is overdue. A review estimates the job's state and acts on the first of these causes:
+
+| cause | applies when | the new plan is taken if |
+|---|---|---|
+| `plan_broken` | the product would come late, or never | there is one |
+| `copy_lost` | a protected output is down to one holder | there is one |
+| `outage` | the plan needs a node during its announced outage | it keeps the job on time |
+| `improved` | a node is back, or a step began early, after a repair | it is clearly sooner |
+
+A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
+repair may have cost half an hour. That is why good news is a cause too. Most such tries gain nothing, so they are put
+off while the planners are behind.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.actions import ExtendStorage, RequestPlan
+from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.events import Reported
+from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
+from overfly.ground.records.schema import LiveJob
+from overfly.model.job import JobRecord
+from overfly.model.plan import Output, Plan, PlanRequest, Refusal
+
+
+class GiveUp(NamedTuple):
+    reason: str
+
+
+Decision = RequestPlan | ExtendStorage | GiveUp | None
+
+
+@dataclass
+class _Stall:
+    """A spell in which no search for a repair has found one."""
+
+    since_s: float | None = None
+    extended_s: float = -math.inf
+    """When the job's storage was last extended, and for which copies."""
+    extended: frozenset[tuple[Output, str]] = frozenset()
+
+
+class Replanner:
+    def __init__(
+        self,
+        state: FleetState,
+        telemetry: JobTelemetry,
+        attempts: Attempts,
+        setbacks: Setbacks,
+        first: Plan,
+        planners_are_behind: Callable[[], bool],
+    ) -> None:
+        self._state, self._telemetry, self._attempts, self._setbacks = state, telemetry, attempts, setbacks
+        self._policy, self._planners_are_behind = state.fleet.policy.repair, planners_are_behind
+        self._first_delivery_s = first.delivery_s
+        self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
+        self.needs_review = False
+        self._has_good_news = False
+        self._stall = _Stall()
+        self.blamed: list[str] = []
+        """The nodes that are blamed for the latest setback."""
+        self.check_outages(first)
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._stall.since_s is not None
+
+    # What calls for a review
+
+    def reported(self, event: Reported, plan: Plan) -> None:
+        if not event.report.on_plan:
+            self.needs_review = True
+            for run in (run for run in event.report.runs if run.end_s >= event.telemetry.at_s):
+                planned_s = next((task.end_s for task in plan.tasks if task.output == run.output), 0)
+                self._has_good_news |= run.end_s < planned_s - self._policy.min_gain_s
+
+    def node_changed(self, node: str) -> None:
+        self.needs_review = True
+        self._has_good_news |= node not in self._state.detector.down
+
+    def check_outages(self, plan: Plan) -> None:
+        """Call this when the plan is new, and when an outage has been announced."""
+        self._outage_review_s = 0.0 if self._state.outages.crossing(plan, self._state.now_s) else math.inf
+
+    def next_review_s(self, plan: Plan) -> float:
+        due_s = (
+            0 if self.needs_review else min(self._outage_review_s, plan.delivery_s + self._policy.overdue_s)
+        )
+        return max(self._not_before_s, due_s)
+
+    # The review
+
+    def review(self, record: JobRecord, live: LiveJob) -> Decision:
+        self.needs_review = False
+        return self._first_decision(record, live, self._if_broken, self._if_outage_ahead, self._if_good_news)
+
+    def _first_decision(
+        self, record: JobRecord, live: LiveJob, *rules: Callable[[JobRecord, LiveJob], Decision]
+    ) -> Decision:
+        for rule in rules:
+            if decision := rule(record, live):
+                return decision
+        if self._state.now_s >= live.plan.delivery_s + self._policy.overdue_s:
+            self._wait(self._policy.min_gap_s)
+        return None
+
+    def _if_broken(self, record: JobRecord, live: LiveJob) -> Decision:
+        """Repair a plan that would deliver late or never, or that has lost a second copy."""
+        estimate = JobEstimate(self._state, live.plan, self._telemetry)
+        if not (is_delayed := estimate.is_delayed) and not estimate.lacks_second_copy:
+            self._stall.since_s = None
+            self._setbacks.notice_slip(estimate, live)
+            return None
+        self._outage_review_s = math.inf  # A repair keeps clear of announced outages too.
+        # If there is no new cause, then the last repair has not got around the old one.
+        self.blamed = sorted(self._setbacks.causes(estimate, live) or live.revisions[-1].about)
+        request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
+        self._setbacks.log(request.cause, self.blamed, live)
+        captures = sum(task.target is not None for task in live.plan.tasks)
+        if is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
+            return GiveUp(f"given up after {live.reruns} repairs that ran a step again")
+        return request
+
+    def _if_outage_ahead(self, record: JobRecord, live: LiveJob) -> Decision:
+        """Repair the job as if the node were sure to go down. Nothing has failed, so this must not make it late."""
+        now_s, plan, policy = self._state.now_s, live.plan, self._policy
+        if now_s < self._outage_review_s:
+            return None
+        self._outage_review_s, leaving = math.inf, self._state.outages.crossing(plan, now_s)
+        foreseen = JobEstimate(self._state, plan, self._telemetry, leaving)
+        if not foreseen.is_delayed and not foreseen.lacks_second_copy:
+            return None
+        if live.reruns + 1 >= policy.max_reruns or plan.revision > policy.many_revisions:
+            return None
+        self._outage_review_s = now_s + policy.retry_s
+        by_s = max(record.due_s - live.unseen_s - SAFE_MARGIN_S, plan.delivery_s)
+        return RequestPlan("outage", plan, sorted(leaving), by_s)
+
+    def _if_good_news(self, record: JobRecord, live: LiveJob) -> Decision:
+        """Look for a sooner plan, first with any lost attempts that have turned up, and then without them."""
+        if not self._has_good_news or self._planners_are_behind():
+            return None
+        self._has_good_news, plan, policy = False, live.plan, self._policy
+        worthwhile_s = max(
+            self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
+        )
+        if (
+            plan.delivery_s < worthwhile_s
+            or plan.revision > policy.many_revisions
+            or 2 * live.reruns > policy.max_reruns
+        ):
+            return None
+        request = RequestPlan("improved", plan, self.blamed, plan.delivery_s - policy.min_gain_s)
+        revived = self._attempts.revive(plan)
+        return replace(request, basis=revived, otherwise=request) if revived else request
+
+    # The planner's turn
+
+    def plan_request(
+        self, asked: RequestPlan, record: JobRecord, live: LiveJob, from_s: float
+    ) -> PlanRequest:
+        """Return the request for the planner, from the latest estimate."""
+        leaving = self._state.outages.crossing(asked.basis, self._state.now_s)
+        progress = JobEstimate(self._state, asked.basis, self._telemetry, leaving).progress()
+        # One witness is reason enough to plan around a node, but not to give up what it holds.
+        in_use = {copy.node for copy in progress.copies}
+        in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
+        avoid, due_s = (self._state.to_avoid() - in_use).union(leaving), record.due_s + self._policy.grace_s
+        return PlanRequest(
+            live.job, from_s, record.start_s, due_s, avoid, progress, afresh=asked.cause == "improved"
+        )
+
+    def planned(self, asked: RequestPlan, plan: Plan) -> None:
+        """Note that a request has led to this plan."""
+        self.blamed = asked.about
+        if asked.cause == "outage":
+            self._wait(self._policy.min_gap_s)
+        elif asked.cause != "improved":
+            self._stall = _Stall()
+            self._wait(self._policy.min_gap_s * max(1, plan.revision / self._policy.many_revisions) ** 2)
+
+    def refused(
+        self, asked: RequestPlan, refusal: Refusal | None, record: JobRecord, live: LiveJob
+    ) -> Decision:
+        """Decide what to do now that a request has led to no plan. `refusal` is None if the planners were too slow."""
+        if refusal is None:
+            self._wait(self._policy.min_gap_s, then_review=True)
+            return None
+        if asked.cause == "outage":
+            return self._first_decision(record, live, self._if_good_news)
+        if asked.cause == "improved":
+            return asked.otherwise
+        now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause == "plan_broken"
+        stall.since_s = now_s if stall.since_s is None else stall.since_s
+        if is_broken and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
+            return GiveUp(f"no new plan could be found ({refusal.reason})")
+        self._wait(self._policy.retry_s, then_review=True)
+        return self._extend_storage(live.plan) if is_broken else None
+
+    def _extend_storage(self, plan: Plan) -> ExtendStorage | None:
+        """Keep storage reserved for what the job holds while it waits for a repair, unless enough is reserved."""
+        now_s, stall, progress = (
+            self._state.now_s,
+            self._stall,
+            JobEstimate(self._state, plan, self._telemetry).progress(),
+        )
+        copies = frozenset((copy.output, copy.node) for copy in (*progress.copies, *progress.leftovers))
+        if now_s < stall.extended_s + self._policy.hold_s and copies <= stall.extended:
+            return None
+        stall.extended_s, stall.extended = now_s, copies
+        return ExtendStorage(progress, max(now_s, plan.delivery_s) + 2 * self._policy.hold_s)
+
+    def _wait(self, seconds: float, *, then_review: bool = False) -> None:
+        self._not_before_s = self._state.now_s + seconds
+        self.needs_review |= then_review

@@ -1,0 +1,89 @@
+"""Logs what sets one job back, at the moment when ground control notices it.
+
+Every entry starts from something that the job has lost: a reserved slot, a copy of its data, or time on the ground.
+It names the nodes that the lost thing depended on. The ground often cannot tell which of them failed, since a silent
+link has two ends, so innocent nodes may stand beside the faulty one. But trouble at a node is never by itself
+a reason to name a job, and neither is a missed deadline.
+"""
+
+from collections.abc import Collection
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.actions import Action, LogFailure
+from overfly.ground.records.schema import LiveJob
+from overfly.model.job import JobRecord
+
+SLIP_S = 40
+"""A shorter delay fits within the margin that every first plan keeps before its deadline."""
+SLIP_WALL_S = 0.3
+"""Computers and networks on the ground may take this long when nothing is wrong."""
+SAFE_MARGIN_S = 300
+"""A plan that delivers this long before the deadline meets it, unless something else goes wrong."""
+
+
+class Setbacks:
+    def __init__(
+        self, state: FleetState, telemetry: JobTelemetry, record: JobRecord, actions: list[Action]
+    ) -> None:
+        self._state, self._telemetry, self._key, self._actions = state, telemetry, record.key, actions
+        self.latest = record.setback
+        """A description of the latest entry, for the job's record."""
+        self._logged: set[tuple[int, str, frozenset[str]]] = set()
+        self._frozen_s = self._state.frozen_s
+        self._down_since_s: float | None = None
+
+    def log(self, kind: str, about: Collection[str], live: LiveJob) -> None:
+        """Log an entry, unless the same has been logged of this revision of the plan."""
+        entry = live.plan.revision, kind, frozenset(about)
+        if entry not in self._logged:
+            self._logged.add(entry)
+            self._actions.append(LogFailure(kind, sorted(about)))
+            nodes = ", ".join(sorted(about)) or "no known node"
+            self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
+
+    def causes(self, estimate: JobEstimate, live: LiveJob) -> set[str]:
+        """Return the nodes behind the broken parts of the plan, and behind the contacts that pieces have missed."""
+        state, missed = self._state, self._telemetry.missed
+        since_s = live.revisions[0].at_s
+        about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
+        if any(map(state.fleet.is_station, about)):
+            about.add(self._state.site)  # It may be this site that was cut off from that station.
+        return about
+
+    def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
+        """Log a delay that is too short to be worth a repair."""
+        if estimate.delivery_s > live.plan.delivery_s + SLIP_S and (about := self.causes(estimate, live)):
+            self.log("plan_slipped", about, live)
+
+    def notice_late_admission(self, record: JobRecord, live: LiveJob) -> None:
+        """Log the sites that may have kept the client waiting, if the plan does not make up for that time."""
+        if live.held_up_by and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - live.unseen_s:
+            self.log("admission_held_up", live.held_up_by, live)
+
+    def notice_wait_on_ground(self, live: LiveJob, *, is_down: bool) -> bool:
+        """Log a product that is on the ground and kept waiting. Return whether this made a new entry."""
+        state, now_s, planned_s = self._state, self._state.now_s, live.plan.delivery_s
+        was_frozen, self._frozen_s = self._state.frozen_s > self._frozen_s, self._state.frozen_s
+        if not is_down:
+            self._down_since_s = None
+            return False
+        entries = len(self._logged)
+        if self._down_since_s is None:
+            # A leader that was away cannot tell when it came, and goes by the plan.
+            was_away = was_frozen or state.term.since_s > planned_s
+            self._down_since_s = planned_s if was_away else now_s
+        if now_s > max(self._down_since_s, planned_s) + max(SLIP_S, state.wall(SLIP_WALL_S)):
+            stations = frozenset(
+                (*self._telemetry.stations, *state.membership.product_sites(self._key)[:2], self._state.site)
+            )
+            self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
+        return len(self._logged) > entries
+
+    def notice_wait_for_log(self, record: JobRecord, live: LiveJob) -> None:
+        """Log the sites that stopped between accepting the product and saying so, since clients had to wait too."""
+        state, accepted_s = self._state, record.ended_s or 0
+        if self._state.now_s > accepted_s + max(SLIP_S, state.wall(SLIP_WALL_S)):
+            about = state.troubled_since(frozenset(), accepted_s) | {self._state.site}
+            self.log("delivery_held_up", about, live)

@@ -1,0 +1,92 @@
+"""Answers what operators ask of the leader: the overview of the fleet, and changes to planned outages."""
+
+import math
+
+from msgspec import json, msgpack
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
+from overfly.ground.jobs.events import OutageAnnounced
+from overfly.ground.jobs.failure_log import FailureLog
+from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.network.messages import Announce, AskOverview, OperatorMessage, Withdraw
+from overfly.model.job import Answer
+from overfly.model.outage import PlannedOutage
+from overfly.model.overview import Overview
+from overfly.model.ports import Host
+from overfly.orbits.contacts import ContactPlan
+from overfly.resources.ledger import Ledger
+from overfly.resources.utilization import load_of
+
+FRESH_WALL_S = 0.9
+"""One overview serves everyone who asks within this time."""
+
+
+class Admin:
+    def __init__(
+        self,
+        host: Host,
+        state: FleetState,
+        contacts: ContactPlan,
+        ledger: Ledger,
+        failures: FailureLog,
+        jobs: JobRunner,
+    ) -> None:
+        self._host, self._state, self._contacts = host, state, contacts
+        self._ledger, self._failures, self._jobs = ledger, failures, jobs
+        self._overview = Answer(200)
+        self._made_s = -math.inf
+
+    async def answer(self, message: OperatorMessage) -> Answer:
+        match message:
+            case AskOverview():
+                if self._host.now() - self._made_s > self._state.wall(FRESH_WALL_S):
+                    self._made_s = self._host.now()
+                    self._overview = Answer(200, body=json.encode(self._make_overview()))
+                return self._overview
+            case Announce():
+                return await self._announce(message.outage)
+            case Withdraw():
+                return await self._withdraw(message.node, message.from_s)
+
+    def _make_overview(self) -> Overview:
+        state, now_s, fleet = self._state, self._host.now(), self._state.fleet
+        down = state.down()
+        heard_s = [state.detector.heard_s(satellite.name) for satellite in fleet.satellites]
+        heard_s += [state.membership.heard_s(station.name) for station in fleet.stations]
+        return Overview(
+            now_s,
+            self._host.name,
+            state.term.since_s,
+            down,
+            tuple(node for node in state.detector.suspected if node not in down),
+            tuple(int(time_s) if time_s >= 0 else None for time_s in heard_s),
+            tuple(outage for outage in state.outages if outage.until_s > now_s),
+            load_of(fleet, self._contacts, self._ledger, now_s),
+            tuple(self._failures.entries),
+        )
+
+    async def _announce(self, outage: PlannedOutage) -> Answer:
+        outages, now_s = self._state.outages, self._host.now()
+        await self._remove([old for old in outages if old.until_s + MARGIN_S < now_s])
+        if len(list(outages)) >= MAX_OUTAGES:
+            return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
+        await self._state.term.writer.write({key_of(outage): msgpack.encode(outage)})
+        outages.add(outage)
+        self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
+        self._jobs.tell_dependents(outage.node, OutageAnnounced())
+        return Answer(201)
+
+    async def _withdraw(self, node: str, from_s: float | None) -> Answer:
+        meant = [o for o in self._state.outages if o.node == node and from_s in (None, o.from_s)]
+        if not meant:
+            await self._state.term.writer.check()
+            return Answer(404, reason=f"no such outage of {node!r} is planned; `overfly outage list` has all")
+        await self._remove(meant)
+        self._host.log("outage_withdrawn", about=[node])
+        return Answer(200)
+
+    async def _remove(self, outages: list[PlannedOutage]) -> None:
+        for outage in outages:
+            await self._state.term.writer.write({}, (key_of(outage),))
+            self._state.outages.remove(outage)

@@ -1,0 +1,217 @@
+"""Ground control for one term. It puts the parts together, and passes each message to the part that it is for."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from overfly.dtn.signatures import Signer
+from overfly.ground.admission.admissions import Admissions
+from overfly.ground.answers import answer_cancel
+from overfly.ground.committer import Committer
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.outages import read_outages
+from overfly.ground.jobs.events import NodeChanged, Started
+from overfly.ground.jobs.failure_log import FailureLog
+from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.leader.admin import Admin
+from overfly.ground.network import messages as msg
+from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.planner_queue import PlannerQueue
+from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import LIVE, decode_live, encode, read_all
+from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.term import Term
+from overfly.ground.uplink import CommandRouter, Uplinks
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.future import spawn
+from overfly.model.job import Answer
+from overfly.model.messages import MissedContact, Telecommand, Telemetry
+from overfly.model.ports import SiteHost, breathe, sleep
+from overfly.orbits.contacts import ContactPlan
+from overfly.orbits.routes import Router
+
+JOBS_PER_READ = 250
+"""These are about 2 MB, which must arrive within the records' time limit. Each read is two round trips."""
+JOBS_PER_TURN = 4
+"""A new leader starts this many inherited jobs before it lets other work run."""
+
+
+class Leader:
+    def __init__(
+        self,
+        host: SiteHost,
+        fleet: Fleet,
+        contacts: ContactPlan,
+        router: Router,
+        membership: Membership,
+        registry: Registry,
+        tell: Callable[[str, msg.Message], None],
+        term: int,
+    ) -> None:
+        self._host, self._registry, self._tell = host, registry, tell
+        self.term = Term(FencedWriter(host.records, term), host.now())
+        self.state = state = FleetState(host, fleet, membership, self.term)
+        self.failures = FailureLog(host)
+        self.committer = Committer(fleet, host.planners, self.term)
+        self.planners = PlannerQueue(host, state, self.committer)
+        self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
+        self.jobs = JobRunner(host, state, self.committer, self.planners, self._uplinks, self.failures)
+        self.admissions = Admissions(host, state, registry, self.committer.ledger, self.planners, self.jobs)
+        self._admin = Admin(host, state, contacts, self.committer.ledger, self.failures, self.jobs)
+
+    async def recover(self) -> None:
+        """Rebuild the ledger and the jobs from the records. Nothing is planned before that, so nothing is reserved twice.
+
+        This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
+        relies on that.
+        """
+        lives = []
+        async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
+            lives.append(decode_live(entry.value))
+            self.committer.adopt([lives[-1].plan])
+        records = await self._registry.records([live.job.key for live in lives])
+        unlogged = await self._registry.unlogged([record for record in records if record])
+        for outage in await read_outages(self._host.records):
+            self.state.outages.add(outage)
+        self.term.since_s = self._host.now()
+        for live, record in zip(lives, records, strict=True):
+            assert record is not None, "a job's two records are written together"
+            self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
+        self.term.spawn(self._start_inherited_jobs)
+        self.term.spawn(self._watch_nodes)
+
+    def handle(self, message: msg.Message) -> None:
+        match message:
+            case msg.Downlinked():
+                if (telemetry := self._uplinks.signer.open_telemetry(message.body)) is not None:
+                    self._take_telemetry(telemetry)
+            case msg.MissedPass():
+                if self._suspect(message.station, message.silence):
+                    self._node_changed(message.silence.peer)
+            case msg.Alarm():
+                self.failures.add(message.kind, message.about, message.jobs, message.station, message.at_s)
+            case msg.Heartbeat():
+                if self._hear(message.station, message.boot_s, message.linked_s):
+                    self._node_changed(message.station)
+            case msg.StationReport():
+                if controller := self.jobs.under_way(message.job):
+                    self.jobs.handle(controller, message)
+                else:
+                    self.term.spawn(partial(self._tell_station_if_ended, message.station, message.job))
+            case (
+                msg.Admit()
+                | msg.DryRun()
+                | msg.Cancel()
+                | msg.AskOverview()
+                | msg.Announce()
+                | msg.Withdraw()
+            ):
+                spawn(self._reply(message))
+            case msg.AskRuns():
+                controller = self.jobs.controllers.get(message.key)
+                body = encode(controller.telemetry.runs() if controller else ())
+                self._tell(message.asker, msg.Reply(message.ticket, Answer(200, body=body)))
+
+    async def _start_inherited_jobs(self) -> None:
+        """Start the jobs a few at a time. Sending all their commands takes long, and heartbeats must not wait for it."""
+        for number, controller in enumerate(list(self.jobs.controllers.values()), 1):
+            if self.term.is_open:
+                self.jobs.handle(controller, Started(is_inherited=True))
+            if number % JOBS_PER_TURN == 0:
+                await breathe(self._host)
+
+    # Clients
+
+    async def _reply(self, request: msg.Admit | msg.DryRun | msg.Cancel | msg.OperatorMessage) -> None:
+        answer = Answer(503, reason="ground control could not be sure; ask again")
+        try:
+            match request:
+                case msg.Admit():
+                    answer = await self.admissions.submissions.answer(
+                        request.job, request.received_s, request.who
+                    )
+                case msg.DryRun():
+                    answer = await self.admissions.dry_run(request.job, request.received_s, request.who)
+                case msg.Cancel():
+                    answer = await self._cancel(request.key)
+                case _:
+                    answer = await self._admin.answer(request)
+        except Unavailable:
+            pass
+        except Deposed:
+            self.term.resign()
+        self._tell(request.asker, msg.Reply(request.ticket, answer))
+
+    async def _cancel(self, key: str) -> Answer:
+        record = await (self.jobs.cancel(key) if key in self.jobs.controllers else self._registry.record(key))
+        if record is None or not record.ended:
+            raise Unavailable
+        return answer_cancel(record)
+
+    # Telemetry
+
+    def _take_telemetry(self, telemetry: Telemetry) -> None:
+        node = telemetry.node
+        # Missed contacts come first. A report may start a repair at once, which must know whom to blame and to avoid.
+        changed = [node] if self._hear(node, telemetry.boot_s, telemetry.at_s) else []
+        changed += [miss.peer for miss in telemetry.missed_contacts if self._suspect(node, miss)]
+        if telemetry.damaged_s is not None:
+            self.failures.add_damage(node, telemetry.damaged_s)
+        unknown = []
+        for report in telemetry.reports:
+            if controller := self.jobs.under_way(report.job):
+                self.jobs.reported(controller, telemetry, report)
+            else:
+                unknown.append(report.job)
+        for other in changed:
+            self._node_changed(other)
+        if unknown:
+            self.term.spawn(partial(self._tell_satellite_if_ended, node, unknown))
+
+    async def _tell_satellite_if_ended(self, satellite: str, jobs: list[str]) -> None:
+        """Tell a satellite which of these jobs have ended. Only the records can say, as this leader may be deposed."""
+        if ended := [record.key for record in await self._registry.records(jobs) if record and record.ended]:
+            self._uplinks.send(satellite, Telecommand(ended=tuple(ended)))
+
+    async def _tell_station_if_ended(self, station: str, job: str) -> None:
+        if (record := await self._registry.record(job)) and record.ended:
+            self._tell(station, msg.Ended(job, record.delivery))
+
+    def _hear(self, node: str, boot_s: float, at_s: float) -> bool:
+        if boot_s > max(self.state.detector.boot_s(node), self.term.since_s):
+            self.failures.add("restarted", [node], [], node, boot_s)
+        return self.state.detector.hear(node, boot_s, at_s)
+
+    def _suspect(self, witness: str, miss: MissedContact) -> bool:
+        if miss.peer not in self.state.detector.down:
+            self.failures.add("missed_contact", [miss.peer], [], witness, miss.at_s)
+        if is_down := self.state.detector.suspect(witness, miss):
+            self.failures.log("node_down", [miss.peer], [])
+        return is_down
+
+    def _node_changed(self, node: str) -> None:
+        self.jobs.tell_dependents(node, NodeChanged(node))
+
+    async def _watch_nodes(self) -> None:
+        """Notice stations that fall silent, and probe suspected satellites, so that they can clear themselves."""
+        state, unreachable, probe_due_s = self.state, set[str](), dict[str, float]()
+        # The clock stands at 0 while stations are still starting, and none can be silent for longer than it has run.
+        await sleep(self._host, max(0, state.wall(SILENT_WALL_S) - state.now_s))
+        while self.term.is_open:
+            before, unreachable = unreachable, state.unreachable_stations()
+            for station in sorted(unreachable - before):
+                self.failures.log("station_silent", [station], [])
+                self._node_changed(station)
+            for station in unreachable:
+                state.membership.missed(station)
+            now_s = state.now_s
+            satellites = [node for node in state.detector.suspected if not state.fleet.is_station(node)]
+            probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
+            for node, due_s in probe_due_s.items():
+                if due_s <= now_s:
+                    awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Telecommand()))
+                    probe_due_s[node] = max(
+                        awaited.answer_due_s, now_s + state.fleet.policy.detection.probe_gap_s
+                    )
+            await sleep(self._host, state.wall(BEAT_WALL_S))

@@ -1,0 +1,107 @@
+"""Which stations one station can hear, and which of them leads.
+
+This only steers messages. Nothing that must be right depends on it: writes are fenced in the records.
+"""
+
+import hashlib
+import math
+from collections.abc import Iterable, Sequence
+from itertools import takewhile
+
+from overfly.ground.network.first_try import FirstTries
+from overfly.ground.network.messages import Heartbeat
+from overfly.model.fleet import Fleet
+from overfly.model.ports import Host
+
+# These are times of computers and networks, so they are in seconds of wall time.
+BEAT_WALL_S = 0.25
+SILENT_WALL_S = 1.0
+
+
+class Membership:
+    def __init__(self, host: Host, fleet: Fleet) -> None:
+        self._host = host
+        self._sites = fleet.sites
+        self._product_sites = fleet.product_sites
+        self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
+        """In the order of hearing, so that the silent come first."""
+        self._boot_s: dict[str, float] = {}
+        self.lead: Heartbeat | None = None
+        """The latest heartbeat of the latest leader."""
+        self._led_s = -math.inf
+        self._ticked_s = host.now()
+        self._woke_s = -math.inf
+        self.first_tries = FirstTries(host, fleet, self.hears)
+
+    def hear(self, beat: Heartbeat) -> None:
+        now_s = self._host.now()
+        was_silent = (
+            beat.station in self._boot_s
+            and beat.station in self._product_sites
+            and not self.hears(beat.station)
+        )
+        if was_silent:
+            self.missed(beat.station)
+        if beat.boot_s > self._boot_s.get(beat.station, 0):
+            self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
+        self._heard_s.pop(beat.station, None)
+        self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
+        if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
+            if self.leader is None:
+                self.first_tries.unled(max(0.0, self._led_s))
+            self.lead, self._led_s = beat, now_s
+
+    def missed(self, station: str) -> None:
+        """It was silent. Either end may be the one that was cut off."""
+        self.first_tries.trouble(station)
+        self.first_tries.trouble(self._host.name)
+
+    def tick(self) -> None:
+        """Called at every beat, so a long gap means that this station was frozen."""
+        if not self._is_recent(self._ticked_s):
+            self._woke_s = self._host.now()
+            self.first_tries.trouble(self._host.name)
+        self._ticked_s = self._host.now()
+        self.first_tries.tick()
+
+    @property
+    def has_just_woken(self) -> bool:
+        return self._is_recent(self._woke_s) or not self._is_recent(self._ticked_s)
+
+    def hears(self, station: str) -> bool:
+        return self._is_recent(self._heard_s.get(station, -math.inf))
+
+    def heard_s(self, station: str) -> float:
+        return self._heard_s[station]
+
+    def silent(self) -> set[str]:
+        return set(takewhile(lambda station: not self.hears(station), self._heard_s))
+
+    @property
+    def leader(self) -> str | None:
+        return self.lead.station if self.lead and self._is_recent(self._led_s) else None
+
+    def roster(self) -> dict[str, float]:
+        """The product sites of products that are up, and when each started."""
+        return {site: self._boot_s[site] for site in self._product_sites if self.hears(site)}
+
+    def product_sites(self, job: str) -> list[str]:
+        """The product sites that are up, in the job's own order. The first two should hold its product."""
+        return product_sites_in_order(job, self.roster(), self._sites)
+
+    def sites_by_leisure(self) -> list[str]:
+        """The control sites that are up, with the leader last."""
+        return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
+
+    def _is_recent(self, time_s: float) -> bool:
+        return self._host.now() - time_s < SILENT_WALL_S * self._host.speed
+
+
+def product_sites_in_order(job: str, product_sites: Iterable[str], sites: Sequence[str]) -> list[str]:
+    """The first control site comes after the others: it usually leads, and each piece would hold it up for a sync."""
+
+    def rank(product_site: str) -> tuple[bool, bool, bytes]:
+        lot = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
+        return product_site not in sites, product_site == sites[0], lot
+
+    return sorted(product_sites, key=rank)

@@ -1,0 +1,156 @@
+"""Queues requests for the planner workers, and has each one planned until its plan can be committed."""
+
+import heapq
+import math
+from collections.abc import Callable
+from enum import IntEnum
+from functools import partial
+from itertools import count
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.ground.committer import Committer
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.future import Future
+from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
+from overfly.model.ports import SiteHost
+
+MakeRequest = Callable[[float], PlanRequest]
+"""Given the time to plan from, it returns the request. It is called at each try, so that the request is fresh."""
+
+
+class Priority(IntEnum):
+    REPAIR = 0
+    URGENT = 1
+    ROUTINE = 2
+    DRY_RUN = 3
+
+
+class _Waiting(NamedTuple):
+    place_s: float
+    serial: int
+    turn: Future[None]
+    came_s: float
+
+
+def workers_wanted(fleet: Fleet) -> int:
+    """Return how many planner workers a leader should have. Jobs and repairs grow with the fleet."""
+    policy = fleet.policy.queue
+    return max(policy.min_workers, math.ceil(len(fleet.satellites) / policy.satellites_per_worker))
+
+
+class PlannerQueue:
+    def __init__(self, host: SiteHost, state: FleetState, committer: Committer) -> None:
+        self._host, self._state, self._committer, self._policy = (
+            host,
+            state,
+            committer,
+            state.fleet.policy.queue,
+        )
+        self._waiting: list[_Waiting] = []
+        self._serial = count()
+        self._planning = 0
+        self._asked_s: dict[str, float] = {}
+        """When each committed plan was asked for, until its commands leave."""
+        self._slowest = (0.0, 0.0)
+        """The longest time that a plan has lately taken from the request to its commands, and when that was."""
+
+    @property
+    def is_behind(self) -> bool:
+        return len(self._waiting) > self._policy.behind_per_worker * self._at_once
+
+    @property
+    def backlog_s(self) -> float:
+        """The longest time that a request has been waiting for its turn."""
+        return max((self._host.now() - waiting.came_s for waiting in self._waiting), default=0.0)
+
+    async def plan(
+        self, priority: Priority, make_request: MakeRequest, by_s: float = math.inf
+    ) -> Plan | Refusal:
+        """Return a plan that delivers by `by_s`. It has been committed, unless it is a dry run's."""
+        if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
+            return Refusal("ground control has more jobs than it can plan; submit it again in a few minutes")
+        await self._take_turn(priority)
+        try:
+            return await self._plan_until_committed(make_request, by_s, commit=priority != Priority.DRY_RUN)
+        finally:
+            self._end_turn()
+
+    def note_saved(self, job: str) -> None:
+        """Note that a job's new plan is in the records, so that its commands are leaving now."""
+        if job in self._asked_s:
+            self._took(self._host.now() - self._asked_s.pop(job))
+
+    async def _plan_until_committed(
+        self, make_request: MakeRequest, by_s: float, *, commit: bool
+    ) -> Plan | Refusal:
+        outages, stale_s = self._state.outages, self._state.fleet.settings.command_guard_s / 2
+        will_be_out: set[str] = set()
+        for _ in range(self._policy.max_tries):
+            if not self._state.term.is_open:
+                break
+            asked_s = self._host.now()
+            request = make_request(asked_s + self._lead_s())
+            request = replace(request, avoid=request.avoid | will_be_out)
+            plan = await self._host.planners.plan(request)
+            if isinstance(plan, Refusal):
+                return plan
+            if plan.delivery_s > by_s:
+                return Refusal("no sooner plan could be found")
+            if crossed := outages.crossing(plan, request.now_s).keys() - request.avoid:
+                if will_be_out:  # There may be many more such nodes, and each would cost a try.
+                    will_be_out |= outages.during(asked_s, plan.delivery_s)
+                will_be_out |= crossed
+            elif not commit:
+                return plan
+            elif self._host.now() > request.now_s + stale_s:  # Its commands would miss their contacts.
+                self._took(1.5 * (self._host.now() - asked_s))
+            elif self._committer.commit(PlanChange((plan,))):
+                self._asked_s[plan.job] = asked_s
+                return plan
+        raise Unavailable("the planners could not keep up")
+
+    def _lead_s(self) -> float:
+        """Return how far ahead of now a plan should start.
+
+        A command that leaves late misses its capture, and the repair is more work for a leader that is already behind.
+        So the lead follows the slowest recent plan, and a slow leader costs each job only seconds.
+        """
+        wall, (took_s, at_s), (least_s, most_s) = self._state.wall, self._slowest, self._policy.lead_wall_s
+        faded_s = took_s * math.pow(0.5, (self._host.now() - at_s) / wall(self._policy.lead_half_life_wall_s))
+        return min(max(faded_s, wall(least_s)), wall(most_s))
+
+    def _took(self, seconds: float) -> None:
+        if seconds > self._lead_s():
+            self._slowest = seconds, self._host.now()
+
+    def _is_overloaded(self, priority: Priority) -> bool:
+        # A backlog slows the clock, but most of it built up before that. So wall time counts at the top speed.
+        top_speed = self._state.membership.first_tries.top_speed
+        limit_s = max(self._policy.refuse_backlog_s, self._policy.refuse_backlog_wall_s * top_speed)
+        return self.backlog_s > (2 * limit_s if priority == Priority.URGENT else limit_s)
+
+    def _take_turn(self, priority: Priority) -> Future[None]:
+        turn: Future[None] = Future()
+        if not self._waiting and self._planning < self._at_once:
+            self._planning += 1
+            turn.resolve(None)
+        elif priority != Priority.REPAIR and len(self._waiting) >= self._policy.max_queued:
+            turn.fail(Unavailable("too many jobs are waiting to be planned"))
+        else:
+            place_s = self._host.now() + self._state.wall(self._policy.delays_wall_s[priority])
+            heapq.heappush(self._waiting, _Waiting(place_s, next(self._serial), turn, self._host.now()))
+        return turn
+
+    def _end_turn(self) -> None:
+        self._planning -= 1
+        while self._waiting and self._planning < self._at_once:
+            self._planning += 1
+            self._host.at(self._host.now(), partial(heapq.heappop(self._waiting).turn.resolve, None))
+
+    @property
+    def _at_once(self) -> int:
+        return max(self._policy.min_workers, self._host.planners.workers)

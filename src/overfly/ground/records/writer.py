@@ -1,0 +1,131 @@
+"""The fenced writer, through which a leader makes every change to the records.
+
+Each write expects the `leader` key still to be at this leader's term, which serves as a fencing token (Burrows,
+"The Chubby lock service", 2006, calls it a sequencer). So a leader that was paused or cut off can change nothing once
+another has taken over, whatever it believes.
+
+Writes reach the records in the order in which they were asked for, and none follows one that failed, because a plan
+may have reserved what an earlier repair gave up. Writes that gather during one commit go together in the next.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from overfly.ground.records.schema import JOB, LEADER, LIVE, STORY, UNLOGGED, LiveJob, encode, pack
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future, spawn
+from overfly.model.job import JobRecord
+from overfly.model.ports import Records
+from overfly.model.story import Story
+
+BATCH_WRITES, BATCH_BYTES = 40, 1_000_000
+"""etcd takes 128 operations and 1.5 MB in one transaction."""
+
+
+class Deposed(Exception):
+    """This site no longer leads, or cannot tell whether its last write happened."""
+
+
+class _Write(NamedTuple):
+    put: dict[str, bytes]
+    delete: tuple[str, ...] = ()
+    absent: tuple[str, ...] = ()
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.put.values()))
+
+
+class FencedWriter:
+    def __init__(self, records: Records, term: int) -> None:
+        self._records = records
+        self.term = term
+        self._queue: deque[tuple[_Write, Future[None]]] = deque()
+        self._writing = False
+        self._deposed = False
+
+    async def check(self) -> None:
+        """Raise `Deposed` unless this is still the latest term."""
+        try:
+            entry = await self._records.get(LEADER)
+        except Unavailable as error:
+            raise Deposed from error
+        if entry is None or entry.revision != self.term:
+            raise Deposed
+
+    async def save(self, *jobs: tuple[JobRecord, LiveJob | None]) -> None:
+        """Write these jobs in one transaction: each one's record, and its plan if that is new.
+
+        A job's first plan is written only if its key is free.
+        """
+        put = {JOB + record.key: encode(record) for record, _ in jobs}
+        put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
+        absent = tuple(JOB + record.key for record, live in jobs if live and live.plan.revision == 1)
+        await self._write(_Write(put, absent=absent))
+
+    async def end(self, story: Story, earliest_due_s: float) -> None:
+        """Write a job's final record and its history."""
+        key = story.record.key
+        put = {JOB + key: encode(story.record), STORY + key: pack(story)}
+        await self._write(
+            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if story.record.delivery else put)
+        )
+
+    async def mark_logged(self, key: str) -> None:
+        """Note that the job's end has been logged. `close` implies this."""
+        await self._write(_Write({}, delete=(UNLOGGED + key,)))
+
+    async def close(self, key: str) -> None:
+        """Delete the plan of a job that has ended, once it needs its reservations no longer."""
+        await self._write(_Write({}, delete=(LIVE + key, UNLOGGED + key)))
+
+    async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
+        """Write what is not about a job. It goes alone, since a batch cannot both put and delete one key."""
+        await self._commit(put, delete, ())
+
+    def _write(self, write: _Write) -> Future[None]:
+        written: Future[None] = Future()
+        self._queue.append((write, written))
+        if not self._writing:
+            spawn(self._drain())
+        return written
+
+    async def _drain(self) -> None:
+        self._writing = True
+        while self._queue:
+            batch = self._next_batch()
+            put = {key: value for write, _ in batch for key, value in write.put.items()}
+            delete = tuple(key for write, _ in batch for key in write.delete)
+            try:
+                if not self._deposed:
+                    await self._commit(put, delete, [key for write, _ in batch for key in write.absent])
+            except Deposed:
+                self._deposed = True
+            for _, written in batch:
+                if self._deposed:
+                    written.fail(Deposed())
+                else:
+                    written.resolve(None)
+        self._writing = False
+
+    def _next_batch(self) -> list[tuple[_Write, Future[None]]]:
+        batch = [self._queue.popleft()]
+        size = batch[0][0].size_bytes
+        while (
+            self._queue
+            and len(batch) < BATCH_WRITES
+            and (size := size + self._queue[0][0].size_bytes) < BATCH_BYTES
+        ):
+            batch.append(self._queue.popleft())
+        return batch
+
+    async def _commit(self, put: dict[str, bytes], delete: tuple[str, ...], absent: Sequence[str]) -> None:
+        expect = {LEADER: self.term} | dict.fromkeys(absent, 0)
+        try:
+            revision = await self._records.commit(expect, put, delete)
+        except Unavailable as error:
+            # The write may still land. A new term fences it, and rereading settles what happened.
+            raise Deposed from error
+        if revision is None:
+            raise Deposed

@@ -1,0 +1,1 @@
+"""What any control site answers to analysts and operators."""

@@ -1,0 +1,33 @@
+"""A term: one site's time as the leader, as in Raft (Ongaro and Ousterhout, 2014)."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.model.errors import Unavailable
+from overfly.model.future import spawn
+
+
+@dataclass
+class Term:
+    writer: FencedWriter
+    since_s: float
+    """When the leader began to serve. It has heard nothing from before then."""
+    is_open: bool = True
+    """False once the leader has resigned."""
+
+    def resign(self) -> None:
+        self.is_open = False
+
+    def spawn(self, work: Callable[[], Awaitable[None]]) -> None:
+        """Start some of the leader's work. If that finds the leader deposed, the term ends."""
+
+        async def guarded() -> None:
+            try:
+                await work()
+            except Deposed:
+                self.resign()
+            except Unavailable:
+                pass  # Only a read has failed, and whoever wanted it will ask again.
+
+        spawn(guarded())

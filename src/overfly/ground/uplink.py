@@ -1,0 +1,60 @@
+"""Routes telecommands from ground control to satellites, and predicts when their answers will be back."""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from overfly.dtn.forwarding import address
+from overfly.dtn.signatures import Signer
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.messages import Message, Uplink
+from overfly.model.fleet import GROUND
+from overfly.model.messages import Telecommand
+from overfly.model.plan import CommandRoute
+from overfly.orbits.routes import Router
+
+
+class Awaited(NamedTuple):
+    """A telecommand that has not been answered."""
+
+    answer_due_s: float
+    via: frozenset[str] = frozenset()
+    """The nodes that carry it."""
+
+
+class CommandRouter:
+    def __init__(self, router: Router, state: FleetState) -> None:
+        self._router, self._state = router, state
+
+    def route(self, satellite: str, also_avoid: Iterable[str] = ()) -> CommandRoute | None:
+        """Return the quickest route that avoids suspected nodes, and planned outages too if that is possible."""
+        now_s, avoid = self._state.now_s, self._state.to_avoid().union(also_avoid) - {satellite}
+        quickest = way = self._router.to_satellite(satellite, now_s, avoid)
+        while way is not None and (crossed := self._state.outages.crossing_route(way, now_s)):
+            avoid = avoid.union(crossed)
+            way = self._router.to_satellite(satellite, now_s, avoid)
+        return way or quickest
+
+    def awaited(self, satellite: str, way: CommandRoute | None) -> Awaited:
+        """Work out from the contact plan when a telecommand that was sent this way should have been answered."""
+        policy = self._state.fleet.policy.detection
+        back = way and self._router.route(satellite, GROUND, way.route[-1].end_s + policy.answer_slack_s / 3)
+        if not way or not back:
+            return Awaited(self._state.now_s + policy.no_route_retry_s)
+        carriers = frozenset((way.station, *(hop.to for hop in way.route[:-1])))
+        return Awaited(back[-1].end_s + policy.answer_slack_s, carriers)
+
+
+class Uplinks:
+    """Signs telecommands, and hands each to the station at which its route begins."""
+
+    def __init__(self, router: CommandRouter, signer: Signer, tell: Callable[[str, Message], None]) -> None:
+        self.router, self.signer, self.tell = router, signer, tell
+
+    def send(
+        self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
+    ) -> CommandRoute | None:
+        """Send a telecommand by this route, or else by the quickest. Return the route, if there is one."""
+        if way := way or self.router.route(satellite):
+            body = self.signer.sign(satellite, telecommand)
+            self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))
+        return way

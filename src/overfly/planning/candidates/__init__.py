@@ -1,0 +1,1 @@
+"""Stage 2: which satellites could capture the tiles, and which should merge them. Nothing stays reserved."""

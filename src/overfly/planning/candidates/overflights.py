@@ -1,0 +1,109 @@
+"""Finds which satellites can take a job's captures, and when.
+
+Captures that lie close together form a *scene*. An *overflight* is one satellite crossing a scene. It has its own
+access window for each of the scene's captures, or for some of them.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from overfly.model.job import Step
+from overfly.orbits.sky import Sky
+from overfly.planning.problem.job_graph import TilePipeline
+from overfly.planning.problem.problem import Problem
+from overfly.resources.timelines import NEVER, Ints
+
+_SAME_OVERFLIGHT_S = 600
+_OVERLAP_S = 300
+"""Consecutive spans overlap by this much, so that a window which one span cut short is found whole in the next."""
+
+
+class Overflights(NamedTuple):
+    satellite: Ints
+    start_s: Ints
+    """By overflight and tile: when the capture could start, or NEVER."""
+    end_s: Ints
+    """By overflight and tile: when the capture must be over."""
+
+
+class Scene:
+    """Access windows are computed only as far ahead as they are asked for."""
+
+    def __init__(self, sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> None:
+        self.pipelines = pipelines
+        self._sky, self._problem = sky, problem
+        self._from_s = max(problem.now_s, math.ceil(problem.request.start_s))
+        self._known_s = self._from_s
+        self._windows = np.empty((4, 0), np.int64)
+        """Its rows are the satellite, the start, the end and the tile."""
+        self.first_s = self.covered_s = NEVER
+        """When the first capture has had an access window, and when all of them have."""
+
+    def find(self, span_s: int, limit_s: int) -> Step | None:
+        """Find each capture's first access window. Return a capture that has none by the limit, if there is one."""
+        firsts_s = np.full(len(self.pipelines), NEVER)
+        while firsts_s.max() == NEVER and self._known_s < limit_s:
+            self._compute(min(limit_s, self._known_s + span_s))
+            np.minimum.at(firsts_s, self._windows[3], self._windows[1])
+            span_s *= 2
+        self.first_s, self.covered_s = int(firsts_s.min()), int(firsts_s.max())
+        return self.pipelines[int(firsts_s.argmax())].capture if self.covered_s == NEVER else None
+
+    def round_down_s(self, until_s: int) -> int:
+        """Return that time, or the end of the known windows if that is so near that going on would mostly repeat work."""
+        return self._known_s if 0 < until_s - self._known_s < _OVERLAP_S else until_s
+
+    def overflights(self, until_s: int) -> Overflights:
+        self._compute(until_s)
+        satellite, start_s, end_s, tile = self._windows[:, np.lexsort(self._windows[1::-1])]
+        new = np.ones(len(satellite), np.bool_)
+        new[1:] = (satellite[1:] != satellite[:-1]) | (start_s[1:] - start_s[:-1] > _SAME_OVERFLIGHT_S)
+        flight = np.cumsum(new) - 1
+        starts_s = np.full((int(new.sum()), len(self.pipelines)), NEVER)
+        ends_s = np.zeros_like(starts_s)
+        starts_s[flight, tile], ends_s[flight, tile] = start_s, end_s
+        return Overflights(satellite[new], starts_s, ends_s)
+
+    def _compute(self, until_s: int) -> None:
+        if until_s <= self._known_s:
+            return
+        fleet = self._problem.fleet
+        from_s = max(self._from_s, self._known_s - _OVERLAP_S)
+        found = self._sky.access_windows_of(
+            [pipeline.capture for pipeline in self.pipelines], from_s, until_s
+        )
+        satellite = np.concatenate([windows.satellite for windows in found]).astype(np.int64)
+        start_s = np.ceil(np.concatenate([windows.start_s for windows in found]))
+        end_s = np.floor(np.concatenate([windows.end_s for windows in found]) - fleet.settings.access_guard_s)
+        tile = np.repeat(np.arange(len(found)), [len(windows.satellite) for windows in found])
+        start_s = np.maximum(np.maximum(start_s, from_s), self._problem.commanded_s[satellite])
+        fresh = np.array([satellite, start_s, end_s, tile], np.int64)
+        fresh = fresh[:, end_s - start_s >= math.ceil(fleet.satellite.capture_s)]
+        cut = self._windows[2] >= self._known_s - fleet.settings.access_guard_s - 1
+        cut &= self._windows[1] >= from_s
+        if self._known_s > self._from_s:
+            fresh = fresh[:, fresh[2] >= self._known_s - fleet.settings.access_guard_s - 1]
+        self._windows, self._known_s = np.concatenate((self._windows[:, ~cut], fresh), axis=1), until_s
+
+
+def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list[Scene]:
+    """Group the tile pipelines into scenes."""
+    groups: list[list[TilePipeline]] = []
+    within_deg = problem.policy.search.scene_deg
+    for pipeline in pipelines:
+        near = next(
+            (group for group in groups if _near(group[0].capture, pipeline.capture, within_deg)), None
+        )
+        if near is None:
+            groups.append([pipeline])
+        else:
+            near.append(pipeline)
+    return [Scene(sky, problem, group) for group in groups]
+
+
+def _near(a: Step, b: Step, within_deg: float) -> bool:
+    east_deg = ((a.lon - b.lon + 180) % 360 - 180) * math.cos(math.radians(a.lat))
+    same_light = a.min_sun_elevation_deg == b.min_sun_elevation_deg
+    return same_light and math.hypot(a.lat - b.lat, east_deg) <= within_deg

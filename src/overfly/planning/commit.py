@@ -1,0 +1,166 @@
+"""Stage 5: turns a finished draft into the plan that ground control commits.
+
+Nodes get their names, steps their attempts, and satellites their commands, and the reservations take their final form.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+
+import numpy as np
+
+from overfly.model.job import CAPTURE
+from overfly.model.plan import CommandRoute, Hop, Output, Plan, Target, Task, Transfer
+from overfly.planning.placement.draft import Draft
+from overfly.planning.problem.residual import ResidualPlan
+from overfly.planning.routing.transfers import BEGINS, ENDS, OPENS, RECEIVER, SENDER
+from overfly.resources import timelines as tl
+from overfly.resources.catalog import COMMAND_QUEUE
+from overfly.resources.timelines import Rows
+
+_TASK_BYTES, _HOP_BYTES, _COMMAND_BYTES = 150, 40, 200
+"""Generous sizes of a command's parts on the wire."""
+
+_Duties = dict[str, list[Task | Transfer]]
+
+
+class UplinkFull(Exception):
+    """A command that was to leave the ground at this time finds no room on its way up."""
+
+    def __init__(self, leaves_s: float) -> None:
+        self.leaves_s = leaves_s
+
+
+def build_plan(draft: Draft, delivery_s: int, protected: set[str], residual: ResidualPlan | None) -> Plan:
+    """Return the plan for this draft. Raise `UplinkFull` if one of its commands does not fit."""
+    key, revision = draft.graph.job.key, residual.plan.revision + 1 if residual else 1
+    tasks = _tasks(draft, revision, residual)
+    transfers = _transfers(draft, tasks, delivery_s)
+    if residual:
+        retimed = {tasks[step].output for step in residual.to_redo}
+        transfers[:0] = (transfer for transfer in residual.transfers if transfer.output not in retimed)
+    before = _duties(residual.plan.tasks, residual.plan.transfers) if residual else {}
+    command_routes = _command_routes(draft, _duties(tasks.values(), transfers), before)
+    rows = _final_rows(draft)
+    if residual:
+        rows = np.concatenate((residual.reservations(draft.hold_until_s, transfers), rows))
+    return Plan(
+        job=key,
+        revision=revision,
+        tasks=tuple(tasks.values()),
+        transfers=tuple(transfers),
+        command_routes=command_routes,
+        protected=tuple(task.output for step, task in tasks.items() if step in protected),
+        delivery_s=float(delivery_s),
+        reservations=draft.problem.ledger.pack(key, rows),
+        copies=tuple(residual.copies()) if residual else (),
+    )
+
+
+def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[str, Task]:
+    graph, problem = draft.graph, draft.problem
+    placements = {placed.step: placed for placed in draft.steps}
+    tasks: dict[str, Task] = {}
+    for step in graph.steps:
+        old = residual.tasks[step.id] if residual else None
+        if old and step.id not in placements:
+            tasks[step.id] = old
+            continue
+        placed = placements[step.id]
+        node, inputs = problem.fleet.names[placed.node], tuple(tasks[name].output for name in step.inputs)
+        output, issued_s = Output(graph.job.key, step.id, revision), problem.request.now_s
+        if residual and old and step.id in residual.resumable and (old.node, old.inputs) == (node, inputs):
+            output, issued_s = old.output, old.issued_s
+        window_end_s = float(placed.window_end_s + problem.fleet.settings.access_guard_s)
+        tasks[step.id] = Task(
+            output,
+            step.op,
+            node,
+            start_s=float(placed.start_s),
+            end_s=placed.start_s + graph.duration_s[step.id],
+            size_mb=graph.artifacts[step.id].size_mb,
+            issued_s=issued_s,
+            inputs=inputs,
+            target=Target(step.lat, step.lon, window_end_s) if step.op == CAPTURE else None,
+        )
+    return tasks
+
+
+def _transfers(draft: Draft, tasks: dict[str, Task], delivery_s: int) -> list[Transfer]:
+    problem, policy = draft.problem, draft.problem.policy.transfers
+    names, placed = problem.fleet.names, {placed.step for placed in draft.steps}
+    transfers = []
+    for flow in draft.flows:
+        readers = [tasks[step] for step in draft.graph.artifacts[flow.step].readers if step in placed]
+        for batch, hops in zip(flow.batches, flow.routes(), strict=True):
+            route = tuple(
+                Hop(names[h[RECEIVER]], float(h[OPENS]), float(h[BEGINS]), float(h[ENDS])) for h in hops
+            )
+            if hops[-1][RECEIVER] >= problem.ground:
+                needed_s = float(delivery_s + policy.product_grace_s)
+            else:
+                reads_s = (task.start_s for task in readers if task.node == route[-1].to)
+                needed_s = max(route[-1].end_s, min(reads_s, default=route[-1].end_s + policy.backup_grace_s))
+            source, output = names[hops[0][SENDER]], tasks[flow.step].output
+            transfers.append(Transfer(output, tuple(batch), source, route, needed_s, problem.request.now_s))
+    return transfers
+
+
+def _duties(tasks: Iterable[Task], transfers: Iterable[Transfer]) -> _Duties:
+    """Return, by satellite, the tasks that it runs and the transfers that it starts."""
+    duties: _Duties = {}
+    for task in tasks:
+        duties.setdefault(task.node, []).append(task)
+    for transfer in transfers:
+        duties.setdefault(transfer.source, []).append(transfer)
+    return duties
+
+
+def _command_routes(draft: Draft, duties: _Duties, before: _Duties) -> dict[str, CommandRoute]:
+    """Route and reserve a command to each satellite whose duties change."""
+    routes = {}
+    for satellite in duties | before:
+        now, then = duties.get(satellite, []), before.get(satellite, [])
+        if then and Counter(now) == Counter(then):
+            continue
+        # Only a satellite that merely loses work can be out of reach here.
+        if way := draft.problem.reach.command_route(satellite):
+            size = sum(_TASK_BYTES if isinstance(d, Task) else _HOP_BYTES * (1 + len(d.route)) for d in now)
+            if not _reserve_command(draft, way, _COMMAND_BYTES + size + _HOP_BYTES * len(way.route)):
+                raise UplinkFull(way.route[0].start_s)
+            routes[satellite] = way
+    return routes
+
+
+def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:
+    """Reserve room in each sender's command queue. The commands of one bin may queue for half the command guard."""
+    fleet, sender = draft.problem.fleet, way.station
+    for hop in way.route:
+        if fleet.is_station(sender):
+            mbps = fleet.ground_link.up_mbps
+        else:
+            contacts = draft.problem.contacts.of(sender, hop.opens_s, hop.opens_s + 1)
+            mbps = next(contact.out_mbps for contact in contacts if contact.peer == hop.to)
+        share = size_bytes * 8e-6 / mbps / max(1.0, fleet.settings.command_guard_s / 2)
+        queue, start_s = draft.tier.net.resources[COMMAND_QUEUE, fleet.index[sender]], int(hop.start_s)
+        parts = math.ceil(min(share, 0.25) * tl.FULL)
+        if not tl.try_reserve(draft.tier.timelines, queue, start_s, start_s + 1, parts, tl.COMMAND, -1, 0):
+            return False
+        sender = hop.to
+    return True
+
+
+def _final_rows(draft: Draft) -> Rows:
+    """Return the draft's own reservations, with storage held no longer than is now known to be needed."""
+    graph, rows = draft.graph, draft.since(draft.start).rows
+    is_open_ended = rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0
+    rows[is_open_ended, tl.END] = draft.hold_until_s
+    # The aggregator's own pipelines can free their intermediate outputs once their exports have a backup.
+    for i in np.flatnonzero(is_open_ended & (rows[:, tl.PURPOSE] == tl.HOLD_INTERMEDIATE)):
+        exports = graph.pipelines[graph.capture_of[graph.steps[rows[i, tl.STEP]].id]].exports
+        backups = [flow for flow in draft.flows if flow.step in exports]
+        backed_up = sum(len(batch) for flow in backups for batch in flow.batches)
+        if backed_up == sum(graph.artifacts[step].piece_count for step in exports):
+            freed_s = max(flow.arrival_s for flow in backups) + draft.problem.policy.transfers.release_s
+            rows[i, tl.END], rows[i, tl.FLAGS] = freed_s, 0
+    return rows

@@ -1,0 +1,82 @@
+"""Chooses the aggregator: places the whole job around each of the best candidates, and keeps the best result."""
+
+from overfly.planning.candidates.ranking import Candidate, Ranking
+from overfly.planning.placement.draft import Additions, Draft
+from overfly.planning.placement.pipelines import place_scene, readable_s
+from overfly.planning.problem.job_graph import Work
+from overfly.resources.timelines import NEVER
+
+
+def place_best(draft: Draft, work: Work, ranking: Ranking, from_s: int) -> int | None:
+    """Leave the best placement in the draft, and return its delivery time. No input exists before `from_s`."""
+    problem, policy, near = draft.problem, draft.problem.policy, draft.tier.range**2
+    trials = ranking.breadth * int(
+        near * (policy.search.trials + policy.search.trials_per_tile * len(work.pipelines))
+    )
+    error_s = policy.search.estimate_error_s * near if ranking.breadth > 1 else 0
+    best: tuple[float, int, Additions] | None = None
+    mark = draft.mark()
+    for candidate in ranking.candidates[:trials]:
+        if best and candidate.score_s >= best[0] + error_s:
+            break
+        by_s = NEVER if best is None else int(best[0]) + policy.costs.move_aggregator_s
+        if (delivery_s := _place(draft, work, ranking, candidate, from_s, by_s)) is not None:
+            score_s = ranking.score_s(candidate.aggregator, delivery_s, draft.costs_s(mark))
+            if best is None or score_s < best[0]:
+                best = score_s, delivery_s, draft.since(mark)
+        draft.undo(mark)
+    if best is None:
+        return None
+    draft.redo(best[2])
+    draft.hold_until_s = max(best[1], problem.now_s) + problem.linger_s
+    return best[1]
+
+
+def _place(
+    draft: Draft, work: Work, ranking: Ranking, candidate: Candidate, from_s: int, by_s: int
+) -> int | None:
+    """Place everything around one aggregator. Return the delivery time, or None if it does not fit by `by_s`."""
+    problem, node, product, mark = draft.problem, candidate.aggregator, draft.graph.job.product, draft.mark()
+    latest_s = min(draft.tier.limit_s, candidate.delivery_s + problem.policy.search.gather_slack_s)
+    draft.hold_until_s = latest_s + problem.linger_s
+    # The aggregator's storage comes first, or the pipelines that it runs itself might fill it.
+    sizes_mb = (_incoming_mb(work, node), draft.graph.total_mb(work.merge)) if work.merge else ()
+    if not all(draft.hold(product, node, size_mb, from_s) for size_mb in sizes_mb):
+        return None
+    here_s = _gather(draft, work, candidate, by_s)
+    if here_s is None or not all(
+        place_scene(draft, scene, candidate, by_s, here_s) for scene in ranking.scenes
+    ):
+        return None
+    if not work.merge:
+        delivery_s = here_s[product] - problem.hop_guard_s
+        return delivery_s if draft.extend_holds(delivery_s, mark) else None
+    if not draft.compute((step.id for step in work.merge), node, here_s):
+        return None
+    inputs_row, outputs_row = mark.rows, mark.rows + 1
+    if not work.to_gather:
+        draft.postpone(inputs_row, min(placed.start_s for placed in draft.steps[mark.steps :]))
+    draft.postpone(outputs_row, min(placed.start_s for placed in draft.steps[-len(work.merge) :]))
+    pieces = draft.graph.artifacts[product].pieces
+    downlink = draft.send(product, pieces, {node: here_s[product]}, problem.ground, by_s=by_s)
+    return downlink.arrival_s if downlink and draft.extend_holds(downlink.arrival_s, mark) else None
+
+
+def _incoming_mb(work: Work, aggregator: int) -> float:
+    """Return the size of the inputs that the aggregator does not hold yet."""
+    size_mb = sum(pipeline.export_mb for pipeline in work.pipelines)
+    for artifact in map(work.available.__getitem__, work.to_gather):
+        size_mb += artifact.size_of(len(artifact.missing_at(aggregator)))
+    return size_mb
+
+
+def _gather(draft: Draft, work: Work, candidate: Candidate, by_s: int) -> dict[str, int] | None:
+    """Route the available inputs to the aggregator. Return from when it can read each of them."""
+    node, here_s = candidate.aggregator, {}
+    for step in work.to_gather:
+        artifact, here_s[step] = work.available[step], readable_s(draft, work, step, node)
+        for pieces, holders in artifact.grouped(artifact.missing_at(node)):
+            if (flow := draft.send(step, pieces, holders, node, candidate.gathered_s, by_s)) is None:
+                return None
+            here_s[step] = max(here_s[step], flow.arrival_s + draft.problem.hop_guard_s)
+    return here_s

@@ -1,0 +1,52 @@
+"""Plans second copies. They are placed last, so that no step ever waits for one.
+
+An output that is transferred is saved by its first hop, since the source keeps its own copy. One that stays where it
+was made, or waits long for that hop, also gets a *backup*: a copy on any neighbour that has room.
+"""
+
+from overfly.model.artifact import Holders
+from overfly.planning.placement.draft import Draft
+from overfly.planning.problem.job_graph import Work
+from overfly.planning.routing.search import ANY_NEIGHBOUR
+from overfly.planning.routing.transfers import ENDS, RECEIVER
+from overfly.resources.timelines import NEVER
+
+
+def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
+    """Add backups to the draft. Return the steps, other than the product's, whose outputs now have two holders."""
+    graph, ground, gain_s = draft.graph, draft.problem.ground, draft.problem.policy.transfers.backup_gain_s
+    artifacts, product = draft.artifacts(work.available), graph.job.product
+    first_hop_s: dict[tuple[str, int], int] = {}
+    relays: dict[str, Holders] = {}
+    for flow in draft.flows:
+        for batch, route in zip(flow.batches, flow.routes(), strict=True):
+            first_hop_s.update(((flow.step, piece), route[0][ENDS]) for piece in batch)
+            # A relay deletes what it passes on, so it cannot keep the backup. As a source that is never ready, it is
+            # neither used nor reached.
+            relays.setdefault(flow.step, {}).update((hop[RECEIVER], NEVER // 2) for hop in route[:-1])
+    product_saved_s = max(
+        first_hop_s.get((product, piece), delivery_s) for piece in graph.artifacts[product].pieces
+    )
+    placed = {placed.step for placed in draft.steps}
+    exports = [step for pipeline in graph.pipelines.values() for step in pipeline.exports if step in placed]
+    steps = dict.fromkeys([*work.to_protect, *exports, *([product] if product in placed else [])])
+    for step in steps:
+        by_s = {}
+        for piece, holders in enumerate(artifacts[step].holders):
+            if (step, piece) in first_hop_s:
+                by_s[piece] = first_hop_s[step, piece] - gain_s
+            elif len(holders) == 1 and ground not in holders:
+                by_s[piece] = product_saved_s - gain_s if step in placed else delivery_s
+        in_orbit = [
+            {node: t for node, t in holders.items() if node != ground} for holders in artifacts[step].holders
+        ]
+        exposed = [piece for piece in by_s if by_s[piece] > min(in_orbit[piece].values())]
+        for pieces, holders in artifacts[step].held_by(in_orbit).grouped(exposed):
+            limit_s = max(by_s[piece] for piece in pieces)
+            draft.send(step, pieces, relays.get(step, {}) | holders, ANY_NEIGHBOUR, by_s=limit_s)
+    artifacts = draft.artifacts(work.available)
+    return {
+        step
+        for step in steps
+        if step != product and all(len(holders) > 1 for holders in artifacts[step].holders)
+    }

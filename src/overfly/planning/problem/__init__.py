@@ -1,0 +1,1 @@
+"""Stage 1: what is to be planned, and against what."""

@@ -1,0 +1,81 @@
+"""What one request is planned against: the contacts, the ledger, and when commands can reach each satellite."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from overfly.model.artifact import Holders
+from overfly.model.fleet import Fleet
+from overfly.model.plan import PlanRequest
+from overfly.orbits.contacts import ContactPlan
+from overfly.orbits.routes import Reach
+from overfly.planning.problem.job_graph import JobGraph
+from overfly.planning.problem.prices import Prices
+from overfly.resources.catalog import parts_of
+from overfly.resources.ledger import Ledger
+from overfly.resources.timelines import NEVER, Ints
+
+
+class Problem:
+    def __init__(
+        self,
+        fleet: Fleet,
+        contacts: ContactPlan,
+        ledger: Ledger,
+        request: PlanRequest,
+        graph: JobGraph,
+        reach: Reach,
+        prices: Prices,
+    ) -> None:
+        self.fleet, self.policy, self.contacts, self.ledger = fleet, fleet.policy, contacts, ledger
+        self.request, self.graph, self.reach, self.prices = request, graph, reach, prices
+        self.ground = len(fleet.satellites)
+        """The node number that stands for all stations, as a goal or as a holder."""
+        self.now_s = math.ceil(request.now_s)
+        self.is_repair = request.progress is not None
+        self.has_priority = request.job.priority == "urgent" or self.is_repair
+        """Whether the job may use the capacity that routine jobs must leave."""
+        self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
+        self.usable = np.ones(len(fleet.names), np.bool_)
+        self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
+        arrival_s = np.where(self.usable, reach.arrival_s, np.inf)[: self.ground]
+        self.commanded_s = np.minimum(np.ceil(arrival_s + fleet.settings.command_guard_s), NEVER - 1).astype(
+            np.int64
+        )
+        """By satellite: the earliest time at which this plan can ask anything new of it."""
+        # Word of the job's end will take about as long to arrive as a command does now.
+        delays_s = np.sort(arrival_s[np.isfinite(arrival_s)]) - self.now_s
+        slow_s = delays_s[len(delays_s) * 19 // 20] if len(delays_s) else 0
+        self.linger_s = max(self.policy.transfers.linger_s, int(1.5 * slow_s))
+        self.smallest_store = int(ledger.resources.parts_per_mb.argmax())
+        """The satellite that has the least storage."""
+        link, settings = fleet.crosslink, fleet.settings
+        window_s = link.min_window_s - settings.open_guard_s - settings.close_guard_s
+        window_mb = min(link.min_mbps * window_s, fleet.ground_link.down_mbps * 60) / 8
+        store_mb = fleet.plannable_storage_mb(fleet.names[self.smallest_store])
+        self._batch_mb = min(self.policy.transfers.batch_mb, window_mb, store_mb / 32)
+
+    def parts(self, node: int, size_mb: float) -> int:
+        """Return the level that this much data takes in a satellite's store, in parts of `FULL`."""
+        return parts_of(size_mb, self.ledger.resources.parts_per_mb[node])
+
+    def batches(self, step: str, pieces: Sequence[int]) -> tuple[list[Sequence[int]], NDArray[np.float64]]:
+        """Split pieces into the batches that are routed together, which fit any contact and store. Give their MB too."""
+        piece_mb = self.graph.artifacts[step].size_of(1)
+        each = max(1, int(self._batch_mb / max(piece_mb, 1e-6)))
+        batches = [pieces[i : i + each] for i in range(0, len(pieces), each)]
+        return batches, np.array([len(batch) * piece_mb for batch in batches])
+
+    def sources(self, holders: Holders) -> tuple[Ints, Ints]:
+        """Return the holders, and when each could begin to send."""
+        ready_s = [
+            max(since_s + self.hop_guard_s, self.commanded_s[node]) for node, since_s in holders.items()
+        ]
+        return np.array(list(holders), np.int64), np.array(ready_s, np.int64)
+
+    def is_large(self, size_mb: float) -> bool:
+        """Return whether this much data would overflow the share of a store that is kept for pieces off plan."""
+        storage_mb = self.fleet.capabilities[self.fleet.names[self.smallest_store]].storage_mb
+        return size_mb > storage_mb * self.fleet.settings.spare_storage_share

@@ -1,0 +1,42 @@
+"""Takes back every part of a plan that a new command could still reach before it begins.
+
+Planning from what is left can find a way that did not exist, or was not known, when the plan was made. A satellite
+may have come back, or a detour may have arrived early.
+"""
+
+from msgspec.structs import replace
+
+from overfly.model.plan import Copy, Output, Progress, Transfer
+from overfly.planning.problem.problem import Problem
+
+
+def reopen(problem: Problem, progress: Progress) -> Progress:
+    """Return the progress without the tasks and transfers that can still be called off."""
+
+    def is_in_time(node: str, start_s: float) -> bool:
+        index = problem.fleet.index[node]
+        return bool(problem.usable[index] and problem.commanded_s[index] <= start_s)
+
+    def deliveries(transfers: list[Transfer]) -> set[tuple[Output, str, int]]:
+        return {(t.output, problem.fleet.address(t.destination), p) for t in transfers for p in t.pieces}
+
+    recalled: set[Output] = set()
+    for task in progress.plan.tasks:
+        can_wait = is_in_time(task.node, task.start_s) or not recalled.isdisjoint(task.inputs)
+        if can_wait and task.output.step not in progress.begun:
+            recalled.add(task.output)
+    kept: list[Transfer] = []
+    dropped: list[Transfer] = []
+    for transfer in progress.transfers:
+        can_wait = transfer.output in recalled or is_in_time(transfer.source, transfer.route[0].start_s)
+        (dropped if can_wait else kept).append(transfer)
+    unsent = deliveries(dropped) - deliveries(kept)
+    copies = []
+    for copy in progress.copies:
+        is_there = copy.ready_s <= problem.now_s
+        pieces = tuple(p for p in copy.pieces if is_there or (copy.output, copy.node, p) not in unsent)
+        if pieces and (is_there or copy.output not in recalled):
+            copies.append(Copy(copy.output, pieces, copy.node, copy.ready_s))
+    steps = progress.sound.intersection(output.step for output in recalled)
+    sound, waiting = progress.sound - steps, progress.waiting | steps
+    return replace(progress, sound=sound, waiting=waiting, transfers=tuple(kept), copies=tuple(copies))

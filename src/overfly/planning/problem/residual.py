@@ -1,0 +1,276 @@
+"""The residual plan: what is left to do of a broken plan, and what the job must go on holding meanwhile.
+
+- An output is *available* if each of its pieces is, or will be, at some holder that can be relied on.
+- A needed step whose output is not available is placed again, and so is everything that descends from it.
+  Otherwise two paths through the job could join two attempts of one step.
+- All other tasks, and the transfers of their outputs, stay exactly as they are reserved.
+- Whatever a satellite may do before a new command reaches it stays reserved too.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from overfly.model.artifact import Artifact, Holders
+from overfly.model.fleet import GROUND, Fleet
+from overfly.model.job import CAPTURE
+from overfly.model.plan import Copy, Output, Plan, Progress, Transfer
+from overfly.planning.problem.job_graph import Work
+from overfly.planning.problem.problem import Problem
+from overfly.resources import timelines as tl
+from overfly.resources.catalog import STORE, parts_of
+from overfly.resources.ledger import Ledger
+from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Ints, Rows
+
+
+class ResidualPlan:
+    def __init__(self, problem: Problem, progress: Progress) -> None:
+        self._problem, self._graph, self._fleet, self._progress = (
+            problem,
+            problem.graph,
+            problem.fleet,
+            progress,
+        )
+        self.plan = progress.plan
+        self.tasks = {task.output.step: task for task in progress.plan.tasks}
+        self._artifacts = self._with_holders()
+        self.to_redo = self._steps_to_redo()
+        """The steps that must be placed again."""
+        self.transfers = [
+            transfer
+            for transfer in progress.transfers
+            if self._stands(transfer) or (self._departs(transfer) and transfer.arrival_s > problem.now_s)
+        ]
+        """The transfers that the new plan takes over."""
+        self.resumable = {
+            step
+            for step in self.to_redo
+            if self.tasks[step].op != CAPTURE
+            and (
+                step in progress.waiting
+                or (step in progress.sound and self.tasks[step].end_s > problem.now_s)
+            )
+        }
+        """The steps that keep their attempt, if they stay on their satellite and their inputs keep theirs."""
+
+    def work(self) -> Work:
+        """Return what the planner must place."""
+        graph, redo = self._graph, self.to_redo
+        captured = (pipeline for capture, pipeline in graph.pipelines.items() if capture not in redo)
+        unfinished = [[step for step in pipeline.steps if step.id in redo] for pipeline in captured]
+        available = {step: a for step, a in self._artifacts.items() if step not in redo and a.is_available}
+        protected = {output.step for output in self.plan.protected} | {graph.job.product}
+        protected.update(step for pipeline in graph.pipelines.values() for step in pipeline.exports)
+        return Work(
+            graph,
+            pipelines=[pipeline for capture, pipeline in graph.pipelines.items() if capture in redo],
+            merge=[step for step in graph.merge if step.id in redo],
+            unfinished=[steps for steps in unfinished if steps],
+            available=available,
+            to_protect=[step for step in self._needed() if step in protected and step in available],
+            old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
+        )
+
+    def reservations(self, hold_until_s: int, new_transfers: Iterable[Transfer] = ()) -> Rows:
+        """Return the reservations that the new plan takes over. They fit wherever the old plan did.
+
+        The new plan's transfers may save an output sooner, which lets its pipeline's storage end sooner.
+        """
+        problem, leftovers = self._problem, self._progress.leftovers
+        stores = self._storage(hold_until_s, [*self.transfers, *new_transfers])
+        stores += _storage_for(leftovers, self._fleet, problem.ledger, self.plan, problem.now_s, hold_until_s)
+        return np.concatenate((self._kept, _as_rows(stores)))
+
+    def copies(self) -> list[Copy]:
+        """Return the copies that still count, and that no task or transfer of the new plan accounts for."""
+        address = self._fleet.address
+        explained = {(t.output, address(t.destination), piece) for t in self.transfers for piece in t.pieces}
+        copies = []
+        for copy in self._progress.copies:
+            step = copy.output.step
+            made_here = copy.node == self.tasks[step].node and step in self._progress.sound
+            pieces = tuple(p for p in copy.pieces if (copy.output, address(copy.node), p) not in explained)
+            if self._stands(copy) and pieces and not made_here:
+                copies.append(replace(copy, pieces=pieces))
+        return copies
+
+    def _stands(self, thing: Copy | Transfer) -> bool:
+        """Return whether it belongs to an attempt that the new plan keeps."""
+        return thing.output == self.tasks[thing.output.step].output and thing.output.step not in self.to_redo
+
+    def _departs(self, transfer: Transfer) -> bool:
+        """Return whether the transfer leaves before its source could be told not to send it."""
+        return transfer.route[0].start_s < self._told_s(transfer.source)
+
+    def _is_past_recall(self, transfer: Transfer) -> bool:
+        """Return whether it leaves, or is queued in the radio, by then. Pieces are queued once their contact opens."""
+        queued_s = max(transfer.route[0].opens_s, self.tasks[transfer.output.step].end_s)
+        return self._departs(transfer) or queued_s < self._told_s(transfer.source)
+
+    def _told_s(self, satellite: str) -> float:
+        problem, node = self._problem, self._fleet.index[satellite]
+        return float(problem.commanded_s[node] if problem.usable[node] else problem.now_s)
+
+    def _with_holders(self) -> dict[str, Artifact]:
+        """Return each step's artifact, with the holders that the repair can rely on."""
+        problem, artifacts = self._problem, self._graph.artifacts
+        held: dict[str, list[Holders]] = {step: [{} for _ in a.pieces] for step, a in artifacts.items()}
+        for copy in self._progress.copies:
+            step, on_ground = copy.output.step, self._fleet.address(copy.node) == GROUND
+            node = problem.ground if on_ground else self._fleet.index[copy.node]
+            counts = step == self._graph.job.product if on_ground else problem.usable[node]
+            if counts and copy.output == self.tasks[step].output:
+                for holders in (held[step][piece] for piece in copy.pieces):
+                    holders[node] = min(math.ceil(copy.ready_s), holders.get(node, NEVER))
+        return {step: artifacts[step].held_by(holders) for step, holders in held.items()}
+
+    def _steps_to_redo(self) -> set[str]:
+        job, artifacts, redo = self._graph.job, self._artifacts, set()
+        pending = [] if artifacts[job.product].is_available else [job.product]
+        while pending:
+            step = pending.pop()
+            if step in self.tasks and step not in redo:
+                redo.add(step)
+                pending += artifacts[step].readers
+                pending += (name for name in job.step[step].inputs if not artifacts[name].is_available)
+        return redo
+
+    def _needed(self) -> list[str]:
+        """Return the outputs that are needed: some step reads them whose own output is needed and not yet saved."""
+        unsaved, needed, now_s = {self._graph.job.steps[-1].id}, [], self._problem.now_s
+        for step, artifact in reversed(self._artifacts.items()):
+            if unsaved.intersection(artifact.readers):
+                needed.append(step)
+                present = (
+                    [node for node, t in holders.items() if t <= now_s] for holders in artifact.holders
+                )
+                is_saved = all(len(nodes) > 1 or self._problem.ground in nodes for nodes in present)
+                if step in self.to_redo or not is_saved:
+                    unsaved.add(step)
+        return needed
+
+    @cached_property
+    def _kept(self) -> Rows:
+        """The old reservations that are still needed, but for the storage of copies, which `_storage` makes anew."""
+        problem, index = self._problem, self._fleet.index
+        old = _timed_rows(problem.ledger, self.plan)
+        old = old[old[:, tl.END] > problem.now_s]
+        exclusive, levels = old[old[:, tl.PARTS] == 0], old[old[:, tl.PARTS] > 0]
+        standing = (task for step, task in self.tasks.items() if step in self._progress.sound - self.to_redo)
+        slots = {(index[task.node], int(task.start_s)) for task in standing}
+        relayed: set[tuple[int, int]] = set()
+        release_s = problem.policy.transfers.release_s
+        for transfer in (*self.transfers, *filter(self._is_past_recall, self.plan.transfers)):
+            senders = (transfer.source, *(hop.to for hop in transfer.route[:-1]))
+            slots.update((index[s], int(hop.start_s)) for s, hop in zip(senders, transfer.route, strict=True))
+            relayed.update((index[a.to], int(b.end_s) + release_s) for a, b in pairwise(transfer.route))
+        given_up = (self.tasks[s] for s in self.to_redo if self._graph.capture_of.get(s) in self.to_redo)
+        starts = {(index[task.node], int(task.start_s)) for task in given_up}
+        run_anyway = {(node, start_s) for node, start_s in starts if start_s < problem.commanded_s[node]}
+        nodes, stores = (problem.ledger.resources.node[rows[:, tl.RESOURCE]] for rows in (exclusive, levels))
+        is_too_soon = exclusive[:, tl.START] < problem.commanded_s[nodes]
+        holds_data = _among(relayed, stores, levels[:, tl.END]) | _among(
+            run_anyway, stores, levels[:, tl.START]
+        )
+        exclusive = exclusive[_among(slots, nodes, exclusive[:, tl.START]) | is_too_soon]
+        return np.concatenate((exclusive, levels[(levels[:, tl.PURPOSE] == tl.COMMAND) | holds_data]))
+
+    def _storage(self, hold_until_s: int, transfers: list[Transfer]) -> list[tuple[int, ...]]:
+        """Reserve each copy's storage, from when it or its pipeline begins until it is freed or the job ends."""
+        problem, graph = self._problem, self._graph
+        first_hop_s: dict[tuple[Output, int], int] = {}
+        for transfer in sorted(transfers, key=lambda transfer: -transfer.route[0].end_s):
+            first_hop_s.update(((transfer.output, p), int(transfer.route[0].end_s)) for p in transfer.pieces)
+        rows: list[tuple[int, ...]] = []
+        for step, artifact in self._artifacts.items():
+            first = self.tasks[graph.capture_of.get(step) or step]
+            ready_s = min((time_s for holders in artifact.holders for time_s in holders.values()), default=0)
+            from_s = max(problem.now_s, min(int(first.start_s), ready_s))
+            until_s, flags = hold_until_s, SUNK | UNTIL_JOB_ENDS
+            if freed_s := self._freed_s(step, first_hop_s):
+                until_s, flags = max(freed_s, from_s + 1), SUNK
+            counts = Counter(
+                node for holders in artifact.holders for node in holders if node != problem.ground
+            )
+            for node, count in counts.items():
+                store, parts = (
+                    problem.ledger.resources.first[STORE, node],
+                    problem.parts(node, artifact.size_of(count)),
+                )
+                rows.append(
+                    (store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, graph.position[step], flags)
+                )
+        return rows
+
+    def _freed_s(self, step: str, first_hop_s: dict[tuple[Output, int], int]) -> int | None:
+        """Return when an intermediate output is freed, if its pipeline's exports are sure to be saved."""
+        pipeline = self._graph.pipelines.get(self._graph.capture_of.get(step, ""))
+        if pipeline is None or step in pipeline.exports or self.to_redo.intersection(pipeline.exports):
+            return None
+        saved_s = self._problem.now_s
+        for export in pipeline.exports:
+            for piece, holders in enumerate(self._artifacts[export].holders):
+                second_s = sorted([*holders.values(), NEVER, NEVER])[1]
+                saved_s = max(
+                    saved_s, min(second_s, first_hop_s.get((self.tasks[export].output, piece), NEVER))
+                )
+        has_one_holder = len(set().union(*self._artifacts[step].holders)) <= 1
+        return (
+            saved_s + self._problem.policy.transfers.release_s if saved_s < NEVER and has_one_holder else None
+        )
+
+
+def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: float, until_s: float) -> Plan:
+    """Return the same plan, with storage for every copy until then.
+
+    A job for which no repair can be found still holds its data, for longer than its plan had reserved. The result
+    asks nothing new of any satellite, and fits wherever the old plan did.
+    """
+    plan = progress.plan
+    stores = _storage_for(
+        (*progress.copies, *progress.leftovers), fleet, ledger, plan, int(now_s), int(until_s)
+    )
+    reservations = ledger.pack(plan.job, np.concatenate((_timed_rows(ledger, plan), _as_rows(stores))))
+    return replace(plan, revision=plan.revision + 1, command_routes={}, reservations=reservations)
+
+
+def _timed_rows(ledger: Ledger, plan: Plan) -> Rows:
+    """Return the plan's reservations that have a fixed end, with its storage marked as sunk."""
+    rows = ledger.unpack(plan.reservations)
+    timed: Rows = rows[rows[:, tl.FLAGS] & UNTIL_JOB_ENDS == 0]
+    timed[timed[:, tl.PARTS] > 0, tl.FLAGS] = SUNK
+    return timed
+
+
+def _storage_for(
+    copies: Iterable[Copy], fleet: Fleet, ledger: Ledger, plan: Plan, from_s: int, until_s: int
+) -> list[tuple[int, ...]]:
+    """Return reservations that hold these copies, which exist already, until the job ends."""
+    position = {task.output.step: i for i, task in enumerate(plan.tasks)}
+    rows: list[tuple[int, ...]] = []
+    for copy in copies:
+        if copy.node != GROUND:
+            step, node = position[copy.output.step], fleet.index[copy.node]
+            size_mb = fleet.artifact(plan.tasks[step].size_mb).size_of(len(copy.pieces))
+            store, parts = (
+                ledger.resources.first[STORE, node],
+                parts_of(size_mb, ledger.resources.parts_per_mb[node]),
+            )
+            rows.append(
+                (store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, step, SUNK | UNTIL_JOB_ENDS)
+            )
+    return rows
+
+
+def _as_rows(rows: list[tuple[int, ...]]) -> Rows:
+    return np.array(rows, np.int32).reshape(-1, tl.COLUMNS)
+
+
+def _among(pairs: set[tuple[int, int]], nodes: Ints, times_s: Rows) -> NDArray[np.bool_]:
+    return np.array([pair in pairs for pair in zip(nodes.tolist(), times_s.tolist(), strict=True)], np.bool_)

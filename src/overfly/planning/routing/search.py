@@ -1,0 +1,169 @@
+"""Finds the earliest arrival of one batch of data, on the link time and storage that are left.
+
+This is contact graph routing (CCSDS 734.3-B-1, Schedule-Aware Bundle Routing) with reservations: Dijkstra's search
+over nodes, so the time-expanded graph is never built. A node's key is its arrival plus the costs on the way there,
+so a longer route is taken only if it gains more than it takes from other jobs.
+
+- All stations are one node, numbered after the satellites. No route goes up from it.
+- A route passes through no source, since those hold the data already.
+- A relay needs storage from when the batch could first arrive, which may be before its slot, until it has left.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from overfly.orbits.contacts import ContactTable
+from overfly.orbits.frontier import Frontier, new_frontier, offer, take
+from overfly.orbits.table import first_row_from
+from overfly.planning.problem.problem import Problem
+from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
+from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room
+
+ANY_NEIGHBOUR = -1
+"""A goal: any neighbour that has storage for the batch until the job ends."""
+EVERYWHERE = -2
+"""A goal: none, so that the search reaches all the nodes that it can."""
+
+KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIRTIME, SLOWEST = range(8)
+"""The columns of the search tree. LEAVES is when the batch leaves the PARENT, and SINCE when it could first be here.
+AIRTIME is its link time so far, and SLOWEST that of its longest hop. A source has no CONTACT."""
+
+
+class Network(NamedTuple):
+    """The contact graph that a plan may use, the terms on which it does, and the search's working memory."""
+
+    contacts: ContactTable
+    usable: NDArray[np.bool_]
+    satellites: int
+    resources: Ints
+    """`Resources.first`."""
+    parts_per_mb: NDArray[np.float64]
+    open_guard_s: int
+    close_guard_s: int
+    hop_guard_s: int
+    release_s: int
+    stall_s: int
+    mb_per_mbit: float
+    """What job data gets of a link's rate."""
+    hop_cost_s: int
+    airtime_cost: float
+    max_nodes: int
+    """A search without a goal stops after this many nodes, so that its cost does not grow with the fleet."""
+    tree: Ints
+    """By node: what the last search found."""
+    reached: Ints
+    """The number of nodes that the last search reached, and then those nodes. The KEY of all others is NEVER."""
+    frontier: Frontier
+
+
+def network_for(problem: Problem, start_s: int, end_s: int, max_nodes: int) -> Network:
+    settings, policy = problem.fleet.settings, problem.policy
+    is_urgent = problem.has_priority and not problem.is_repair
+    return Network(
+        contacts=problem.contacts.table(start_s, end_s),
+        usable=problem.usable,
+        satellites=problem.ground,
+        resources=problem.ledger.resources.first,
+        parts_per_mb=problem.ledger.resources.parts_per_mb,
+        open_guard_s=math.ceil(settings.open_guard_s),
+        close_guard_s=math.ceil(settings.close_guard_s),
+        hop_guard_s=problem.hop_guard_s,
+        release_s=policy.transfers.release_s,
+        stall_s=policy.transfers.stall_s,
+        mb_per_mbit=(1 - settings.control_share) / 8,
+        hop_cost_s=policy.costs.hop_s,
+        airtime_cost=policy.costs.airtime / (2 if is_urgent else 1),
+        max_nodes=max_nodes,
+        tree=np.full((problem.ground + 1, SLOWEST + 1), NEVER),
+        reached=np.zeros(problem.ground + 2, np.int64),
+        frontier=new_frontier(problem.ground + 1),
+    )
+
+
+@njit(cache=True, inline="always")
+def airtime_s(size_mb: float, mbps: float, mb_per_mbit: float) -> int:
+    return max(1, math.ceil(size_mb / (mbps * mb_per_mbit)))
+
+
+@njit(cache=True)
+def search(
+    net: Network,
+    timelines: Timelines,
+    sources: Ints,
+    ready_s: Ints,
+    goal: int,
+    size_mb: float,
+    limit_s: int,
+    hold_until_s: int,
+) -> int:
+    """Fill `net.tree`. Return the node at which the goal is reached by the limit, or -1."""
+    table, tree, usable, ground = net.contacts, net.tree, net.usable, net.satellites
+    first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
+    lanes, busy, level, resources = table.lane, timelines.busy, timelines.level, net.resources
+    reached, frontier, parts_per_mb, size = net.reached, net.frontier, net.parts_per_mb, 0
+    for i in range(reached[0]):
+        tree[reached[1 + i], KEY] = NEVER
+    count = len(sources)
+    for i, node in enumerate(sources):
+        reached[1 + i], size = node, offer(frontier, size, node, ready_s[i], False)
+        tree[node] = 0
+        tree[node, KEY] = tree[node, ARRIVAL] = ready_s[i]
+        tree[node, SINCE], tree[node, CONTACT] = ready_s[i] - net.hop_guard_s - 1, -1
+    found, bound, settled = -1, NEVER, 0
+    while size:
+        node, size = take(frontier, size)
+        key = tree[node, KEY]
+        settled += 1
+        if key >= bound or (goal == EVERYWHERE and settled > net.max_nodes):
+            break
+        is_relay = tree[node, CONTACT] >= 0
+        transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]
+        parts = parts_of(size_mb, parts_per_mb[node]) + timelines.headroom
+        paid_s = key - tree[node, ARRIVAL] + net.hop_cost_s
+        free_s = tree[node, ARRIVAL] + (net.hop_guard_s if is_relay else 0)
+        low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
+        for c in range(low, first[node + 1]):
+            from_s = max(free_s, int(opens_s[c]) + net.open_guard_s)
+            if from_s >= limit_s or from_s + paid_s >= bound:
+                break
+            peer = min(peers[c], ground)
+            to_beat = min(tree[peer, KEY], bound)
+            if from_s + paid_s >= to_beat or not usable[peers[c]] or (peer == ground and goal != ground):
+                continue
+            if tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0:
+                continue
+            air_s = airtime_s(size_mb, mbps[c], net.mb_per_mbit)
+            cost_s = paid_s + int(net.airtime_cost * air_s)
+            last_s = min(int(closes_s[c]) - net.close_guard_s, limit_s, to_beat - cost_s - 1)
+            if from_s + air_s > last_s:
+                continue
+            start_s = first_gap(busy, transmitter + lanes[c], from_s, air_s, last_s)
+            if start_s == NEVER:
+                continue
+            end_s, since_s = start_s + air_s, max(tree[node, SINCE], int(opens_s[c]))
+            if is_relay and not has_room(level, store, tree[node, SINCE], end_s + net.release_s, parts):
+                continue
+            if goal == ANY_NEIGHBOUR:
+                needs = parts_of(size_mb, parts_per_mb[peer]) + timelines.headroom
+                if not has_room(level, resources[STORE, peer], since_s, hold_until_s, needs):
+                    continue
+            is_new = tree[peer, KEY] == NEVER
+            if is_new:
+                count += 1
+                reached[count] = peer
+            tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = end_s + cost_s, end_s, start_s
+            tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = c, node, since_s
+            tree[peer, AIRTIME], tree[peer, SLOWEST] = (
+                tree[node, AIRTIME] + air_s,
+                max(tree[node, SLOWEST], air_s),
+            )
+            if goal in (peer, ANY_NEIGHBOUR):
+                found, bound = peer, end_s + cost_s
+            else:
+                size = offer(frontier, size, peer, end_s + cost_s, not is_new)
+    reached[0] = count
+    return found

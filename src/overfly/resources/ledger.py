@@ -1,0 +1,178 @@
+"""The ledger: which job has reserved which resource, when, and for what.
+
+It is the sum of the live plans and nothing else. A job holds its plan's reservations until it ends or gets a new
+plan, and then exactly those are removed, so nothing has to expire as time passes.
+"""
+
+import zlib
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import msgpack
+from numba import njit
+from numpy.typing import NDArray
+
+from overfly.model.fleet import Fleet
+from overfly.model.plan import Reservations
+from overfly.resources import timelines as tl
+from overfly.resources.catalog import Resources
+from overfly.resources.timelines import BIN_S, BINS, Ints, Rows
+
+MAX_RESERVATIONS = 1 << 17
+"""The limit for one change to the ledger."""
+_MAX_CAPTURES = 255
+"""A plan with more captures counts as having this many, so that a bin's total cannot overflow."""
+
+
+class Reservation(NamedTuple):
+    """One reservation, in a form that people can read."""
+
+    owner: str
+    resource: str
+    start_s: int
+    end_s: int
+    share: float
+    """The share of the resource that it takes, which is 1 if that is exclusive."""
+    purpose: str
+    step: int
+
+
+class Ledger:
+    def __init__(self, fleet: Fleet) -> None:
+        self.resources = Resources(fleet)
+        self._satellites = len(fleet.satellites)
+        self.clear()
+
+    def clear(self) -> None:
+        self.held: dict[str, Reservations] = {}
+        """Each job's reservations. Only `apply` may change this."""
+        self.timelines = tl.Timelines(
+            busy=np.zeros((BINS, self.resources.exclusive_count), np.uint64),
+            level=np.zeros((len(self.resources.ids), BINS), np.int32),
+            log=np.zeros((MAX_RESERVATIONS, tl.COLUMNS), np.int32),
+            log_length=np.zeros(1, np.int64),
+        )
+        self.camera_s, self.processor_s = np.zeros((2, BINS, self._satellites), np.int8)
+        """By bin and satellite: the seconds that are reserved, trials apart. These add up faster than the bits."""
+        self._camera_weight = np.zeros((BINS, self._satellites), np.int16)
+        """The same, with each second counted once for every capture of the plan that has it."""
+
+    def fits(self, change: Sequence[Reservations]) -> bool:
+        """Return whether these jobs could all swap what they hold for these reservations."""
+        old = self._concatenate([self.held[new.owner] for new in change if new.owner in self.held])
+        rows = self._concatenate(change)
+        tl.apply(self.timelines, old, -1)
+        # Sunk bytes go first, since they take their room whatever else has been reserved.
+        fits = tl.try_reserve_all(
+            self.timelines, rows[np.argsort(~rows[:, tl.FLAGS] & tl.SUNK, kind="stable")]
+        )
+        tl.undo(self.timelines, 0)
+        tl.apply(self.timelines, old, 1)
+        return bool(fits)
+
+    def apply(self, change: Sequence[Reservations]) -> None:
+        """Swap what each of these jobs holds for its new reservations. Empty ones release the job."""
+        for new in change:
+            if old := self.held.pop(new.owner, None):
+                self._enter(old, -1)
+            if new.packed:
+                self.held[new.owner] = new
+                self._enter(new, 1)
+
+    @contextmanager
+    def trial(self, replacing: Reservations | None = None) -> Iterator[None]:
+        """Let the planner reserve on trial, with one job's reservations released, and then put everything back."""
+        self.apply([Reservations(replacing.owner)] if replacing else [])
+        try:
+            yield
+        finally:
+            tl.undo(self.timelines, 0)
+            self.apply([replacing] if replacing else [])
+
+    def pack(self, owner: str, rows: Rows) -> Reservations:
+        """Turn rows into the form that is stored and sent, in which resources go by their ids."""
+        columns = rows.T.astype("<i4", order="C")
+        numbers, columns[tl.RESOURCE] = np.unique(rows[:, tl.RESOURCE], return_inverse=True)
+        ids = [self.resources.ids[number] for number in numbers.tolist()]
+        return Reservations(owner, zlib.compress(msgpack.encode((ids, columns.tobytes())), 1))
+
+    def unpack(self, reservations: Reservations) -> Rows:
+        ids, columns = (
+            msgpack.decode(zlib.decompress(reservations.packed)) if reservations.packed else ((), b"")
+        )
+        rows = np.array(np.frombuffer(columns, "<i4").reshape(tl.COLUMNS, -1).T, np.int32, order="C")
+        rows[:, tl.RESOURCE] = np.array([self.resources.number[name] for name in ids])[rows[:, tl.RESOURCE]]
+        return rows
+
+    def describe(self, reservations: Reservations) -> list[Reservation]:
+        owner, ids = reservations.owner, self.resources.ids
+        return [
+            Reservation(
+                owner, ids[resource], start_s, end_s, parts / tl.FULL or 1, tl.PURPOSES[purpose], step
+            )
+            for resource, start_s, end_s, parts, purpose, step, _ in self.unpack(reservations).tolist()
+        ]
+
+    def processor_load(self, start_s: float, end_s: float) -> float:
+        """Return the share of the fleet's processor time that is reserved in this span."""
+        bins = np.arange(int(start_s) // BIN_S, int(end_s) // BIN_S + 1) % BINS
+        reserved_s = int(self.processor_s[bins].sum(axis=1, dtype=np.int32).sum())
+        return reserved_s / (len(bins) * self._satellites * BIN_S)
+
+    def camera_time_s(self, satellites: Ints, start_s: Ints, end_s: Ints, captures: int) -> tuple[int, int]:
+        """Return the camera time that is reserved in these spans: by all plans, and by those with fewer captures.
+
+        Spans are widened to whole bins, and plans that share a bin count as being of their mean size.
+        """
+        captures = min(captures, _MAX_CAPTURES)
+        return _camera_time_s(self.camera_s, self._camera_weight, satellites, start_s, end_s, captures)
+
+    def _concatenate(self, change: Sequence[Reservations]) -> Rows:
+        return np.concatenate([np.empty((0, tl.COLUMNS), np.int32), *map(self.unpack, change)])
+
+    def _enter(self, reservations: Reservations, sign: int) -> None:
+        rows = self.unpack(reservations)
+        tl.apply(self.timelines, rows, sign)
+        _add_totals(self.camera_s, self._camera_weight, self.processor_s, self.resources.node, rows, sign)
+
+
+@njit(cache=True)
+def _camera_time_s(
+    camera_s: NDArray[np.int8],
+    weight: NDArray[np.int16],
+    satellites: Ints,
+    start_s: Ints,
+    end_s: Ints,
+    captures: int,
+) -> tuple[int, int]:
+    reserved_s = by_smaller_s = 0
+    for i, satellite in enumerate(satellites):
+        for at in range(start_s[i] // BIN_S, end_s[i] // BIN_S + 1):
+            seconds = camera_s[at % BINS, satellite]
+            reserved_s += seconds
+            by_smaller_s += seconds * (weight[at % BINS, satellite] < seconds * captures)
+    return reserved_s, by_smaller_s
+
+
+@njit(cache=True)
+def _add_totals(
+    camera_s: NDArray[np.int8],
+    weight: NDArray[np.int16],
+    processor_s: NDArray[np.int8],
+    node: Ints,
+    rows: Rows,
+    sign: int,
+) -> None:
+    captures = min((rows[:, tl.PURPOSE] == tl.CAPTURE).sum(), _MAX_CAPTURES)
+    for row in rows:
+        satellite, start_s, end_s = node[row[tl.RESOURCE]], row[tl.START], row[tl.END]
+        if row[tl.PURPOSE] == tl.CAPTURE or row[tl.PURPOSE] == tl.COMPUTE:
+            for at in range(start_s // BIN_S, (end_s - 1) // BIN_S + 1):
+                seconds = sign * (min(end_s, (at + 1) * BIN_S) - max(start_s, at * BIN_S))
+                if row[tl.PURPOSE] == tl.CAPTURE:
+                    camera_s[at % BINS, satellite] += seconds
+                    weight[at % BINS, satellite] += seconds * captures
+                else:
+                    processor_s[at % BINS, satellite] += seconds

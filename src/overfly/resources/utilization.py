@@ -1,0 +1,72 @@
+"""Finds the links and stores that are most heavily reserved, for the operator's overview."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from overfly.model.fleet import Fleet
+from overfly.model.overview import LinkLoad, Load, StoreLoad
+from overfly.orbits.contacts import ContactPlan
+from overfly.resources.catalog import STORE, TRANSMITTER
+from overfly.resources.ledger import Ledger
+from overfly.resources.timelines import BIN_S, BINS, FULL, Ints
+
+AHEAD_S = 1800
+CARRYING_AHEAD_S = 300
+FULLEST = 6
+
+
+def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -> Load:
+    """Return the fullest crosslinks, passes and stores of the next half hour."""
+    satellites, names, until_s = len(fleet.satellites), fleet.names, now_s + AHEAD_S
+    table = contacts.near(now_s).table
+    upward = table.first[satellites]
+    rows = np.flatnonzero((table.end_s[:upward] > now_s) & (table.start_s[:upward] < until_s))
+    sender = np.searchsorted(table.first, rows, "right") - 1
+    peer, start_s, end_s, mbps, lane = (column[rows] for column in table[1:6])
+    transmitters = ledger.resources.first[TRANSMITTER, sender] + lane
+    reserved_s = _reserved_s(ledger, transmitters, start_s.astype(np.int64), end_s.astype(np.int64))
+    guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
+    share = np.minimum(reserved_s / np.maximum(end_s - start_s - guards_s, 1), 1)
+
+    def fullest(among: NDArray[np.bool_]) -> tuple[LinkLoad, ...]:
+        return tuple(
+            LinkLoad(
+                names[sender[i]],
+                names[peer[i]],
+                *map(float, (start_s[i], end_s[i], mbps[i], share[i].round(3))),
+            )
+            for i in _greatest(share * among)
+        )
+
+    bins = np.arange(int(now_s) // BIN_S, int(until_s) // BIN_S + 1)
+    levels = ledger.timelines.level[np.ix_(ledger.resources.first[STORE, :satellites], bins % BINS)] / FULL
+    stores = tuple(
+        StoreLoad(names[i], max(now_s, float(bins[levels[i].argmax()] * BIN_S)), float(levels[i].max()))
+        for i in _greatest(levels.max(axis=1))
+    )
+    soon = (reserved_s > 0) & (start_s < now_s + CARRYING_AHEAD_S)
+    carrying = tuple(zip(*(c[soon].tolist() for c in (sender, peer, start_s, end_s)), strict=True))
+    links, passes = fullest(peer < satellites), fullest(peer >= satellites)
+    return Load(until_s, links, passes, stores, ledger.processor_load(now_s, until_s), carrying)
+
+
+def _reserved_s(ledger: Ledger, resources: Ints, start_s: Ints, end_s: Ints) -> Ints:
+    """Return how many seconds of each span are reserved on its resource."""
+    if not len(resources):
+        return resources
+    first = int(start_s.min()) // BIN_S
+    words = ledger.timelines.busy[np.arange(first, int(end_s.max()) // BIN_S + 1) % BINS]
+    through = np.bitwise_count(words).cumsum(axis=0, dtype=np.int64)
+
+    def before(time_s: Ints) -> Ints:
+        word, bit = np.divmod(time_s - first * BIN_S, BIN_S)
+        return np.asarray(
+            through[word, resources] - np.bitwise_count(words[word, resources] >> bit.astype(np.uint64))
+        )
+
+    return before(end_s) - before(start_s)
+
+
+def _greatest(values: NDArray[np.float64]) -> list[int]:
+    used = np.flatnonzero(values)
+    return [int(i) for i in used[np.argsort(-values[used], kind="stable")[:FULLEST]]]

@@ -1,0 +1,81 @@
+"""Control bundles that miss a window, on a contact plan that the test makes up."""
+
+from collections import deque
+from collections.abc import Collection
+from types import SimpleNamespace
+
+import pytest
+
+from overfly.dtn.forwarding import MOST_REROUTES, Forwarder
+from overfly.dtn.links import NEVER_OPENED_S, Links
+from overfly.model.bundles import ControlBundle
+from overfly.model.contact import Contact
+from overfly.model.fleet import GROUND
+from overfly.model.plan import Hop, Route
+
+NOW_S = 2 * NEVER_OPENED_S
+OTHER = {"a": "b", "b": "a"}
+
+
+def hop(to: str, opens_s: float = 0) -> Hop:
+    return Hop(to, opens_s, opens_s, opens_s + 600)
+
+
+def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[ControlBundle]]:
+    """Two relays, each with a window to the ground that is dead. `later` is a way that uses neither.
+
+    The network repeats every so many control bundles. Gives how often the control bundle crossed between them, and what then waits.
+    """
+
+    def route(source: str, _: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
+        station = f"below-{OTHER[source]}"
+        return later if station in avoid else (hop(OTHER[source]), hop(station))
+
+    air: deque[tuple[str, ControlBundle]] = deque()
+    posts = {}
+    for name, peer in OTHER.items():
+        host = SimpleNamespace(name=name, now=lambda: NOW_S, transmit=lambda *sent: air.append(sent))
+        links = Links(host, SimpleNamespace(route=route))
+        links.opened(Contact(peer, 0, 600, 100))  # Both have just started, and have found nobody silent.
+        posts[name] = Forwarder(host, links, name, pytest.fail)
+    posts["a"].send(GROUND, b"")
+    crossings = 0
+    while air and crossings < 1000:
+        crossings += 1
+        peer, control_bundle = air.popleft()
+        posts[peer].receive(control_bundle)
+        if repeat_every and crossings % repeat_every == 0:
+            posts[peer].receive(control_bundle)
+    return crossings, [control_bundle for post in posts.values() for control_bundle in post.waiting]
+
+
+def test_a_control_bundle_tries_each_dead_window_once_and_then_waits_for_another() -> None:
+    later = (hop("elsewhere", 900),)
+    crossings, (control_bundle,) = play(later)
+    assert (crossings, control_bundle.route) == (2, later)
+
+
+def test_a_control_bundle_with_no_other_way_is_dropped_in_the_end() -> None:
+    assert play(None) == (MOST_REROUTES + 1, [])
+
+
+def test_a_control_bundle_that_goes_in_a_circle_is_dropped_before_its_repeats_flood_the_link() -> None:
+    crossings, _ = play(None, repeat_every=4)
+    assert crossings < 100
+
+
+@pytest.mark.parametrize(("booked_s", "waits_for_s"), [(900, 900), (0, 610)], ids=["early", "late"])
+def test_a_control_bundle_left_over_from_a_sound_window_stays_with_that_peer(
+    booked_s: float, waits_for_s: float
+) -> None:
+    def route(source: str, _: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route:
+        return (hop("elsewhere", 5000),) if "b" in avoid else (hop("b", 610),)
+
+    host = SimpleNamespace(name="a", now=lambda: 600)
+    links = Links(host, SimpleNamespace(route=route))
+    post = Forwarder(host, links, "a", pytest.fail)
+    links.closed(Contact("b", 0, 600, 100), broken=False)
+    post.review([ControlBundle("a", "b", 9000, b"", (hop("b", booked_s),))])
+    assert [(control_bundle.route, control_bundle.avoid) for control_bundle in post.waiting] == [
+        ((hop("b", waits_for_s),), ())
+    ]

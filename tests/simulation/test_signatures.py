@@ -1,0 +1,91 @@
+"""A relay is a member of the fleet, with a key of its own. It still cannot forge or replay a control bundle."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFE_S, Signer, key_of
+from overfly.ground.network.messages import Downlinked
+from overfly.model.bundles import ControlBundle
+from overfly.model.fleet import GROUND
+from overfly.model.messages import MissedContact, Telecommand, Telemetry, encode
+from overfly.simulation.air import Air
+from overfly.simulation.machine import Machine
+from tests.fleets import small
+from tests.simulation.stage import Stage, chain
+from tests.swarm.trial import Event
+
+GROUND_KEY = bytes(range(32))
+
+
+def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_job_goes_on(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def signing_key(machine: Machine) -> bytes:
+        return GROUND_KEY if small().is_station(machine.name) else key_of(GROUND_KEY, machine.name)
+
+    control_bundles: list[ControlBundle] = []
+    transmit = Air.transmit
+
+    def overhear(air: Air, sender: str, peer: str, bundle: ControlBundle) -> None:
+        if isinstance(bundle, ControlBundle):
+            control_bundles.append(bundle)
+        transmit(air, sender, peer, bundle)
+
+    monkeypatch.setattr(Machine, "signing_key", property(signing_key))
+    monkeypatch.setattr(Air, "transmit", overhear)
+    stage = Stage(tmp_path, chain())
+    victim = stage.until("captured")["node"]
+    machines = stage.world.machines
+    relay = next(satellite.name for satellite in stage.world.fleet.satellites if satellite.name != victim)
+    leader = machines[stage.all("elected")[-1]["node"]].core
+    command = next(
+        control_bundle for control_bundle in control_bundles if control_bundle.destination == victim
+    )
+    report = next(
+        control_bundle
+        for control_bundle in control_bundles
+        if (control_bundle.source, control_bundle.destination) == (victim, GROUND)
+    )
+
+    def logged(body: bytes, by: str) -> list[Event]:
+        before = len(stage.events)
+        if by == victim:
+            machines[victim].core.receive(relay, replace(command, body=body))
+        else:
+            leader.handle(Downlinked(body))
+        return stage.events[before:]
+
+    def why_rejected(body: bytes, by: str) -> str:
+        (line,) = logged(body, by)
+        assert line["event"] == "rejected"
+        return str(line["why"])
+
+    def duplicates(body: bytes, by: str) -> list[int]:
+        lines = logged(body, by)
+        assert all(line["event"] == "duplicate_control_bundles" for line in lines)
+        return [line["count"] for line in lines]
+
+    end, accusation = (
+        Telecommand(ended=("a",)),
+        Telemetry(victim, 0, stage.now_s, (), (MissedContact(relay, 0),)),
+    )
+    relays = Signer(machines[relay], on_ground=False)
+    assert why_rejected(encode(end), victim)
+    assert (
+        why_rejected(Signer(machines[relay], on_ground=True).sign(victim, end), victim)
+        == "the seal is forged"
+    )
+    assert why_rejected(command.body[:-1] + bytes([command.body[-1] ^ 1]), victim) == "the seal is forged"
+    assert why_rejected(report.body, victim) == "the seal is forged"
+    assert [duplicates(command.body, victim) for _ in range(3)] == [[1], [], []]
+    assert why_rejected(relays.sign(victim, accusation), GROUND) == "the seal is forged"
+    assert why_rejected(relays.sign(relay, accusation), GROUND) == f"{relay} writes in another's name"
+    stage.until("delivered")
+    assert duplicates(report.body, GROUND) == [1]
+    stage.run(DUPLICATES_EVERY_S)
+    assert duplicates(command.body, victim) == [3]
+    stage.world.timeline.run_until(stage.now_s + LIFE_S)
+    assert why_rejected(command.body, victim) == "it is too old"
+    stage.keeps_every_promise()

@@ -1,7 +1,7 @@
 """Reads mean elements from a TLE file (with or without name lines) or from OMM JSON.
 
 A satellite's name is its catalogue number, without leading zeros. Elements that SGP4 cannot propagate are
-not an error here: such a satellite just has no looks and no contacts.
+not an error here: such a satellite just has no access windows and no contacts.
 """
 
 import json
@@ -9,16 +9,35 @@ from collections import Counter
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct, field, structs
 
 from overfly.model.errors import InputError
-from overfly.model.fields import TABLE, Fields
+from overfly.model.fields import Positive, convert, shown
 from overfly.model.fleet import Elements
 
 _ALPHA_5 = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ"
 """The first character of a catalogue number counts ten thousands."""
+_Angle = Annotated[float, Meta(ge=-360, le=360)]
+
+
+class _Omm(Struct):
+    """`Elements` as an Orbit Mean-Elements Message (CCSDS 502.0-B) gives them. Its other fields are ignored."""
+
+    name: Annotated[int, Meta(ge=0, le=999_999_999)] = field(name="NORAD_CAT_ID")
+    epoch: str = field(name="EPOCH")
+    inclination_deg: Annotated[float, Meta(ge=0, le=180)] = field(name="INCLINATION")
+    raan_deg: _Angle = field(name="RA_OF_ASC_NODE")
+    mean_anomaly_deg: _Angle = field(name="MEAN_ANOMALY")
+    mean_motion_rev_per_day: Positive = field(name="MEAN_MOTION")
+    eccentricity: Annotated[float, Meta(ge=0, le=0.9999999)] = field(name="ECCENTRICITY")
+    arg_perigee_deg: _Angle = field(name="ARG_OF_PERICENTER")
+    bstar: Annotated[float, Meta(ge=-1e9, le=1e9)] = field(name="BSTAR")
 
 
 def parse_elements(text: str, path: Path) -> tuple[Elements, ...]:
+    """Parse the text of an element file in either format. `path` only names it in errors."""
     is_json = text.lstrip().startswith(("[", "{"))
     satellites = _parse_omm(text, path) if is_json else _parse_tle(text, path)
     if not satellites:
@@ -50,7 +69,7 @@ def _parse_tle(text: str, path: Path) -> list[Elements]:
             raw = _tle_as_omm(first, second)
         except (ValueError, OverflowError) as error:
             raise InputError(f"{place}: not in TLE columns ({error}); copy the lines again") from None
-        satellites.append(_elements(Fields(raw, place, TABLE)))
+        satellites.append(_elements(raw, place))
     return satellites
 
 
@@ -90,23 +109,16 @@ def _parse_omm(text: str, path: Path) -> list[Elements]:
             if isinstance(value, str) and key != "EPOCH":
                 with suppress(ValueError):
                     entry[key] = int(value) if value.isdigit() else float(value)
-        satellites.append(_elements(Fields(entry, f"{path}, entry {number}", TABLE)))
+        satellites.append(_elements(entry, f"{path}, entry {number}"))
     return satellites
 
 
-def _elements(omm: Fields) -> Elements:
+def _elements(raw: object, place: str) -> Elements:
+    omm = convert(raw, _Omm, place)
     try:
-        epoch = datetime.fromisoformat(omm.text("EPOCH"))
+        epoch = datetime.fromisoformat(omm.epoch)
     except ValueError:
-        raise omm.wrong("EPOCH", "a time such as 2027-01-04T00:00:00") from None
-    return Elements(
-        name=str(omm.whole("NORAD_CAT_ID", 0, 999_999_999)),
-        epoch=epoch if epoch.tzinfo else epoch.replace(tzinfo=UTC),
-        inclination_deg=omm.number("INCLINATION", 0, 180),
-        raan_deg=omm.number("RA_OF_ASC_NODE", -360, 360),
-        mean_anomaly_deg=omm.number("MEAN_ANOMALY", -360, 360),
-        mean_motion_rev_per_day=omm.positive("MEAN_MOTION"),
-        eccentricity=omm.number("ECCENTRICITY", 0, 0.9999999),
-        arg_perigee_deg=omm.number("ARG_OF_PERICENTER", -360, 360),
-        bstar=omm.number("BSTAR", -1e9, 1e9),
-    )
+        raise InputError(f"{place}: `EPOCH` is {shown(omm.epoch)}; write it as 2027-01-04T00:00:00") from None
+    fields = structs.asdict(omm)
+    fields.update(name=str(omm.name), epoch=epoch if epoch.tzinfo else epoch.replace(tzinfo=UTC))
+    return Elements(**fields)

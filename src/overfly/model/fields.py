@@ -1,204 +1,177 @@
-"""Reading one object of input that nobody has vouched for. Every complaint names the place, field and fix.
+"""Checks untrusted input against a msgspec type, and says in plain words what is wrong with it.
 
-A JSON object and a TOML table are read alike. Only the words of a complaint follow the format.
+Every input format is a `Struct` whose fields carry their limits as `msgspec.Meta`. A rule that spans several
+fields goes in the type's `__post_init__`, and raises `ValueError`. msgspec alone decides what is valid. The rest
+of this module finds the field that it rejected, and words an `InputError` with the place, the field and the fix.
 """
 
 import difflib
-import heapq
 import reprlib
-from collections.abc import Callable, Collection
-from datetime import date
-from typing import NamedTuple
+from collections.abc import Collection
+from datetime import date, datetime, time
+from functools import cache
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct, inspect
 
 from overfly.model.errors import InputError
 
 MAX_NAME_CHARS = 256
-_SUGGESTED_CHARS, _COMPARED = 40, 24
-_UNBOUNDED = 1e300
-"""Short of infinity, which no field takes."""
+LARGEST = 1e300
+"""The upper limit of a number that has no other. It keeps out infinity, and any limit keeps out NaN."""
+
+Positive = Annotated[float, Meta(gt=0, le=LARGEST)]
+NonNegative = Annotated[float, Meta(ge=0, le=LARGEST)]
+Latitude = Annotated[float, Meta(ge=-90, le=90)]
+Longitude = Annotated[float, Meta(ge=-180, le=180)]
+Text = Annotated[str, Meta(min_length=1)]
+ZonedTime = Annotated[datetime, Meta(tz=True)]
+
+_S = TypeVar("_S", bound=Struct)
+_REJECTED = (msgspec.ValidationError, UnicodeError)
+_NATIVE = (datetime, date, time)
+"""TOML has these types of its own, so a string is never read as one."""
+
+
+class Table(Struct, frozen=True, forbid_unknown_fields=True):
+    """A JSON object or TOML table that rejects unknown keys, so that a misspelt one is not silently ignored."""
+
+
+def convert(raw: object, kind: type[_S], place: str) -> _S:
+    """Return decoded JSON or TOML as a `kind`, or raise an `InputError` that starts with `place`.
+
+    In the outermost object, a null stands for a field that was left out, and -0.0 is read as 0.0.
+    """
+    if not isinstance(raw, dict):
+        raise InputError(f"{place}: must be a JSON object in braces, not {shown(raw)}")
+    fields, strict = _fields(kind), kind.__struct_config__.forbid_unknown_fields
+    given = {
+        key: value + 0.0 if type(value) is float else value
+        for key, value in raw.items()
+        if ((value is not None or fields[key].type is Any) if key in fields else strict)
+    }
+    return _convert_table(given, kind, place)
+
+
+def check_typos(raw: dict[str, object], keys: Collection[str], place: str) -> None:
+    """Reject a key that is nearly one of `keys`, in an object that may also carry other people's keys."""
+    for key in raw:
+        if key not in keys and difflib.get_close_matches(key, keys, cutoff=0.7):
+            raise _unknown_key(key, keys, place)
+
+
+def is_name(value: object) -> bool:
+    """Return whether the value can be a key or an id: text that survives a URL, a log line and a terminal."""
+    return isinstance(value, str) and 0 < len(value) <= MAX_NAME_CHARS and value.isprintable()
 
 
 def shown(value: object) -> str:
-    """A value as a message may quote it: short, whatever was sent."""
+    """Return the value as a message quotes it, which is short whatever was sent."""
     if value is None or isinstance(value, bool):
         return {None: "null", True: "true", False: "false"}[value]
-    return _shortened(value)
-
-
-def _shortened(value: object) -> str:
     if isinstance(value, date):
         return value.isoformat()
     return "a huge number" if isinstance(value, int) and value.bit_length() > 64 else reprlib.repr(value)
 
 
-class Wording(NamedTuple):
-    """How a format's complaints are put. All but `show` are templates."""
-
-    show: Callable[[object], str]
-    name: str
-    not_an_object: str
-    unknown: str
-    wrong: str
-
-
-JSON = Wording(
-    shown,
-    name="{!r}",
-    not_an_object="must be a JSON object in braces, not {}",
-    unknown="there is no field {} here",
-    wrong="`{field}` must be {wanted}, not {value}",
-)
-TABLE = Wording(
-    _shortened,
-    name="`{}`",
-    not_an_object="must be a table of keys and values, not {}",
-    unknown="unknown key {}",
-    wrong="`{field}` is {value}; make it {wanted}",
-)
-
-
-def suggestion(word: object, choices: Collection[str], wording: Wording = JSON) -> str:
-    if close := _closest(word, choices):
-        return f"did you mean {wording.name.format(close[0])}?"
+def suggestion(word: object, choices: Collection[str]) -> str:
+    """Return "did you mean ...?" with the choice nearest to the word, or list the choices if none is near."""
+    close = difflib.get_close_matches(word[:MAX_NAME_CHARS], choices, n=1) if isinstance(word, str) else []
+    if close:
+        return f"did you mean {close[0]!r}?"
     return f"use one of: {', '.join(list(choices)[:12])}{', ...' if len(choices) > 12 else ''}"
 
 
-def _closest(word: object, choices: Collection[str]) -> list[str]:
-    """The choice that is most like the word, if any is. difflib can take cubic time, so it gets few and short ones."""
-    if not isinstance(word, str) or len(word) > _SUGGESTED_CHARS:
-        return []
-    letters = set(word)
-    short = (choice for choice in choices if len(choice) <= 2 * _SUGGESTED_CHARS)
-    likely = heapq.nsmallest(
-        _COMPARED,
-        short,
-        key=lambda choice: len(letters.symmetric_difference(choice)) + abs(len(choice) - len(word)),
-    )
-    return difflib.get_close_matches(word, likely, n=1)
+@cache
+def _fields(kind: type[Struct]) -> dict[str, msgspec.structs.FieldInfo]:
+    return {field.encode_name: field for field in msgspec.structs.fields(kind)}
 
 
-def is_name(value: object) -> bool:
-    """Whether it can be a key or an id: text that survives a URL, a log line and a terminal."""
-    return isinstance(value, str) and 0 < len(value) <= MAX_NAME_CHARS and value.isprintable()
+def _unknown_key(key: str, keys: Collection[str], place: str) -> InputError:
+    return InputError(f"{place}: there is no field {key[:64]!r} here; {suggestion(key, keys)}")
 
 
-class Fields:
-    """The fields of one object. A null is taken for a field that was left out."""
+def _convert_table(raw: object, kind: type[_S], place: str) -> _S:
+    """Convert a table. If msgspec rejects it, try its fields one by one, to name the one at fault."""
+    try:
+        return msgspec.convert(raw, kind, builtin_types=_NATIVE)
+    except _REJECTED as error:
+        broken_rule = str(error)
+    if not isinstance(raw, dict):
+        raise InputError(f"{place}: must be a table of keys and values, not {shown(raw)}")
+    fields = _fields(kind)
+    for key in raw:
+        if key not in fields and kind.__struct_config__.forbid_unknown_fields:
+            raise _unknown_key(key, fields, place)
+    for key, field in fields.items():
+        if key in raw:
+            _check_field(key, raw[key], field.type, place)
+        elif field.required:
+            raise InputError(f"{place}: `{key}` is missing; give {_wanted(inspect.type_info(field.type))}")
+    raise InputError(f"{place}: {broken_rule}")
 
-    def __init__(self, raw: object, place: str, wording: Wording = JSON) -> None:
-        self.place, self._wording = place, wording
-        if not isinstance(raw, dict):
-            raise self.error(wording.not_an_object.format(wording.show(raw)))
-        self._raw: dict[str, object] = raw
 
-    def error(self, complaint: str) -> InputError:
-        return InputError(f"{self.place}: {complaint}")
+def _check_field(key: str, value: object, annotation: object, place: str) -> None:
+    try:
+        msgspec.convert(value, annotation, builtin_types=_NATIVE)
+        return
+    except _REJECTED:
+        declared = inspect.type_info(annotation)
+    match _bare(declared), value:
+        case inspect.StructType(cls=kind), _:
+            _convert_table(value, kind, f"{place}, [{key}]")
+        case inspect.DictType(value_type=inspect.StructType(cls=kind)), dict(tables):
+            for name, table in tables.items():
+                _convert_table(table, kind, f"{place}, [{key}], [{name}]")
+        case inspect.VarTupleType(max_length=int(most)), [*items] if len(items) > most:
+            raise InputError(f"{place}: `{key}` has {len(items)} entries; the most is {most}")
+        case inspect.VarTupleType(item_type=inspect.StructType(cls=kind)), [*tables]:
+            for number, table in enumerate(tables, 1):
+                called = f" ({table['name']})" if isinstance(table, dict) and "name" in table else ""
+                _convert_table(table, kind, f"{place}, {key} {number}{called}")
+        case inspect.LiteralType(values=choices), _:
+            hint = suggestion(value, list(map(str, choices)))
+            raise InputError(f"{place}: `{key}` {shown(value)} is unknown; {hint}")
+    raise InputError(f"{place}: `{key}` must be {_wanted(declared)}, not {shown(value)}")
 
-    def wrong(self, field: str, wanted: str) -> InputError:
-        if not self.has(field):
-            return self.error(f"`{field}` is missing; give {wanted}")
-        value = self._wording.show(self._raw[field])
-        return self.error(self._wording.wrong.format(field=field, wanted=wanted, value=value))
 
-    def allow(self, names: Collection[str]) -> None:
-        """A misspelt field would otherwise fall back to its default without a word."""
-        for name in self._raw:
-            if name not in names:
-                unknown = self._wording.unknown.format(self._wording.name.format(name[: MAX_NAME_CHARS // 4]))
-                raise self.error(f"{unknown}; {suggestion(name, names, self._wording)}")
+def _bare(declared: inspect.Type) -> inspect.Type:
+    """Return the type without its `| None` and its description."""
+    match declared:
+        case inspect.UnionType(types=[inner, *_]) | inspect.Metadata(type=inner):
+            return _bare(inner)
+    return declared
 
-    def catch_typos(self, names: Collection[str]) -> None:
-        """Like `allow`, for objects that may carry other people's fields besides ours."""
-        self.allow([*names, *(n for n in self._raw if not difflib.get_close_matches(n, names, cutoff=0.7))])
 
-    def given(self) -> list[str]:
-        return list(self._raw)
-
-    def raw(self, field: str) -> object:
-        if field not in self._raw:
-            raise self.error(f"`{field}` is missing; add it")
-        return self._raw[field]
-
-    def has(self, field: str) -> bool:
-        return self._raw.get(field) is not None
-
-    def is_empty(self, field: str) -> bool:
-        return self._raw.get(field) in (None, [], ())
-
-    def text(self, field: str) -> str:
-        value = self._raw.get(field)
-        if not isinstance(value, str) or not value:
-            raise self.wrong(field, "some text in quotes")
-        return value
-
-    def name(self, field: str) -> str:
-        value = self._raw.get(field)
-        if not is_name(value):
-            raise self.wrong(field, f"printable text of 1 to {MAX_NAME_CHARS} characters")
-        return str(value)
-
-    def choice(self, field: str, choices: Collection[str], default: str | None = None) -> str:
-        value = self._raw.get(field)
-        if value is None and default is not None:
-            return default
-        if not isinstance(value, str) or value not in choices:
-            found = "is missing" if value is None else f"{shown(value)} is unknown"
-            raise self.error(f"`{field}` {found}; {suggestion(value, choices)}")
-        return value
-
-    def number(
-        self, field: str, least: float = 0, most: float = _UNBOUNDED, default: float | None = None
-    ) -> float:
-        value = self._raw.get(field)
-        if value is None and default is not None:
-            return default
-        # NaN fails the comparison, and `type` keeps out true and false, which are ints to `isinstance`.
-        if not ((type(value) is int or type(value) is float) and least <= value <= most):
-            end = f"to {most:,.13g}" if most < _UNBOUNDED else "up"
-            raise self.wrong(field, f"a number from {least:,.13g} {end}")
-        return value + 0.0  # One spelling for 0, 0.0 and -0.0.
-
-    def positive(self, field: str, most: float = _UNBOUNDED, default: float | None = None) -> float:
-        value = self._raw.get(field)
-        if value is None and default is not None:
-            return default
-        if not ((type(value) is int or type(value) is float) and 0 < value <= most):
-            end = f" and at most {most:,.13g}" if most < _UNBOUNDED else ""
-            raise self.wrong(field, f"a number above 0{end}")
-        return float(value)
-
-    def whole(self, field: str, least: int, most: int) -> int:
-        value = self._raw.get(field)
-        if type(value) is not int or not least <= value <= most:
-            raise self.wrong(field, f"a whole number from {least:,} to {most:,}")
-        return value
-
-    def flag(self, field: str) -> bool:
-        value = self._raw.get(field, False)
-        if not isinstance(value, bool):
-            raise self.wrong(field, "true or false")
-        return value
-
-    def items(self, field: str, what: str, most: int) -> list[object]:
-        value = self._raw.get(field)
-        if not isinstance(value, list | tuple) or not value:
-            raise self.wrong(field, f"a list of one or more {what}")
-        if len(value) > most:
-            raise self.error(f"`{field}` has {len(value)} {what}; the most is {most}")
-        return list(value)
-
-    def table(self, field: str, names: Collection[str] | None = None) -> "Fields":
-        """An object within this one. With `names`, it may have no other field."""
-        if not self.has(field):
-            raise self.wrong(field, f"a table [{field}]" + (f" with {', '.join(names)}" if names else ""))
-        table = Fields(self._raw[field], f"{self.place}, [{field}]", self._wording)
-        table.allow(names or table.given())
-        return table
-
-    def tables(self, field: str, names: Collection[str], most: int) -> list["Fields"]:
-        tables = []
-        for number, raw in enumerate(self.items(field, f"tables with {', '.join(names)}", most), 1):
-            called = f" ({raw['name']})" if isinstance(raw, dict) and "name" in raw else ""
-            tables.append(Fields(raw, f"{self.place}, {field} {number}{called}", self._wording))
-            tables[-1].allow(names)
-        return tables
+def _wanted(declared: inspect.Type) -> str:
+    """Describe the values that a type takes. A `Meta(description=...)` is used as it is."""
+    match declared:
+        case inspect.Metadata(extra_json_schema={"description": str(description)}):
+            return description
+        case inspect.UnionType(types=[inner, *_]) | inspect.Metadata(type=inner):
+            return _wanted(inner)
+        case inspect.IntType(gt=above, ge=least, le=most) | inspect.FloatType(gt=above, ge=least, le=most):
+            words = "a whole number" if isinstance(declared, inspect.IntType) else "a number"
+            words += "" if above is None else f" above {above:,.13g}"
+            words += "" if least is None else f" from {least:,.13g}"
+            if most is None or most == LARGEST:
+                return words if least is None else f"{words} up"
+            return f"{words} {'and at most' if least is None else 'to'} {most:,.13g}"
+        case inspect.StrType():
+            return "some text in quotes"
+        case inspect.BoolType():
+            return "true or false"
+        case inspect.DateTimeType():
+            return "a time with its zone and without quotes, such as 2027-01-04T00:00:00Z"
+        case inspect.LiteralType(values=choices):
+            return f"one of: {', '.join(map(str, choices))}"
+        case inspect.StructType(cls=kind):
+            return f"a table with {', '.join(_fields(kind))}"
+        case inspect.DictType(value_type=item):
+            return f"a table in which each entry is {_wanted(item)}"
+        case inspect.VarTupleType(item_type=item, min_length=least):
+            return f"a list of {'one or more ' if least else ''}entries, each {_wanted(item)}"
+        case inspect.TupleType(item_types=items):
+            return f"a list of {len(items)} entries, each {_wanted(items[0])}"
+    return "a value"

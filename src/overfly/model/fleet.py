@@ -1,16 +1,34 @@
-"""The fleet: its satellites, stations and hardware, and the settings that it is run with."""
+"""The fleet: its satellites, stations and hardware, and the settings that it is run with.
+
+Each `Table` here is also a table of the fleet file. A field's type says which values the file may give it, and a
+field with a default is optional, so a new key is one line.
+"""
 
 import math
 from datetime import datetime
 from functools import cached_property
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
+
+from overfly.model.fields import Latitude, Longitude, NonNegative, Positive, Table
 
 from overfly.model.artifact import Artifact
 from overfly.model.policy import Policy
 
 GROUND = "ground"
 """The destination that any station answers to. No node may have this name."""
+
+NodeName = Annotated[
+    str,
+    Meta(
+        pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z",
+        description="at most 64 control bundles, digits, `-`, `_` or `.`, starting with a control bundle or digit",
+    ),
+]
+"""A node's name also names its folder, and is part of its address."""
+_Seconds = Annotated[float, Meta(ge=0, le=86_400)]
+_Guard = Annotated[float, Meta(ge=0, le=600)]
 
 
 class Elements(Struct, frozen=True):
@@ -27,30 +45,30 @@ class Elements(Struct, frozen=True):
     bstar: float = 0.0
 
 
-class Station(Struct, frozen=True):
-    name: str
-    lat: float
-    lon: float
-    antennas: int
+class Station(Table, frozen=True):
+    name: NodeName
+    lat: Latitude
+    lon: Longitude
+    antennas: Annotated[int, Meta(ge=1, le=100)]
     control: bool = False
 
 
-class Hardware(Struct, frozen=True):
-    storage_mb: float
-    max_off_nadir_deg: float
-    capture_s: float
+class Hardware(Table, frozen=True):
+    storage_mb: Positive
+    max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)]
+    capture_s: Positive
 
 
-class Crosslink(Struct, frozen=True):
-    terminals: int
-    max_range_km: float
-    min_grazing_km: float
-    full_rate_km: float
-    max_mbps: float
-    min_mbps: float
-    min_window_s: float
-    max_window_s: float
-    repoint_s: float
+class Crosslink(Table, frozen=True):
+    terminals: Annotated[int, Meta(ge=0, le=100)]
+    max_range_km: Positive
+    min_grazing_km: NonNegative
+    full_rate_km: Positive
+    max_mbps: Positive
+    min_mbps: NonNegative
+    min_window_s: _Seconds
+    max_window_s: Positive
+    repoint_s: _Seconds
 
     @property
     def tick_s(self) -> int | None:
@@ -60,18 +78,18 @@ class Crosslink(Struct, frozen=True):
         )
 
 
-class GroundLink(Struct, frozen=True):
-    min_elevation_deg: float
-    down_mbps: float
-    up_mbps: float
-    repoint_s: float
+class GroundLink(Table, frozen=True):
+    min_elevation_deg: Annotated[float, Meta(ge=0, le=89)]
+    down_mbps: Positive
+    up_mbps: Positive
+    repoint_s: _Seconds
 
 
-class OpCost(Struct, frozen=True):
-    mb_per_s: float
-    output_ratio: float
-    time_limit_s: float | None = None
-    memory_limit_mb: float | None = None
+class OpCost(Table, frozen=True):
+    mb_per_s: Positive
+    output_ratio: Positive
+    time_limit_s: Positive | None = None
+    memory_limit_mb: Positive | None = None
     """What one step of a plug-in may use on the host. `imaging/plug_ins.py` has the defaults."""
 
 
@@ -97,32 +115,32 @@ _BULKY_REAL_MB = 16
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 
 
-class Settings(Struct, frozen=True):
+class Settings(Table, frozen=True):
     """Overfly's own choices, from the optional `[overfly]` table of the fleet file."""
 
-    byte_scale: float = 100_000
+    byte_scale: Positive = 100_000
     """Modelled bytes per real byte."""
-    piece_mb: float = 250
+    piece_mb: Positive = 250
     """The largest piece. The loader lowers it for fleets whose windows or stores are small."""
-    open_guard_s: float = 1
+    open_guard_s: _Guard = 1
     """Nothing is booked this early in a contact: both ends are waking up to it."""
-    close_guard_s: float = 4
+    close_guard_s: _Guard = 4
     """Nothing is booked this late in a contact: a piece may be late, and its signal must get back."""
-    hop_guard_s: float = 1
+    hop_guard_s: _Guard = 1
     """From a bundle's arrival, or a step's end, until the next thing that is booked on it."""
-    step_guard_s: float = 0.5
+    step_guard_s: _Guard = 0.5
     """A processor is booked this much longer than a step takes, and then to the next whole second."""
-    access_guard_s: float = 3
+    access_guard_s: _Guard = 3
     """A capture is booked to end this long before its look does."""
-    command_guard_s: float = 15
+    command_guard_s: _Guard = 15
     """An order is planned to arrive this long before the first thing that it asks for."""
-    control_share: float = 0.002
+    control_share: Annotated[float, Meta(ge=0.0001, le=0.9)] = 0.002
     """The share of each link that job data never gets. Control bundles and signals take more when they need it."""
-    spare_storage_share: float = 0.1
+    spare_storage_share: Annotated[float, Meta(ge=0, le=0.9)] = 0.1
     """The share of each store that plans leave to pieces on a detour."""
-    custody_block: int = 13
+    custody_block: Annotated[int, Meta(ge=11, le=191)] = 13
     """The block type of the custody transfer extension. HDTN uses 13 for something else."""
-    archive_after_h: float = 3
+    archive_after_h: Positive = 3
     """A job that ended this long ago moves from the replicated records to the control sites' archives."""
     imagery: str = ""
     """A GeoTIFF to cut captures from, in place of synthetic scenes. The loader makes the path absolute."""

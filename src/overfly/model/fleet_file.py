@@ -7,12 +7,14 @@ import tomllib
 from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Annotated
 
-from msgspec.structs import replace
+from msgspec import Meta, field
+from msgspec.structs import asdict, replace
 
 from overfly.model.element_file import parse_elements
 from overfly.model.errors import InputError
-from overfly.model.fields import TABLE, Fields
+from overfly.model.fields import Table, Text, ZonedTime, convert
 from overfly.model.fleet import (
     GROUND,
     Crosslink,
@@ -20,29 +22,75 @@ from overfly.model.fleet import (
     Fleet,
     GroundLink,
     Hardware,
+    NodeName,
     OpCost,
     Settings,
     Station,
 )
 from overfly.model.job import CAPTURE, DOWNLINK
 
-_TABLES = ("satellite", "crosslink", "ground_link", "op", "overfly")
-_KEYS = ("name", "epoch", "shell", "elements", "station", *_TABLES)
-_SHELL_KEYS = ("name", "altitude_km", "inclination_deg", "satellites", "planes", "phasing")
-_MOST_TABLES = 100_000
-_NODE_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+_ONE_OR_MORE = Meta(min_length=1, max_length=100_000)
 _WGS72_RADIUS_KM = 6378.135
 _WGS72_MU_KM3_S2 = 398_600.8
 _LARGEST_REAL_PIECE_MB = 4
 _TYPICAL_CONTACT_S = 120
 
 
+class _Shell(Table, frozen=True):
+    """A Walker delta constellation."""
+
+    name: NodeName
+    altitude_km: Annotated[float, Meta(ge=100, le=50_000)]
+    inclination_deg: Annotated[float, Meta(ge=0, le=180)]
+    satellites: Annotated[int, Meta(ge=1, le=100_000)]
+    planes: Annotated[int, Meta(ge=1, le=100_000)]
+    phasing: Annotated[int, Meta(ge=0, le=100_000)]
+
+    def __post_init__(self) -> None:
+        if self.satellites % self.planes:
+            raise ValueError(
+                f"{self.satellites} `satellites` do not fill {self.planes} `planes` evenly; "
+                f"use a multiple of {self.planes}"
+            )
+
+
+class _FleetFile(Table, frozen=True, kw_only=True):
+    """The top level of the file. A field that `Fleet` has under the same name is passed on to it."""
+
+    name: Text
+    epoch: ZonedTime
+    shell: Annotated[tuple[_Shell, ...], _ONE_OR_MORE] | None = None
+    elements: Text | None = None
+    stations: Annotated[tuple[Station, ...], _ONE_OR_MORE] = field(name="station")
+    satellite: Hardware
+    crosslink: Crosslink
+    ground_link: GroundLink
+    ops: dict[str, OpCost] = field(name="op")
+    settings: Settings = field(name="overfly", default=Settings())
+
+    def __post_init__(self) -> None:
+        if not 1957 <= self.epoch.year <= 2200:
+            raise ValueError(f"`epoch` is in the year {self.epoch.year}; give a time from 1957 to 2200")
+        if (self.shell is None) == (self.elements is None):
+            raise ValueError(
+                'give the satellites in exactly one way: as `shell = [...]` or as `elements = "FILE"`'
+            )
+        if not any(station.control for station in self.stations):
+            raise ValueError(
+                "no station holds the job records; add `control = true` to one, three or five of them"
+            )
+        for name in (CAPTURE, DOWNLINK):
+            if name in self.ops:
+                raise ValueError(f"`{name}` is built in and has no cost to set; remove it from [op]")
+
+
 def load_fleet(path: Path) -> Fleet:
+    """Read the fleet file at `path`, and the element file that it names."""
     return _parse(_read(path), path.parent, str(path))
 
 
 def parse_fleet(text: str, folder: Path) -> Fleet:
-    """An element file is looked for in `folder`."""
+    """Parse the text of a fleet file. The files that it names are looked for in `folder`."""
     return _parse(text, folder, "fleet file")
 
 
@@ -76,177 +124,69 @@ def _read(path: Path) -> str:
 
 def _parse(text: str, folder: Path, place: str) -> Fleet:
     try:
-        top = Fields(tomllib.loads(text), place, TABLE)
+        raw = tomllib.loads(text, parse_float=lambda digits: float(digits) + 0.0)  # -0.0 becomes 0.0.
     except (ValueError, RecursionError) as error:
         raise InputError(f"{place}: not valid TOML: {error}") from None
-    top.allow(_KEYS)
-    epoch = _epoch(top)
-    chosen = top.table("overfly", Settings.__struct_fields__) if top.has("overfly") else None
-    settings = _settings(chosen, folder) if chosen else Settings()
-    fleet = Fleet(
-        name=top.text("name"),
-        epoch=epoch,
-        satellites=_satellites(top, epoch, folder),
-        stations=tuple(_station(s) for s in top.tables("station", Station.__struct_fields__, _MOST_TABLES)),
-        satellite=_hardware(top.table("satellite", Hardware.__struct_fields__)),
-        crosslink=_crosslink(top.table("crosslink", Crosslink.__struct_fields__), settings),
-        ground_link=_ground_link(top.table("ground_link", GroundLink.__struct_fields__)),
-        ops=_ops(top.table("op")),
-        settings=settings,
-    )
+    file = convert(raw, _FleetFile, place)
+    _check_crosslink(file.crosslink, file.settings, f"{place}, [crosslink]")
+    file = replace(file, epoch=file.epoch.astimezone(UTC))
+    passed_on = {key: value for key, value in asdict(file).items() if key in Fleet.__struct_fields__}
+    fleet = Fleet(satellites=_satellites(file, folder), **passed_on)
     name, count = Counter((GROUND, *fleet.names)).most_common(1)[0]
     if count > 1:
         why = "stands for any station" if name == GROUND else "is used twice"
-        raise top.error(f"the name `{name}` {why}; give each shell and station a name of its own")
-    if not fleet.sites:
-        raise top.error(
-            "no station holds the job records; add `control = true` to one, three or five of them"
-        )
-    if chosen and chosen.has("piece_mb"):
-        return fleet
-    return replace(fleet, settings=replace(settings, piece_mb=_fitting_piece_mb(fleet)))
+        raise InputError(f"{place}: the name `{name}` {why}; give each shell and station a name of its own")
+    settings, chosen = fleet.settings, raw.get("overfly", {})
+    if "imagery" in chosen:
+        path = (folder / settings.imagery).resolve()
+        if not path.is_file():
+            raise InputError(
+                f"{place}, [overfly]: `imagery` names {path}, which is not a file; check the path"
+            )
+        settings = replace(settings, imagery=str(path))
+    if "piece_mb" not in chosen:
+        settings = replace(settings, piece_mb=_fitting_piece_mb(fleet))
+    return replace(fleet, settings=settings)
 
 
-def _epoch(top: Fields) -> datetime:
-    wanted = "a time with its zone and without quotes, such as 2027-01-04T00:00:00Z"
-    epoch = top.raw("epoch") if top.has("epoch") else None
-    if not isinstance(epoch, datetime) or epoch.tzinfo is None or not 1957 <= epoch.year <= 2200:
-        raise top.wrong("epoch", wanted)
-    return epoch.astimezone(UTC)
+def _satellites(file: _FleetFile, folder: Path) -> tuple[Elements, ...]:
+    if file.elements:
+        return parse_elements(_read(folder / file.elements), folder / file.elements)
+    return tuple(satellite for shell in file.shell or () for satellite in _walker_delta(shell, file.epoch))
 
 
-def _node_name(table: Fields) -> str:
-    """It also names the node's folder, and is part of its address."""
-    name = table.text("name")
-    if not _NODE_NAME.fullmatch(name):
-        raise table.wrong(
-            "name", "at most 64 letters, digits, `-`, `_` or `.`, starting with a letter or digit"
-        )
-    return name
-
-
-def _satellites(top: Fields, epoch: datetime, folder: Path) -> tuple[Elements, ...]:
-    if top.has("shell") == top.has("elements"):
-        raise top.error(
-            'give the satellites in exactly one way: as `shell = [...]` or as `elements = "FILE"`'
-        )
-    if top.has("elements"):
-        path = folder / top.text("elements")
-        return parse_elements(_read(path), path)
-    return tuple(
-        s for shell in top.tables("shell", _SHELL_KEYS, _MOST_TABLES) for s in _walker_delta(shell, epoch)
-    )
-
-
-def _walker_delta(shell: Fields, epoch: datetime) -> list[Elements]:
-    name = _node_name(shell)
-    radius_km = _WGS72_RADIUS_KM + shell.number("altitude_km", 100, 50_000)
-    inclination_deg = shell.number("inclination_deg", 0, 180)
-    count = shell.whole("satellites", 1, 100_000)
-    planes = shell.whole("planes", 1, count)
-    phasing = shell.whole("phasing", 0, 100_000)
-    if count % planes:
-        raise shell.error(
-            f"{count} `satellites` do not fill {planes} `planes` evenly; use a multiple of {planes}"
-        )
+def _walker_delta(shell: _Shell, epoch: datetime) -> list[Elements]:
+    count, planes = shell.satellites, shell.planes
+    radius_km = _WGS72_RADIUS_KM + shell.altitude_km
     rev_per_day = math.sqrt(_WGS72_MU_KM3_S2 / radius_km**3) * 86400 / math.tau
     satellites = []
     for i in range(count):
         plane, slot = divmod(i, count // planes)
-        anomaly_deg = 360 * (slot * planes + plane * phasing) / count % 360
-        satellites.append(
-            Elements(
-                f"{name}-{i:03d}", epoch, inclination_deg, 360 * plane / planes, anomaly_deg, rev_per_day
-            )
-        )
+        anomaly_deg = 360 * (slot * planes + plane * shell.phasing) / count % 360
+        name, raan_deg = f"{shell.name}-{i:03d}", 360 * plane / planes
+        satellites.append(Elements(name, epoch, shell.inclination_deg, raan_deg, anomaly_deg, rev_per_day))
     return satellites
 
 
-def _station(table: Fields) -> Station:
-    return Station(
-        name=_node_name(table),
-        lat=table.number("lat", -90, 90),
-        lon=table.number("lon", -180, 180),
-        antennas=table.whole("antennas", 1, 100),
-        control=table.flag("control"),
-    )
-
-
-def _hardware(table: Fields) -> Hardware:
-    return Hardware(
-        storage_mb=table.positive("storage_mb"),
-        max_off_nadir_deg=table.number("max_off_nadir_deg", 0.1, 90),
-        capture_s=table.positive("capture_s"),
-    )
-
-
-def _crosslink(table: Fields, settings: Settings) -> Crosslink:
-    link = Crosslink(
-        terminals=table.whole("terminals", 0, 100),
-        max_range_km=table.positive("max_range_km"),
-        min_grazing_km=table.number("min_grazing_km"),
-        full_rate_km=table.positive("full_rate_km"),
-        max_mbps=table.positive("max_mbps"),
-        min_mbps=table.number("min_mbps", 0, table.positive("max_mbps")),
-        min_window_s=table.number("min_window_s", 0, 86400),
-        max_window_s=table.positive("max_window_s"),
-        repoint_s=table.number("repoint_s", 0, 86400),
-    )
+def _check_crosslink(link: Crosslink, settings: Settings, place: str) -> None:
+    if link.min_mbps > link.max_mbps:
+        raise InputError(
+            f"{place}: `min_mbps` is {link.min_mbps:g}; lower it to {link.max_mbps:g}, the `max_mbps`"
+        )
     if link.tick_s is None:
-        raise table.error(
-            "no whole number of seconds lies from `min_window_s` to `max_window_s`; raise `max_window_s`"
+        raise InputError(
+            f"{place}: no whole number of seconds lies from `min_window_s` to `max_window_s`; "
+            "raise `max_window_s`"
         )
     if link.max_window_s // link.tick_s * link.tick_s <= settings.open_guard_s + settings.close_guard_s:
-        raise table.error(
-            "the guard times leave nothing of `max_window_s`; "
+        raise InputError(
+            f"{place}: the guard times leave nothing of `max_window_s`; "
             "raise it, or lower `open_guard_s` and `close_guard_s` in [overfly]"
         )
-    return link
-
-
-def _ground_link(table: Fields) -> GroundLink:
-    return GroundLink(
-        min_elevation_deg=table.number("min_elevation_deg", 0, 89),
-        down_mbps=table.positive("down_mbps"),
-        up_mbps=table.positive("up_mbps"),
-        repoint_s=table.number("repoint_s", 0, 86400),
-    )
-
-
-def _ops(table: Fields) -> dict[str, OpCost]:
-    ops = {}
-    for name in table.given():
-        if name in (CAPTURE, DOWNLINK):
-            raise table.error(f"`{name}` is built in and has no cost to set; remove it")
-        cost = table.table(name, OpCost.__struct_fields__)
-        limits = {key: cost.positive(key) for key in ("time_limit_s", "memory_limit_mb") if cost.has(key)}
-        ops[name] = OpCost(cost.positive("mb_per_s"), cost.positive("output_ratio"), **limits)
-    return ops
-
-
-def _settings(table: Fields, folder: Path) -> Settings:
-    values: dict[str, float | str] = {}
-    for key in table.given():
-        if key == "imagery":
-            path = (folder / table.text(key)).resolve()
-            if not path.is_file():
-                raise table.error(f"`imagery` names {path}, which is not a file; check the path")
-            values[key] = str(path)
-        elif key == "custody_block":
-            values[key] = table.whole(key, 11, 191)
-        elif key == "control_share":
-            values[key] = table.number(key, 0.0001, 0.9)
-        elif key.endswith("_share"):
-            values[key] = table.number(key, 0, 0.9)
-        elif key.endswith("_s"):
-            values[key] = table.number(key, 0, 600)
-        else:
-            values[key] = table.positive(key)
-    return replace(Settings(), **values)
 
 
 def _fitting_piece_mb(fleet: Fleet) -> float:
-    """A piece cannot be split between contacts or stores, so a typical one of either must take several."""
+    """Return a piece size of which a typical contact or store takes several, since a piece cannot be split."""
     link, settings, guards_s = fleet.crosslink, fleet.settings, fleet.margin_s
     limits_mb = [
         settings.piece_mb,

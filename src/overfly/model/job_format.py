@@ -5,13 +5,25 @@ are far beyond what any fleet could serve: they only keep absurd input away from
 """
 
 import hashlib
+from collections import Counter
 from collections.abc import Mapping
+from typing import Annotated, Literal
 from urllib.parse import quote
 
 import msgspec
+from msgspec import Meta, Struct
 
 from overfly.model.errors import InputError
-from overfly.model.fields import Fields, is_name, shown, suggestion
+from overfly.model.fields import (
+    MAX_NAME_CHARS,
+    Latitude,
+    Longitude,
+    Table,
+    convert,
+    is_name,
+    shown,
+    suggestion,
+)
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
 
@@ -21,30 +33,80 @@ _MIN_SIZE_MB = 1e-12
 MAX_DEADLINE_S = 366 * 86_400
 MAX_NOT_BEFORE_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 10_800.0
+_NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
+_Name = Annotated[str, Meta(description=_NAME)]
+_STEP_COUNT = Meta(min_length=1, max_length=MAX_STEPS)
+
+
+class _JobJson(Table, frozen=True):
+    key: _Name
+    steps: Annotated[tuple[object, ...], _STEP_COUNT, Meta(description="a list of one or more steps")]
+    priority: Literal["routine", "urgent"] = "routine"
+    deadline_s: Annotated[float, Meta(gt=0, le=MAX_DEADLINE_S)] = DEFAULT_DEADLINE_S
+    not_before_s: Annotated[float, Meta(ge=0, le=MAX_NOT_BEFORE_S)] = 0.0
+
+    def __post_init__(self) -> None:
+        if not is_name(self.key):
+            raise ValueError(f"`key` must be {_NAME}, not {shown(self.key)}")
+
+
+class _StepJson(Struct, frozen=True):
+    """What every step has. Its `op` decides which of the two types below it is."""
+
+    id: _Name
+    op: str
+
+    def __post_init__(self) -> None:
+        if not is_name(self.id):
+            raise ValueError(f"`id` must be {_NAME}, not {shown(self.id)}")
+
+
+class _CaptureJson(Table, frozen=True):
+    """A capture. Each field is passed on to the `Step` field of the same name."""
+
+    id: str
+    op: str
+    lat: Latitude
+    lon: Longitude
+    size_mb: Annotated[float, Meta(gt=0, le=MAX_SIZE_MB)]
+    min_sun_elevation_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
+    inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
+
+    def __post_init__(self) -> None:
+        if self.inputs:
+            raise ValueError("a capture takes no `inputs`; remove them")
+
+
+class _OperationJson(Table, frozen=True):
+    """A processing step or the downlink."""
+
+    id: str
+    op: str
+    inputs: Annotated[
+        tuple[str, ...], _STEP_COUNT, Meta(description="a list of one or more step ids in quotes")
+    ]
+
+    def __post_init__(self) -> None:
+        source, count = Counter(self.inputs).most_common(1)[0]
+        if count > 1:
+            raise ValueError(f"`inputs` repeats {shown(source)}; name it once")
+        if self.op == DOWNLINK and len(self.inputs) != 1:
+            raise ValueError("`inputs` of a downlink must name one step, the product; join the others first")
 
 
 def parse_job(raw: object, fleet: Fleet) -> Job:
-    """Turn decoded JSON, whatever it holds, into a valid job or an InputError."""
-    fields = Fields(raw, "job")
-    fields.allow(("key", "steps", "priority", "deadline_s", "not_before_s"))
-    key = fields.name("key")
-    urgent = fields.choice("priority", ("routine", "urgent"), "routine") == "urgent"
+    """Turn decoded JSON, whatever it holds, into a valid job, or raise an `InputError`."""
+    job = convert(raw, _JobJson, "job")
     steps: dict[str, Step] = {}
-    for position, raw_step in enumerate(fields.items("steps", "steps", MAX_STEPS)):
-        step = _parse_step(Fields(raw_step, f"steps[{position}]"), fleet)
+    for position, raw_step in enumerate(job.steps):
+        step = _parse_step(raw_step, f"steps[{position}]", fleet)
         if steps.setdefault(step.id, step) is not step:
             raise InputError(f"steps[{position}]: `id` {step.id!r} is repeated; give each step its own")
-    return Job(
-        key=key,
-        steps=_in_order(steps),
-        priority="urgent" if urgent else "routine",
-        deadline_s=fields.positive("deadline_s", MAX_DEADLINE_S, DEFAULT_DEADLINE_S),
-        not_before_s=fields.number("not_before_s", 0, MAX_NOT_BEFORE_S, 0.0),
-    )
+    return Job(job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s)
 
 
 def key_of(raw: object) -> str | None:
-    """The key that a submission goes by, if it has a usable one. The rest of it may be invalid."""
+    """Return the key of a submission, if it has a usable one. The rest of it may be invalid."""
     key = raw.get("key") if isinstance(raw, dict) else None
     return key if is_name(key) else None
 
@@ -60,7 +122,7 @@ def job_to_json(job: Job) -> dict[str, object]:
 
 
 def fingerprint(job: Job) -> str:
-    """Equal for two submissions of the same job, in whatever order they list its steps.
+    """Return a hash that is equal for two submissions of the same job, in whatever order they list its steps.
 
     The order of a step's inputs does count: a change from A to B is not a change from B to A.
     """
@@ -86,7 +148,7 @@ def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
 
 
 def duration_s(step: Step, sizes_mb: Mapping[str, float], fleet: Fleet) -> float:
-    """How long the step keeps a camera or a processor. The downlink keeps neither."""
+    """Return how long the step occupies a camera or a processor. The downlink uses neither."""
     if step.op == CAPTURE:
         return fleet.satellite.capture_s
     if step.op == DOWNLINK:
@@ -98,42 +160,17 @@ def _input_mb(step: Step, sizes_mb: Mapping[str, float]) -> float:
     return sum(sizes_mb[source] for source in step.inputs)
 
 
-def _parse_step(fields: Fields, fleet: Fleet) -> Step:
-    step_id = fields.name("id")
-    fields.place = f"step {step_id!r}"
-    op = fields.choice("op", (CAPTURE, *fleet.ops, DOWNLINK))
-    if op == CAPTURE:
-        return _parse_capture(step_id, fields)
-    fields.allow(("id", "op", "inputs"))
-    inputs: dict[str, None] = {}
-    for source in fields.items("inputs", "step ids", MAX_STEPS):
-        if not isinstance(source, str):
-            raise fields.error(f"`inputs` must hold step ids in quotes, not {shown(source)}")
-        if source in inputs:
-            raise fields.error(f"`inputs` repeats {shown(source)}; name it once")
-        inputs[source] = None
-    if op == DOWNLINK and len(inputs) != 1:
-        raise fields.error("`inputs` of a downlink must name one step, the product; join the others first")
-    return Step(step_id, op, tuple(inputs))
-
-
-def _parse_capture(step_id: str, fields: Fields) -> Step:
-    fields.allow(("id", "op", "lat", "lon", "size_mb", "min_sun_elevation_deg", "inputs"))
-    if not fields.is_empty("inputs"):
-        raise fields.error("a capture takes no `inputs`; remove them")
-    daylight = fields.has("min_sun_elevation_deg")
-    return Step(
-        step_id,
-        CAPTURE,
-        lat=fields.number("lat", -90, 90),
-        lon=fields.number("lon", -180, 180),
-        size_mb=fields.positive("size_mb", MAX_SIZE_MB),
-        min_sun_elevation_deg=fields.number("min_sun_elevation_deg", -90, 90) if daylight else None,
-    )
+def _parse_step(raw: object, place: str, fleet: Fleet) -> Step:
+    step = convert(raw, _StepJson, place)
+    place, ops = f"step {step.id!r}", (CAPTURE, *fleet.ops, DOWNLINK)
+    if step.op not in ops:
+        raise InputError(f"{place}: `op` {shown(step.op)} is unknown; {suggestion(step.op, ops)}")
+    kind: type[Table] = _CaptureJson if step.op == CAPTURE else _OperationJson
+    return Step(**msgspec.structs.asdict(convert(raw, kind, place)))
 
 
 def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
-    """Each step after its inputs, depth first from the downlink: the same however they were listed."""
+    """Sort each step after its inputs, depth first from the downlink, so that the listed order is irrelevant."""
     downlinks = [step for step in steps.values() if step.op == DOWNLINK]
     if len(downlinks) != 1:
         raise InputError(f"job: `steps` has {len(downlinks)} downlinks; end it with exactly one")
@@ -171,7 +208,7 @@ def _step_to_json(step: Step) -> dict[str, object]:
 
 
 def product_file(key: str) -> str:
-    """A file name for a job's product that stays in its folder, whatever the key holds."""
+    """Return a file name for a job's product that stays in its folder, whatever the key holds."""
     name = quote(key, safe="")
     if len(name) > 200:
         name = f"{name[:160]}-{hashlib.sha256(key.encode()).hexdigest()[:16]}"

@@ -3,13 +3,14 @@
 import math
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, cast, get_args
+from typing import Literal
 
 from msgspec import Struct
 
-from overfly.model.fields import Fields, shown, suggestion
+from overfly.model.errors import InputError
+from overfly.model.fields import convert, shown, suggestion
 from overfly.model.fleet import Fleet
-from overfly.traffic.lines import MAX_TIME_S, read_timed, write_timed
+from overfly.traffic.lines import Seconds, read_timed, write_timed
 
 Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt", "damage"]
 STRIKES: tuple[Kind, ...] = ("miss", "corrupt")
@@ -17,17 +18,19 @@ STRIKES: tuple[Kind, ...] = ("miss", "corrupt")
 
 
 class Fault(Struct, frozen=True):
-    at: float
+    """One line of a fault file."""
+
+    at: Seconds
     kind: Kind
     node: str | None = None
     """None only for `isolate`, which has `nodes`."""
     nodes: tuple[str, ...] = ()
-    for_s: float | None = None
+    for_s: Seconds | None = None
     """None: for good."""
-    age_s: float | None = None
+    age_s: Seconds | None = None
 
     def line(self) -> dict[str, object]:
-        """As in the file."""
+        """Return the fault as a line of a fault file."""
         line = {
             "at": self.at,
             "kind": self.kind,
@@ -40,17 +43,18 @@ class Fault(Struct, frozen=True):
 
 
 def read_faults(path: Path | None, fleet: Fleet) -> list[Fault]:
-    """No file means no faults."""
+    """Read a fault file and check it against the fleet. No file means no faults."""
     faults = []
     down_until_s: dict[str, float] = {}
-    for at_s, fields in read_timed(path) if path else ():
-        fault = _parse_fault(at_s, fields, fleet)
+    for raw, place in read_timed(path, Fault.__struct_fields__) if path else ():
+        fault = _parse_fault(raw, place, fleet)
         if fault.node is not None and fault.kind not in STRIKES:
-            if at_s < down_until_s.get(fault.node, 0) - 1e-6:
-                raise fields.error(
-                    f"an earlier fault on {fault.node} still holds; move this one, or end that with `for_s`"
+            if fault.at < down_until_s.get(fault.node, 0) - 1e-6:
+                raise InputError(
+                    f"{place}: an earlier fault on {fault.node} still holds; "
+                    "move this one, or end that with `for_s`"
                 )
-            down_until_s[fault.node] = math.inf if fault.for_s is None else at_s + fault.for_s
+            down_until_s[fault.node] = math.inf if fault.for_s is None else fault.at + fault.for_s
         faults.append(fault)
     return faults
 
@@ -59,28 +63,25 @@ def write_faults(path: Path, faults: Iterable[Fault]) -> None:
     write_timed(path, (fault.line() for fault in faults))
 
 
-def _parse_fault(at_s: float, fields: Fields, fleet: Fleet) -> Fault:
-    fields.catch_typos(("at", "kind", "node", "nodes", "for_s", "age_s"))
-    kind = cast(Kind, fields.choice("kind", get_args(Kind)))
-    if kind in STRIKES and fields.has("for_s"):
-        raise fields.error(f"a {kind} strikes once and has no `for_s`; remove it")
-    for_s = fields.number("for_s", 0, MAX_TIME_S) if fields.has("for_s") else None
-    if kind == "isolate":
-        return Fault(at_s, kind, nodes=_stations(fields, fleet), for_s=for_s)
-    age_s = fields.number("age_s", 0, MAX_TIME_S) if kind == "rollback" else None
+def _parse_fault(raw: dict[str, object], place: str, fleet: Fleet) -> Fault:
+    """Convert a line. The fields that its kind does not use are ignored."""
+    isolate, rollback = raw.get("kind") == "isolate", raw.get("kind") == "rollback"
+    unused: dict[str, object] = {"node" if isolate else "nodes": None} | ({} if rollback else {"age_s": None})
     # A catalogue number is a name, with or without its quotes.
-    node = fields.raw("node")
-    if str(node) not in fleet.index:
-        raise fields.error(f"`node` {shown(node)} is not in the fleet; {suggestion(node, fleet.names)}")
-    return Fault(at_s, kind, str(node), for_s=for_s, age_s=age_s)
-
-
-def _stations(fields: Fields, fleet: Fleet) -> tuple[str, ...]:
+    fault = convert(raw | ({"node": str(raw["node"])} if "node" in raw else {}) | unused, Fault, place)
+    if fault.kind in STRIKES and fault.for_s is not None:
+        raise InputError(f"{place}: a {fault.kind} strikes once and has no `for_s`; remove it")
+    if rollback and fault.age_s is None:
+        raise InputError(f"{place}: `age_s` is missing; give the age of the disk in seconds")
+    if isolate and not 0 < len(fault.nodes) <= len(fleet.names):
+        raise InputError(f"{place}: `nodes` must be a list of one or more station names, each once")
     stations = [station.name for station in fleet.stations]
-    names = fields.items("nodes", "station names", len(fleet.names))
-    for name in names:
+    for name in fault.nodes:
         if name not in stations:
-            raise fields.error(
-                f"`nodes` has {shown(name)}, which is no station; {suggestion(name, stations)}"
+            raise InputError(
+                f"{place}: `nodes` has {shown(name)}, which is no station; {suggestion(name, stations)}"
             )
-    return tuple(map(str, names))
+    if not isolate and fault.node not in fleet.index:
+        found = "is missing" if fault.node is None else f"{shown(raw['node'])} is not in the fleet"
+        raise InputError(f"{place}: `node` {found}; {suggestion(fault.node, fleet.names)}")
+    return fault

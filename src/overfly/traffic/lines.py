@@ -3,18 +3,26 @@
 import gzip
 import json
 import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
 
 from overfly.model.errors import InputError
-from overfly.model.fields import Fields
+from overfly.model.fields import check_typos, convert
 
 MAX_TIME_S = 10 * 366 * 86_400
+Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
 _GZIP_MAGIC = b"\x1f\x8b"
 
 
+class _Timed(Struct):
+    at: Seconds
+
+
 def read_plain(path: Path) -> bytes:
-    """The file's text, unpacked if its first bytes say so, whatever it is called."""
+    """Return the file's bytes, unpacked if its first bytes say so, whatever it is called."""
     try:
         data = path.read_bytes()
         return gzip.decompress(data) if data.startswith(_GZIP_MAGIC) else data
@@ -25,14 +33,13 @@ def read_plain(path: Path) -> bytes:
 
 
 def write_plain(path: Path, data: bytes) -> None:
-    """Gzipped if the name ends in .gz, and without a timestamp, so that one seed gives one file."""
+    """Write a file, gzipped if its name ends in .gz. It has no timestamp, so that one seed gives one file."""
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(gzip.compress(data, compresslevel=5, mtime=0) if path.suffix == ".gz" else data)
 
 
-def read_timed(path: Path) -> Iterator[tuple[float, Fields]]:
-    """Each line's time and fields. Blank lines are skipped."""
-    previous_s = 0.0
+def read_json_lines(path: Path) -> Iterator[tuple[Any, str]]:
+    """Yield each line's decoded JSON, and its place for error messages. Blank lines are skipped."""
     for number, line in enumerate(read_plain(path).splitlines(), start=1):
         if not line.strip():
             continue
@@ -43,12 +50,21 @@ def read_timed(path: Path) -> Iterator[tuple[float, Fields]]:
         except (ValueError, RecursionError) as error:
             why = f"{error.msg} at column {error.colno}" if isinstance(error, json.JSONDecodeError) else error
             raise InputError(f"{place}: not JSON ({why}); put one whole object on each line") from None
-        fields = Fields(raw, place)
-        at_s = fields.number("at", 0, MAX_TIME_S)
+        yield raw, place
+
+
+def read_timed(path: Path, keys: Collection[str]) -> Iterator[tuple[dict[str, object], str]]:
+    """Yield each line's JSON and place. A line may have keys besides `keys`, unless they look like typos."""
+    previous_s = 0.0
+    for raw, place in read_json_lines(path):
+        at_s = convert(raw, _Timed, place).at
         if at_s < previous_s:
-            raise fields.error(f"`at` goes back from {previous_s:g} to {at_s:g}; sort the lines by time")
+            raise InputError(
+                f"{place}: `at` goes back from {previous_s:g} to {at_s:g}; sort the lines by time"
+            )
+        check_typos(raw, keys, place)
         previous_s = at_s
-        yield at_s, fields
+        yield raw, place
 
 
 def write_timed(path: Path, lines: Iterable[Mapping[str, object]]) -> None:

@@ -2,17 +2,22 @@
 
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from overfly.traffic.lines import MAX_TIME_S, read_timed, write_timed
+from overfly.model.errors import InputError
+from overfly.model.fields import convert
+from overfly.traffic.lines import Seconds, read_timed, write_timed
 
 
 class Submission(Struct, frozen=True):
-    at_s: float
-    job: object
+    """One line of a workload file."""
+
+    at_s: Seconds = field(name="at")
+    job: Any
     """Decoded JSON, valid or not."""
-    cancel_at_s: float | None = None
+    cancel_at_s: Seconds | None = field(name="cancel_at", default=None)
 
     def line(self) -> dict[str, object]:
         cancel = {} if self.cancel_at_s is None else {"cancel_at": self.cancel_at_s}
@@ -20,11 +25,12 @@ class Submission(Struct, frozen=True):
 
 
 def read_workload(path: Path) -> list[Submission]:
+    """Read a workload file. Its jobs are not checked here."""
     workload = []
-    for at_s, fields in read_timed(path):
-        fields.catch_typos(("at", "job", "cancel_at"))
-        cancel_at_s = fields.number("cancel_at", at_s, MAX_TIME_S) if fields.has("cancel_at") else None
-        workload.append(Submission(at_s, fields.raw("job"), cancel_at_s))
+    for raw, place in read_timed(path, Submission.__struct_encode_fields__):
+        workload.append(line := convert(raw, Submission, place))
+        if line.cancel_at_s is not None and line.cancel_at_s < line.at_s:
+            raise InputError(f"{place}: `cancel_at` must be a number from {line.at_s:,.13g} up, its `at`")
     return workload
 
 

@@ -67,7 +67,7 @@ def test_an_update_moves_no_node_and_renews_every_key(kit: Kit, tmp_path: Path) 
         ("192.0.2.2", "192.0.2.1", "cannot have port"),
         ('name = "o1"', 'name = "../o1"', "needs a name of its own"),
         ("+00:00", "", "a time with its zone"),
-        ("speed", "sped", "did you mean `speed`"),
+        ("speed", "sped", "did you mean 'speed'"),
     ],
 )
 def test_a_wrong_cluster_file_is_explained(kit: Kit, old: str, new: str, complaint: str) -> None:

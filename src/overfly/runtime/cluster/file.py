@@ -12,26 +12,36 @@ import tomllib
 from collections import Counter
 from datetime import datetime
 from pathlib import Path
+from typing import Annotated, Any
 
-from msgspec import Struct
+from msgspec import Meta, Struct, structs
 
 from overfly.model.errors import InputError
-from overfly.model.fields import TABLE, Fields, suggestion
+from overfly.model.fields import Positive, Table, Text, ZonedTime, convert, suggestion
 from overfly.model.fleet import Fleet
 from overfly.runtime.layout import Layout, services_of
 
 FIRST_PORT = 10_000
 _LAST_PORT = 65_535
-_MOST_HOSTS = 10_000
-_MOST_NODES = 1_000_000
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 
 
-class Host(Struct, frozen=True):
-    name: str
-    address: str
-    first_port: int = FIRST_PORT
-    nodes: tuple[str, ...] = ()
+class Host(Table, frozen=True):
+    name: Text
+    address: Text
+    first_port: Annotated[int, Meta(ge=1, le=_LAST_PORT)] = FIRST_PORT
+    nodes: Annotated[tuple[Any, ...], Meta(max_length=1_000_000, description="a list of node names")] = ()
+
+    def __post_init__(self) -> None:
+        # A catalogue number is a name, with or without its quotes.
+        structs.force_setattr(self, "nodes", tuple(map(str, self.nodes)))
+
+
+class _ClusterFile(Table, frozen=True):
+    speed: Positive
+    starts: ZonedTime
+    host: Annotated[tuple[Host, ...], Meta(min_length=1, max_length=10_000)]
+    restored: ZonedTime | None = None
 
 
 class Cluster(Struct, frozen=True):
@@ -43,12 +53,12 @@ class Cluster(Struct, frozen=True):
     """When `overfly restore` last made it anew. A host does not start on a folder that was in use before that."""
 
     def mission_s(self, unix_s: float) -> float:
-        """Below 0 before the start."""
+        """Return the mission time at a Unix time. It is negative before the start."""
         return (unix_s - self.starts.timestamp()) * self.speed
 
     @property
     def addresses(self) -> dict[str, str]:
-        """By node."""
+        """The address of each node's host."""
         return {node: host.address for host in self.hosts for node in host.nodes}
 
     def layout(self, fleet: Fleet) -> Layout:
@@ -62,18 +72,17 @@ class Cluster(Struct, frozen=True):
 
 
 def read_cluster(path: Path) -> Cluster:
+    """Read a cluster file. `check_cluster` compares it with the fleet."""
     try:
-        fields = Fields(tomllib.loads(path.read_text(encoding="utf-8")), str(path), TABLE)
+        raw = tomllib.loads(path.read_text(encoding="utf-8"))
     except OSError as error:
         raise InputError(
             f"{path}: cannot be read ({error.strerror}); `overfly cluster init` writes it"
         ) from None
     except ValueError as error:
         raise InputError(f"{path}: not TOML ({error}); mend that line") from None
-    fields.allow(("speed", "starts", "restored", "host"))
-    starts, restored = _time(fields, "starts"), _time(fields, "restored") if fields.has("restored") else None
-    tables = fields.tables("host", Host.__struct_fields__, _MOST_HOSTS)
-    return Cluster(fields.positive("speed"), starts, tuple(map(_host, tables)), restored)
+    file = convert(raw, _ClusterFile, str(path))
+    return Cluster(file.speed, file.starts, file.host, file.restored)
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -110,16 +119,3 @@ def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
         for port in ports.values():
             if port > _LAST_PORT or taken.setdefault((layout.hosts[node], port), node) != node:
                 raise InputError(f"{place}: {node} cannot have port {port}; change its host's `first_port`")
-
-
-def _time(fields: Fields, name: str) -> datetime:
-    time = fields.raw(name)
-    if not isinstance(time, datetime) or time.tzinfo is None:
-        raise fields.wrong(name, "a time with its zone, such as 2027-01-04T12:00:00Z")
-    return time
-
-
-def _host(fields: Fields) -> Host:
-    nodes = [] if fields.is_empty("nodes") else fields.items("nodes", "node names", _MOST_NODES)
-    first_port = fields.whole("first_port", 1, _LAST_PORT) if fields.has("first_port") else FIRST_PORT
-    return Host(fields.text("name"), fields.text("address"), first_port, tuple(map(str, nodes)))

@@ -13,53 +13,64 @@ A reboot or a dropout is one fault for each of the host's nodes, and lasts until
 would still hear each other, which no fault of the contract describes.
 """
 
-import json
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import cast
+from typing import Annotated, Literal
+
+from msgspec import Meta, field
 
 from overfly.model.errors import InputError
-from overfly.model.fields import Fields, suggestion
+from overfly.model.fields import LARGEST, Table, convert, shown, suggestion
 from overfly.runtime.cluster.kits import Kit
-from overfly.traffic.faults import Fault, Kind
-from overfly.traffic.lines import read_plain
+from overfly.traffic.faults import Fault
+from overfly.traffic.lines import read_json_lines
 
 _JUST_BEFORE_S = 0.001
+_UnixTime = Annotated[float, Meta(ge=-LARGEST, le=LARGEST, description="a Unix time in seconds")]
+
+
+class _Line(Table, frozen=True):
+    kind: Literal["reboot", "dropout", "pause", "isolate"]
+    from_s: _UnixTime = field(name="from")
+    until: _UnixTime | None = None
+    host: str | None = None
+    hosts: Annotated[tuple[object, ...], Meta(description="a list of host names")] = ()
 
 
 def read_mishaps(path: Path, kit: Kit, starts_s: Mapping[str, Sequence[float]]) -> list[Fault]:
-    """`starts_s` has, for each node, the times at which it started."""
-    faults = []
-    for number, line in enumerate(read_plain(path).splitlines(), start=1):
-        if line.strip():
-            place = f"{path}, line {number}"
-            try:
-                raw = json.loads(line)
-            except ValueError as error:
-                raise InputError(f"{place}: not JSON ({error}); put one whole object on each line") from None
-            faults += _faults(Fields(raw, place), kit, starts_s)
-    return faults
+    """Read a file of host faults as node faults. `starts_s` has the times at which each node started."""
+    return [fault for raw, place in read_json_lines(path) for fault in _faults(raw, place, kit, starts_s)]
 
 
-def _faults(fields: Fields, kit: Kit, starts_s: Mapping[str, Sequence[float]]) -> list[Fault]:
-    kind = cast(Kind, fields.choice("kind", ("reboot", "dropout", "pause", "isolate")))
-    timed = kind in ("pause", "isolate")
-    fields.allow(("kind", "from", "hosts" if kind == "isolate" else "host", *["until"] * timed))
-    cluster, hosts = kit.cluster, {host.name: host for host in kit.cluster.hosts}
-    from_s = fields.number("from", cluster.starts.timestamp())
-    at_s = round(cluster.mission_s(from_s), 3)
-    for_s = cluster.mission_s(fields.number("until", from_s)) - at_s if fields.has("until") else None
+def _faults(
+    raw: dict[str, object], place: str, kit: Kit, starts_s: Mapping[str, Sequence[float]]
+) -> list[Fault]:
+    line = convert(raw, _Line, place)
+    kind, cluster, hosts = line.kind, kit.cluster, {host.name: host for host in kit.cluster.hosts}
+    key, timed = "hosts" if kind == "isolate" else "host", kind in ("pause", "isolate")
+    for unused in raw.keys() - {"kind", "from", key, *["until"] * timed}:
+        raise InputError(f"{place}: a fault of kind {kind} has no `{unused}`; remove it")
+    if not cluster.starts.timestamp() <= line.from_s <= (LARGEST if line.until is None else line.until):
+        raise InputError(f"{place}: `from` must lie between the cluster's start and `until`; give Unix times")
+    at_s = round(cluster.mission_s(line.from_s), 3)
+    for_s = None if line.until is None else cluster.mission_s(line.until) - at_s
+    names = list(map(str, line.hosts)) if line.host is None else [line.host]
+    if not 0 < len(names) <= len(hosts):
+        raise InputError(f"{place}: `{key}` must name what was struck, once; {suggestion(None, hosts)}")
+    for name in names:
+        if name not in hosts:
+            raise InputError(
+                f"{place}: `{key}` has {shown(name)}, which is no host; {suggestion(name, hosts)}"
+            )
+    nodes = tuple(node for name in names for node in hosts[name].nodes)
     if kind == "isolate":
-        nodes: list[str] = []
-        for name in map(str, fields.items("hosts", "host names", len(hosts))):
-            if name not in hosts:
-                raise fields.error(f"`hosts` has {name!r}, which is no host; {suggestion(name, hosts)}")
-            nodes += hosts[name].nodes
         if not nodes or not all(map(kit.fleet.is_station, nodes)):
-            raise fields.error("only hosts that have stations, and no satellite, can be declared isolated")
-        return [Fault(at_s, kind, nodes=tuple(nodes), for_s=for_s)]
+            raise InputError(
+                f"{place}: only hosts that have stations, and no satellite, can be declared isolated"
+            )
+        return [Fault(at_s, kind, nodes=nodes, for_s=for_s)]
     faults = []
-    for node in hosts[fields.choice("host", hosts)].nodes:
+    for node in nodes:
         if not timed:
             for_s = min((t - at_s - _JUST_BEFORE_S for t in starts_s.get(node, ()) if t > at_s), default=None)
         faults.append(Fault(at_s, kind, node, for_s=for_s))

@@ -13,7 +13,7 @@ demo: $(READY)
 
 # Other inputs go in ARGS: `make bench ARGS=--help`.
 bench: $(READY)
-	$(BIN)/python -m benchmarks.main_job $(ARGS)
+	$(BIN)/python -m benchmarks main_job $(ARGS)
 
 test: lint
 	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal

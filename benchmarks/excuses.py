@@ -1,10 +1,10 @@
-"""How easily a late job would be excused: python -m benchmarks.excuses RECORD
+"""How easily a late job would be excused.
 
 Takes the delivered jobs of a record that were never planned again, moves each one's deadline to just before its
 delivery, and counts those that `overfly check` would still pass. Few of them were set back, so few should pass.
 """
 
-import sys
+import argparse
 from collections import Counter
 from pathlib import Path
 
@@ -25,8 +25,12 @@ def made_late(story: Story) -> Story:
     return Story(story.key, lines, story.calls, story.events)
 
 
-def main(folder: Path) -> None:
-    case = Case(read_record(folder))
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("record", type=Path)
+
+
+def run(args: argparse.Namespace) -> bool:
+    case = Case(read_record(args.record))
     stories = [s for s in gather_stories(case.record) if s.ending == "delivered" and not s.all(Replanned)]
     excused = [s for s in map(made_late, stories) if explained(case, s) or overran(case, s)]
     named = sum(bool(case.setbacks[story.key]) for story in stories)
@@ -37,7 +41,4 @@ def main(folder: Path) -> None:
     kinds = Counter(kind for story in excused for kind in {f.kind for f in case.setbacks[story.key]})
     for kind, count in kinds.most_common():
         print(f"  {count} of those have a {kind} event")
-
-
-if __name__ == "__main__":
-    main(Path(sys.argv[1]))
+    return True

@@ -1,22 +1,22 @@
 """Clients of its own against real processes, while ground control is attacked and satellites churn.
 
-    python -m benchmarks.fault_check OUT [SEED [parts]]
+    python -m benchmarks fault_check OUT [--seed N] [--parts]
 
 Three clients race to submit each job, others clash with its key, cancel it, poll, list and fetch at all five sites.
 The faults are aimed at the leader of the moment. `fault_verdict.py` then judges what the clients saw, and OUT is
 a record for `overfly check` as well.
 
-With `parts`, each fault strikes just one of the leader's processes, and every fifth job has a deadline that may be
+With `--parts`, each fault strikes just one of the leader's processes, and every fifth job has a deadline that may be
 refused. The contract has no such faults, so that run is not for `overfly check`.
 """
 
+import argparse
 import asyncio
 import hashlib
 import json
 import random
 import shutil
 import signal
-import sys
 import tempfile
 import time
 from collections import Counter
@@ -28,6 +28,7 @@ import aiohttp
 import psutil
 
 from benchmarks.fault_verdict import ENDINGS, Exchange, judge
+from benchmarks.harness import add_seed
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector
@@ -233,7 +234,7 @@ async def play(
     return clients.seen, orphans_among(family, len(clients.urls))
 
 
-def main(out: Path, seed: int, parts: bool) -> int:
+def attack_and_judge(out: Path, seed: int, parts: bool) -> int:
     work = make_workload(seed, JOBS, HOURS, max_tiles=3, deadline_s=14_400)
     jobs: list[Any] = [line.job for line in work]
     for job in jobs[::5] if parts else ():
@@ -263,7 +264,15 @@ def main(out: Path, seed: int, parts: bool) -> int:
     return judge(out) or int(bool(orphans))
 
 
-if __name__ == "__main__":
-    sys.exit(
-        main(Path(sys.argv[1]).absolute(), int(sys.argv[2]) if sys.argv[2:] else 1, "parts" in sys.argv[3:])
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("out", type=Path, metavar="OUT")
+    add_seed(parser, 1)
+    parser.add_argument("--parts", action="store_true", help="strike one of the leader's processes at a time")
+    parser.add_argument(
+        "--judge-only", action="store_true", help="run nothing, and judge the record in OUT again"
     )
+
+
+def run(args: argparse.Namespace) -> bool:
+    out = args.out.absolute()
+    return not (judge(out) if args.judge_only else attack_and_judge(out, args.seed, args.parts))

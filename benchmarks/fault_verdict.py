@@ -1,14 +1,11 @@
 """Holds what the clients of `fault_check.py` saw against the promises. It shares nothing with Overfly or its check.
 
-    python -m benchmarks.fault_verdict OUT
-
 All calls are timed on one clock, so their order is judged with no tolerance.
 """
 
 import gzip
 import json
 import math
-import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
@@ -179,7 +176,3 @@ def _lost_with_two_disks(key: str, events: list[Event], faults: list[Event], sit
 
 def _lines(path: Path) -> list[Event]:
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
-
-
-if __name__ == "__main__":
-    sys.exit(judge(Path(sys.argv[1])))

@@ -1,10 +1,11 @@
-"""One real capture at byte scale 1:1, through a cut and a kill: `python -m benchmarks.full_size DIR [MB] [SPEED]`.
+"""One real capture at byte scale 1:1, through a cut and a kill.
 
 Three satellites fly in a row along the equator, over a row of stations that see only straight up. So windows
 come at once and are short. The last of the three takes the picture, loses a pass while it sends, and is then killed.
-At 3,000 MB the run needs 20 GB in DIR while it lasts, and leaves only its record.
+At 3,000 MB the run needs 20 GB in its folder while it lasts, and leaves only its record.
 """
 
+import argparse
 import contextlib
 import json
 import math
@@ -149,12 +150,16 @@ def tell(record: Path) -> None:
         print(f"{time_s:6.1f} s  {line}")
 
 
-def main(folder: str, size_mb: str = "3000", speed: str = "1") -> None:
-    result = play(Path(folder), float(size_mb), float(speed))
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--size-mb", type=float, default=3000)
+    parser.add_argument("--speed", type=float, default=1)
+
+
+def run(args: argparse.Namespace) -> bool:
+    result = play(args.folder, args.size_mb, args.speed)
     tell(result.record)
     print("peak memory, MB:", {name: round(mb) for name, mb in sorted(result.peak_mb.items())})
-    print(render(check(result.record)))
-
-
-if __name__ == "__main__":
-    main(*sys.argv[1:])
+    verdict = check(result.record)
+    print(render(verdict))
+    return not verdict.violations

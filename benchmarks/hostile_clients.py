@@ -1,9 +1,10 @@
-"""Floods at the leader of the small fleet: `python -m benchmarks.hostile_clients`.
+"""Floods at the leader of the small fleet.
 
 For each kind of flood it prints what the flood was answered, how long an operator's call that needs the leader's
 loop took meanwhile, how many elections there were, and the most memory that the site and its porter have had.
 """
 
+import argparse
 import asyncio
 import json
 import multiprocessing
@@ -86,7 +87,7 @@ def peak_mb(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1000
 
 
-def main(folder: Path) -> None:
+def measure(folder: Path) -> None:
     data = folder / "data"
     with (
         multiprocessing.Pool(1) as pool,
@@ -112,6 +113,11 @@ def main(folder: Path) -> None:
                 )
 
 
-if __name__ == "__main__":
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    """It takes none."""
+
+
+def run(args: argparse.Namespace) -> bool:
     with tempfile.TemporaryDirectory() as scratch:
-        main(Path(scratch))
+        measure(Path(scratch))
+    return True

@@ -17,11 +17,10 @@ from statistics import fmean
 
 from msgspec.structs import replace
 
+from benchmarks.harness import ROOT, add_fleet, add_hours, add_seed, minutes, print_table
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
-from overfly.audit.figures import percentiles
 from overfly.audit.record import read_record
 from overfly.audit.story import Story, gather_stories
-from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE
@@ -29,7 +28,6 @@ from overfly.traffic.faults import STRIKES, Fault, read_faults, write_faults
 from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.workload import Submission, read_workload, write_workload
 
-ROOT = Path(__file__).parents[1]
 HOUR_S = 3600
 TAIL_S = 1.5 * HOUR_S
 """Faults go on for this long after the last submission. Then they lift, so that the run can end."""
@@ -63,23 +61,18 @@ def overfly(checkout: Path, *words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=False)
 
 
-def play(asked: argparse.Namespace, lead_in_s: float, scratch: Path, out: Path) -> None:
-    fleet = load_fleet(asked.fleet)
-    from_s, until_s = asked.from_hour * HOUR_S - lead_in_s, (asked.from_hour + asked.hours) * HOUR_S
-    day = read_workload(asked.workload) if asked.workload else make_workload(asked.seed, asked.jobs, 24)
-    churn = read_faults(asked.faults, fleet) if asked.faults else make_churn(fleet, asked.seed, 27)
+def play(args: argparse.Namespace, lead_in_s: float, scratch: Path, out: Path) -> None:
+    fleet = load_fleet(args.fleet)
+    from_s, until_s = args.from_hour * HOUR_S - lead_in_s, (args.from_hour + args.hours) * HOUR_S
+    day = read_workload(args.workload) if args.workload else make_workload(args.seed, args.jobs, 24)
+    churn = read_faults(args.faults, fleet) if args.faults else make_churn(fleet, args.seed, 27)
     workload, faults = scratch / "workload.jsonl", scratch / "faults.jsonl"
     write_workload(workload, slice_workload(day, from_s, until_s))
-    write_faults(faults, () if asked.no_faults else slice_faults(churn, from_s, until_s + TAIL_S))
-    driver = ["simulate"] if asked.simulate else ["run", "--speed", asked.speed]
-    files = ["--fleet", asked.fleet, "--workload", workload, "--faults", faults, "--out", out]
-    if overfly(asked.checkout, *driver, *files).returncode:
+    write_faults(faults, () if args.no_faults else slice_faults(churn, from_s, until_s + TAIL_S))
+    driver = ["simulate"] if args.simulate else ["run", "--speed", args.speed]
+    files = ["--fleet", args.fleet, "--workload", workload, "--faults", faults, "--out", out]
+    if overfly(args.checkout, *driver, *files).returncode:
         sys.exit("The run failed.")
-
-
-def minutes(stories: Iterable[Story], ranks: Sequence[int]) -> list[float]:
-    waits_s = percentiles("{}", (story.wait_s for story in stories), ranks).values()
-    return [math.inf if wait_s is None else wait_s / 60 for wait_s in waits_s]
 
 
 def print_waits(stories: Sequence[Story]) -> None:
@@ -90,12 +83,16 @@ def print_waits(stories: Sequence[Story]) -> None:
     for label, (least, most) in SIZES.items():
         groups[label] = [s for s, job in jobs if least <= sum(t.op == CAPTURE for t in job.steps) <= most]
     ranks = (50, 75, 90, 95, 99)
-    print(f"\n{'wait, min':18}{'jobs':>6}{'undelivered':>13}" + "".join(f"{f'p{r}':>7}" for r in ranks))
-    for label, group in groups.items():
-        undelivered = sum(story.ending != "delivered" for story in group)
-        print(
-            f"{label:18}{len(group):6}{undelivered:13}" + "".join(f"{m:7.1f}" for m in minutes(group, ranks))
+    rows = [
+        (
+            label,
+            len(group),
+            sum(s.ending != "delivered" for s in group),
+            *minutes((s.wait_s for s in group), ranks),
         )
+        for label, group in groups.items()
+    ]
+    print_table(("wait, min", "jobs", "undelivered", *(f"p{rank}" for rank in ranks)), rows)
 
 
 def print_paths(stories: Sequence[Story], fleet: Fleet) -> None:
@@ -104,15 +101,16 @@ def print_paths(stories: Sequence[Story], fleet: Fleet) -> None:
     if not spent_s:
         return
     slowest_s = spent_s[-math.ceil(len(spent_s) / 20) :]
-    print(f"\n{'critical path, mean min':24}{'slowest 5%':>11}{'all delivered':>15}")
-    for part in PARTS:
-        slow, usual = (fmean(job[part] for job in jobs) / 60 for jobs in (slowest_s, spent_s))
-        print(f"{LABELS.get(part, part):24}{slow:11.1f}{usual:15.1f}")
+    rows = [
+        (LABELS.get(part, part), *(fmean(job[part] for job in jobs) / 60 for jobs in (slowest_s, spent_s)))
+        for part in PARTS
+    ]
+    print_table(("critical path, mean min", "slowest 5%", "all delivered"), rows)
 
 
-def report(asked: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
+def report(args: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
     """Whether the figures count."""
-    checked = overfly(asked.checkout, "check", folder)
+    checked = overfly(args.checkout, "check", folder)
     record = read_record(folder)
     stories = [story for story in gather_stories(record) if story.line and story.line.at_s >= lead_in_s]
     if not stories:
@@ -120,49 +118,38 @@ def report(asked: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
     print_waits(stories)
     print_paths(stories, record.fleet)
     summary = record.summary
-    kept_up = summary.simulated or summary.speed >= LEAST_SPEED_SHARE * asked.speed
+    kept_up = summary.simulated or summary.speed >= LEAST_SPEED_SHARE * args.speed
     print(f"\n{summary.refused} refused, {summary.failed} failed, {summary.late} late, lead-in included")
     print(f"speed {summary.speed:.0f}, {summary.wall_s:.0f} s of wall time, {summary.cpu_s:.0f} s of CPU")
     if not kept_up:
-        print(f"The host did not keep up with speed {asked.speed:g}, so the figures do not count.")
+        print(f"The host did not keep up with speed {args.speed:g}, so the figures do not count.")
     print(checked.stdout if checked.returncode else "Every promise held.")
-    print(f"p95 wait: {minutes(stories, [95])[0]:.1f} min")
+    print(f"p95 wait: {minutes((story.wait_s for story in stories), [95])[0]:.1f} min")
     return kept_up and not checked.returncode
 
 
-def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_fleet(parser)
+    add_seed(parser, 1)
+    add_hours(parser, 3, from_hour=13)
     add = parser.add_argument
-    add("--fleet", type=Path, default=ROOT / "examples/kestrel.toml")
     add("--workload", type=Path, help="default: a generated day")
     add("--faults", type=Path, help="default: generated churn")
     add("--no-faults", action="store_true")
-    add("--seed", type=int, default=1, help="of what is generated")
     add("--jobs", type=int, default=9000, help="in the whole generated day")
-    add("--from-hour", type=float, default=13)
-    add("--hours", type=float, default=3)
     add("--lead-in-hours", type=float, default=1)
     add("--speed", type=float, default=120)
     add("--simulate", action="store_true", help="on virtual time, in one process")
     add("--checkout", type=Path, default=ROOT, help="the version to measure; default: this one")
     add("--out", type=Path, help="keep the record here")
     add("--record", type=Path, help="run nothing, and report on all the jobs of this record")
-    return parser.parse_args()
 
 
-def main() -> bool:
-    asked = arguments()
-    if asked.record:
-        return report(asked, asked.record, 0)
-    lead_in_s = min(asked.lead_in_hours, asked.from_hour) * HOUR_S
+def run(args: argparse.Namespace) -> bool:
+    if args.record:
+        return report(args, args.record, 0)
+    lead_in_s = min(args.lead_in_hours, args.from_hour) * HOUR_S
     with tempfile.TemporaryDirectory(prefix="overfly-bench-") as scratch:
-        out = asked.out or Path(scratch) / "record"
-        play(asked, lead_in_s, Path(scratch), out)
-        return report(asked, out, lead_in_s)
-
-
-if __name__ == "__main__":
-    try:
-        sys.exit(0 if main() else 1)
-    except OverflyError as error:
-        sys.exit(str(error))
+        out = args.out or Path(scratch) / "record"
+        play(args, lead_in_s, Path(scratch), out)
+        return report(args, out, lead_in_s)

@@ -1,22 +1,22 @@
 """A fleet on many machines. Where each step runs, and the figures, are in journal/many-machines.md.
 
-python -m benchmarks.many_machines inputs FLEET DIR --jobs 2250 --hours 6     anywhere
-python -m benchmarks.many_machines warm FLEET DATA --hours 4                  on each host
+python -m benchmarks many_machines inputs DIR --fleet FLEET --jobs 2250 --hours 6     anywhere
+python -m benchmarks many_machines warm DATA --fleet FLEET --hours 4                  on each host
 overfly cluster init KITS --fleet FLEET --ground ADDRESS ... --host ADDRESS ... --speed 30 --start-in 60
 overfly host KITS/hosts/NAME --data DATA --faults DIR/churn.jsonl --sync-events      on each host
 overfly play KITS --workload DIR/workload.jsonl.gz --out PLAYED
 overfly merge KITS PLAYED RECORD ... --mishaps FILE --out OUT && overfly check OUT
-python -m benchmarks.many_machines report KITS OUT
+python -m benchmarks many_machines report KITS OUT
 """
 
+import argparse
 import time
 from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-import typer
-
+from benchmarks.harness import add_fleet, add_hours, add_seed, print_table
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.kits import Kit
@@ -26,18 +26,14 @@ from overfly.traffic.faults import write_faults
 from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.workload import write_workload
 
-app = typer.Typer(help=__doc__, add_completion=False)
 
-
-@app.command()
-def inputs(fleet: Path, out: Path, jobs: int = 2250, hours: float = 6, seed: int = 0) -> None:
+def inputs(fleet: Path, out: Path, jobs: int, hours: float, seed: int) -> None:
     """Jobs like the reference day's, and 5% churn for as long as they arrive."""
     write_workload(out / "workload.jsonl.gz", make_workload(seed, jobs, hours))
     write_faults(out / "churn.jsonl", make_churn(load_fleet(fleet), seed, hours, 0.05))
 
 
-@app.command()
-def warm(fleet: Path, data: Path, hours: float = 1) -> None:
+def warm(fleet: Path, data: Path, hours: float) -> None:
     """Compile the kernels and make the contact plan, which a host would otherwise do when it first starts."""
     began_s = time.monotonic()
     contacts = ContactPlan(load_fleet(fleet), data / "disks" / "contacts")
@@ -45,7 +41,6 @@ def warm(fleet: Path, data: Path, hours: float = 1) -> None:
     print(f"{time.monotonic() - began_s:.0f} s")
 
 
-@app.command()
 def report(kits: Path, record: Path) -> None:
     """What each host used from mission time 0 on, and how often its nodes said that they were behind."""
     cluster = Kit.open(kits).cluster
@@ -58,9 +53,7 @@ def report(kits: Path, record: Path) -> None:
             overruns[event["node"]] += event["kind"] == "overrun"
         elif event["t"] > 0:
             usage[event["node"]].append(event)
-    print(
-        "| host | nodes | mean cores | busiest 10 s | peak memory, MB | overruns |\n|---|---|---|---|---|---|"
-    )
+    rows = []
     for host in cluster.hosts:
         samples = sorted(usage[host.name], key=lambda sample: sample["t"])
         spans = [(b["cpu_s"], (b["t"] - a["t"]) / cluster.speed) for a, b in pairwise(samples)]
@@ -68,9 +61,29 @@ def report(kits: Path, record: Path) -> None:
         busiest = max(cpu_s / wall_s for cpu_s, wall_s in spans)
         memory_mb = max(sample["peak_memory_mb"] for sample in samples)
         behind = sum(overruns[node] for node in host.nodes)
-        print(f"| {host.name} | {len(host.nodes)} | {mean:.2f} | {busiest:.2f} | {memory_mb} | {behind} |")
+        rows.append((host.name, len(host.nodes), f"{mean:.2f}", f"{busiest:.2f}", memory_mb, behind))
+    print_table(("host", "nodes", "mean cores", "busiest 10 s", "peak memory, MB", "overruns"), rows)
     print(f"failure events: {dict(failures.most_common())}")
 
 
-if __name__ == "__main__":
-    app()
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    commands = parser.add_subparsers(dest="command", required=True)
+    writing, warming, reporting = map(commands.add_parser, ("inputs", "warm", "report"))
+    for command, hours in ((writing, 6), (warming, 1)):
+        command.add_argument("folder", type=Path)
+        add_fleet(command)
+        add_hours(command, hours)
+    writing.add_argument("--jobs", type=int, default=2250)
+    add_seed(writing, 0)
+    reporting.add_argument("kits", type=Path)
+    reporting.add_argument("record", type=Path)
+
+
+def run(args: argparse.Namespace) -> bool:
+    if args.command == "inputs":
+        inputs(args.fleet, args.folder, args.jobs, args.hours, args.seed)
+    elif args.command == "warm":
+        warm(args.fleet, args.folder, args.hours)
+    else:
+        report(args.kits, args.record)
+    return True

@@ -1,6 +1,6 @@
 """Plans a workload on paper: each job in turn, booked until its delivery, with no nodes and no faults.
 
-python -m benchmarks.paper_day examples/kestrel.toml day.jsonl.gz --hours 6
+python -m benchmarks paper_day day.jsonl.gz --hours 6
 """
 
 import argparse
@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from benchmarks.harness import add_fleet, add_hours, minutes, print_table
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE, Job
@@ -82,20 +83,20 @@ def moved_mb(plan: Plan, piece_mb: float) -> float:
     return sum(sizes_mb[s.output] * len(s.pieces) * len(s.route) for s in plan.transfers)
 
 
-def waits(outcomes: list[Outcome]) -> str:
-    minutes = [percentile((o.wait_s / 60 for o in outcomes), share) for share in (0.5, 0.95, 0.99)]
+def waits(outcomes: list[Outcome]) -> tuple[float, ...]:
     refused = sum(isinstance(o.answer, Refusal) for o in outcomes)
-    return f"{len(outcomes):6} jobs {refused:5} refused   " + " / ".join(f"{m:5.1f}" for m in minutes)
+    return len(outcomes), refused, *minutes(o.wait_s for o in outcomes)
 
 
 def report(fleet: Fleet, outcomes: list[Outcome]) -> None:
     admitted = [(o, o.answer) for o in outcomes if isinstance(o.answer, Plan)]
-    print(f"{'wait, min':14}{'':28}  p50 /   p95 /   p99")
-    print(f"{'all':14}{waits(outcomes)}")
+    groups = {"all": outcomes}
     for priority in ("routine", "urgent"):
-        print(f"{priority:14}{waits([o for o in outcomes if o.job.priority == priority])}")
+        groups[priority] = [o for o in outcomes if o.job.priority == priority]
     for low, high in ((1, 1), (2, 4), (5, 8), (9, 99)):
-        print(f"{f'{low}-{high} captures':14}{waits([o for o in outcomes if low <= o.captures <= high])}")
+        groups[f"{low}-{high} captures"] = [o for o in outcomes if low <= o.captures <= high]
+    rows = [(label, *waits(group)) for label, group in groups.items()]
+    print_table(("wait, min", "jobs", "refused", "p50", "p95", "p99"), rows)
     for reason, count in Counter(
         o.answer.reason for o in outcomes if isinstance(o.answer, Refusal)
     ).most_common(5):
@@ -115,19 +116,16 @@ def report(fleet: Fleet, outcomes: list[Outcome]) -> None:
     print("slowest 5%, min: " + ", ".join(parts))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("fleet", type=Path)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("workload", type=Path)
-    parser.add_argument("--from-hour", type=float, default=0)
-    parser.add_argument("--hours", type=float, default=math.inf)
+    add_fleet(parser)
+    add_hours(parser, math.inf, from_hour=0)
     parser.add_argument("--cache", type=Path, help="a folder that keeps the contact plan between runs")
-    arguments = parser.parse_args()
-    fleet, from_s = load_fleet(arguments.fleet), arguments.from_hour * 3600
-    workload = [s for s in read_workload(arguments.workload) if 0 <= s.at_s - from_s < arguments.hours * 3600]
+
+
+def run(args: argparse.Namespace) -> bool:
+    fleet, from_s = load_fleet(args.fleet), args.from_hour * 3600
+    workload = [s for s in read_workload(args.workload) if 0 <= s.at_s - from_s < args.hours * 3600]
     warm_up()
-    report(fleet, play(fleet, ContactPlan(fleet, arguments.cache), workload))
-
-
-if __name__ == "__main__":
-    main()
+    report(fleet, play(fleet, ContactPlan(fleet, args.cache), workload))
+    return True

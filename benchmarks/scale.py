@@ -1,7 +1,7 @@
 """Simulates and checks Kestrel at 1, 3 and 10 times its satellites, stations and jobs, and plots the figures.
 
-python -m benchmarks.scale run FOLDER --times 1 3 10
-python -m benchmarks.scale plot FOLDER docs/images/scale.png
+python -m benchmarks scale run FOLDER --times 1 3 10
+python -m benchmarks scale plot FOLDER docs/images/scale.png
 
 Every size gets the same map of demand, so at ten times a hot place has ten times the jobs. Churn goes on for an
 hour after the last arrival.
@@ -14,17 +14,18 @@ import sys
 from pathlib import Path
 from typing import Any
 
+from benchmarks.harness import EXAMPLES, add_hours, add_seed
 from overfly.model.fleet_file import load_fleet
 from overfly.traffic.faults import write_faults
 from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.workload import write_workload
 
-EXAMPLES = Path(__file__).parent.parent / "examples"
 OVERFLY = Path(sys.executable).with_name("overfly")
 KESTREL_JOBS_AN_HOUR = 9000 / 24
 
 
-def run(folder: Path, times: int, hours: float, seed: int) -> None:
+def measure(folder: Path, times: int, hours: float, seed: int) -> bool:
+    """Simulate one size, save its figures, and return whether every promise held."""
     fleet_path = EXAMPLES / ("kestrel.toml" if times == 1 else f"kestrel-x{times}.toml")
     fleet, here = load_fleet(fleet_path), folder / f"x{times}"
     jobs, faults, record = here / "jobs.jsonl", here / "churn.jsonl", here / "record"
@@ -37,6 +38,7 @@ def run(folder: Path, times: int, hours: float, seed: int) -> None:
     figures["satellites"] = len(fleet.satellites)
     figures["promises_held"] = subprocess.run([OVERFLY, "check", record], check=False).returncode == 0
     (here / "figures.json").write_text(json.dumps(figures, indent=2))
+    return figures["promises_held"]
 
 
 def plot(folder: Path, image: Path) -> None:
@@ -70,23 +72,20 @@ def plot(folder: Path, image: Path) -> None:
     figure.savefig(image, dpi=130)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
     commands = parser.add_subparsers(dest="command", required=True)
     running, plotting = commands.add_parser("run"), commands.add_parser("plot")
     running.add_argument("folder", type=Path)
     running.add_argument("--times", type=int, nargs="+", default=[1, 3, 10], choices=(1, 3, 10))
-    running.add_argument("--hours", type=float, default=3)
-    running.add_argument("--seed", type=int, default=0)
+    add_hours(running, 3)
+    add_seed(running, 0)
     plotting.add_argument("folder", type=Path)
     plotting.add_argument("image", type=Path)
-    args = parser.parse_args()
+
+
+def run(args: argparse.Namespace) -> bool:
     if args.command == "plot":
         plot(args.folder, args.image)
-    else:
-        for times in args.times:
-            run(args.folder, times, args.hours, args.seed)
-
-
-if __name__ == "__main__":
-    main()
+        return True
+    held = [measure(args.folder, times, args.hours, args.seed) for times in args.times]
+    return all(held)

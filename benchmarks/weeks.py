@@ -15,6 +15,7 @@ from types import FunctionType, ModuleType
 
 import numpy as np
 
+from benchmarks.harness import add_fleet, add_seed, print_table
 from overfly.audit.check import check
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
@@ -94,32 +95,27 @@ def play(scenario: Scenario, days: int, seed: int) -> list[Counter[str]]:
     return means
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--fleet", type=Path, default=Path(__file__).parents[1] / "examples/small.toml")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_fleet(parser, "small.toml")
+    add_seed(parser, 0)
     parser.add_argument("--days", type=int, default=7)
     parser.add_argument("--jobs-a-day", type=int, default=300)
-    parser.add_argument("--seed", type=int, default=0)
-    given = parser.parse_args()
-    hours, jobs = 24 * given.days, given.days * given.jobs_a_day
+
+
+def run(args: argparse.Namespace) -> bool:
+    hours, jobs = 24 * args.days, args.days * args.jobs_a_day
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)
-        scenario = Scenario(
-            given.fleet, folder / "workload.jsonl", folder / "faults.jsonl", folder / "record"
-        )
-        write_workload(scenario.workload_path, make_workload(given.seed, jobs, hours, max_tiles=6))
-        write_faults(folder / "faults.jsonl", make_churn(load_fleet(given.fleet), given.seed, hours))
+        scenario = Scenario(args.fleet, folder / "workload.jsonl", folder / "faults.jsonl", folder / "record")
+        write_workload(scenario.workload_path, make_workload(args.seed, jobs, hours, max_tiles=6))
+        write_faults(folder / "faults.jsonl", make_churn(load_fleet(args.fleet), args.seed, hours))
         with rare_collection():
-            means = play(scenario, given.days, given.seed)
-        print("| day |", *(f"{day + 1} |" for day in range(given.days)))
-        print("|---|" + "--:|" * given.days)
-        for name in means[0]:
-            note = " (grows by design)" if name in GROW_BY_DESIGN else ""
-            print(f"| {name}{note} |", *(f"{day[name]:,.0f} |" for day in means), flush=True)
+            means = play(scenario, args.days, args.seed)
+        rows = [
+            (name + " (grows by design)" * (name in GROW_BY_DESIGN), *(f"{day[name]:,.0f}" for day in means))
+            for name in means[0]
+        ]
+        print_table(("day", *(str(day + 1) for day in range(args.days))), rows)
         violations = check(scenario.out).violations
     print(*violations or ["The check passed."], sep="\n")
-    sys.exit(bool(violations))
-
-
-if __name__ == "__main__":
-    main()
+    return not violations

@@ -30,7 +30,7 @@ The reference day with its churn, on real processes. The 32 cores were shared wi
 | `08333b3`, on a busier host | 39.3 / 74.2 / 102.8 | 9, 0 | 18.9 / 214 | 120.0 |
 | `93492b1`, before `guards.md` and `the-tail-under-churn.md` | 41.7 / 84.1 / 120.0 | 12, 5 | 18.1 / 165 | 114.4 |
 
-The day's three busiest hours (`python -m benchmarks.main_job`), old and new in turn on a machine that ran nothing else:
+The day's three busiest hours (`python -m benchmarks main_job`), old and new in turn on a machine that ran nothing else:
 
 | | p95, min | refused | planning p99, ms |
 |---|---|---|---|
@@ -46,7 +46,7 @@ The day's three busiest hours (`python -m benchmarks.main_job`), old and new in 
 | eleven machines, with power cuts and partitions | 47.2 / 105.3 / inf | 41, 0, 1 | `elections.md` |
 
 The leader's run is
-`python -m benchmarks.main_job --workload day.jsonl.gz --faults examples/faults/leader-killed.jsonl --from-hour 13.5 --hours 1.5`.
+`python -m benchmarks main_job --workload day.jsonl.gz --faults examples/faults/leader-killed.jsonl --from-hour 13.5 --hours 1.5`.
 
 ## Simulated days
 
@@ -74,7 +74,7 @@ see the end of `overload.md`.
 
 ## Fault checks
 
-`python -m tests.swarm run --seeds 10000` had no failure. `python -m benchmarks.fault_check` held with seeds 31 and 33, and with
+`python -m tests.swarm run --seeds 10000` had no failure. `python -m benchmarks fault_check` held with seeds 31 and 33, and with
 32, 34 and 38 and `parts`. So did three runs of bursts and raced keys while leaders were killed, paused, cut off and erased.
 
 ## Targets missed

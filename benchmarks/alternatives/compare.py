@@ -1,16 +1,9 @@
-"""Puts the usual alternatives beside Overfly, on the same fleet and jobs and without faults.
-
-python -m benchmarks.alternatives RECORD [RECORD ...] --plot docs/images/alternatives.svg
-
-A record brings its fleet, its jobs and Overfly's waits. A workload file may stand in its place, for the
-alternatives alone. They take minutes, so their waits are kept by fleet and jobs; --again works them out anew.
-"""
+"""Plays each alternative on the jobs of a record, and prints its latency beside Overfly's."""
 
 import argparse
 import hashlib
 import math
 import os
-import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -21,11 +14,11 @@ from benchmarks.alternatives import cgr, planned, raw_down
 from benchmarks.alternatives.network import PATIENCE_S, Result, build_network
 from benchmarks.alternatives.placement import Placer
 from benchmarks.alternatives.tasking import Request, Tasking
+from benchmarks.harness import add_fleet, minutes, print_table
 from overfly.audit.events import Stored
-from overfly.audit.figures import percentiles
 from overfly.audit.record import read_record
 from overfly.audit.story import gather_stories
-from overfly.model.errors import InputError, OverflyError
+from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job_format import parse_job
@@ -89,41 +82,32 @@ def read_source(source: Path, fleet_path: Path) -> tuple[Fleet, list[Request], d
     return fleet, requests_of(record.workload, fleet), {"overfly": overfly}
 
 
-def row(design: str, result: Result) -> str:
-    waits_s = percentiles("{}", result.waits_s).values()
-    shown = "".join(f"{math.inf if wait_s is None else wait_s / 60:8.1f}" for wait_s in waits_s)
-    in_time = sum(wait_s <= IN_TIME_S for wait_s in result.waits_s) / len(result.waits_s)
-    return (
-        f"{design:14}{shown}{in_time:12.1%}{result.waits_s.count(math.inf):13}{result.moved_mb / 1e6:10.1f}"
-    )
+def row(design: str, result: Result) -> tuple[object, ...]:
+    waits_s = result.waits_s
+    in_time = sum(wait_s <= IN_TIME_S for wait_s in waits_s) / len(waits_s)
+    return design, *minutes(waits_s), f"{in_time:.1%}", waits_s.count(math.inf), result.moved_mb / 1e6
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("sources", type=Path, nargs="+", metavar="RECORD")
-    parser.add_argument(
-        "--fleet", type=Path, default=Path("examples/kestrel.toml"), help="for a workload file"
-    )
+    add_fleet(parser)
     parser.add_argument("--only", choices=DESIGNS, action="append")
     parser.add_argument("--again", action="store_true")
-    parser.add_argument("--plot", type=Path, help="an .svg or .png to draw; needs the `plots` extra")
-    asked = parser.parse_args()
+    parser.add_argument("--plot", type=Path, help="an .svg or .png to draw")
+
+
+def run(args: argparse.Namespace) -> bool:
     panels = {}
-    for source in asked.sources:
-        fleet, requests, results = read_source(source, asked.fleet)
-        results |= {design: recall(design, fleet, requests, asked.again) for design in asked.only or DESIGNS}
+    for source in args.sources:
+        fleet, requests, results = read_source(source, args.fleet)
+        results |= {design: recall(design, fleet, requests, args.again) for design in args.only or DESIGNS}
         title = f"{len(requests):,} jobs in {math.ceil(requests[-1].at_s / 3600)} hours"
-        print(f"\n{title}\n{'wait, min':14}     p50     p95     p99  within 3 h  undelivered  moved TB")
-        print("\n".join(row(design, result) for design, result in results.items()), flush=True)
+        print(f"\n{title}")
+        header = ("wait, min", "p50", "p95", "p99", "within 3 h", "undelivered", "moved TB")
+        print_table(header, [row(design, result) for design, result in results.items()])
         panels[title] = {design: result.waits_s for design, result in results.items()}
-    if asked.plot:
+    if args.plot:
         from benchmarks.alternatives.plot import draw
 
-        draw(panels, asked.plot)
-
-
-if __name__ == "__main__":
-    try:
-        main()
-    except OverflyError as error:
-        sys.exit(str(error))
+        draw(panels, args.plot)
+    return True

@@ -6,7 +6,7 @@ READY := .venv/.ready
 # Some tests start a whole small fleet, so each worker gets two cores.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n < 1 ? 1 : n > 8 ? 8 : n )))
 
-.PHONY: demo bench test lint setup lock
+.PHONY: demo bench test lint docs coverage setup lock
 
 demo: $(READY)
 	$(BIN)/overfly demo
@@ -23,6 +23,21 @@ lint: $(READY)
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# The site goes to build/site. A broken link fails the build.
+docs: $(READY)
+	rm -rf build/pages && mkdir -p build/pages/benchmarks
+	ln -sr README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs journal examples deploy build/pages
+	ln -sr benchmarks/README.md build/pages/benchmarks
+	$(BIN)/mkdocs build
+
+# The tests again, measured in every process that they start. `make coverage TESTS=tests/model` runs only some.
+coverage: $(READY)
+	$(BIN)/coverage erase
+	$(BIN)/coverage run -m pytest -q -n $(WORKERS) --dist worksteal $(TESTS)
+	$(BIN)/coverage combine --quiet
+	$(BIN)/coverage html --quiet
+	$(BIN)/coverage report
 
 setup: $(READY)
 

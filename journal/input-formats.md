@@ -10,10 +10,11 @@ msgspec's own message does not quote the value, gives only the limit that was br
 of an operation. So it is not parsed. When a table is rejected, its fields are converted one by one to find the first
 that fails, and the message is made from that field's type.
 
-We expected the code to shrink a good deal, and it did not: from 956 lines to 923, without docstrings and blank lines.
+We expected the code to shrink a good deal, and it did not: from 956 lines to 930, without docstrings and blank lines.
 The fleet file's reader went from 222 to 166, but a job's fields took one line each before and still do.
 
-The old and the new readers were compared in two processes. Every field of each format was replaced in turn by awkward
-values (nulls, booleans, NaN, huge integers, lone surrogates, both sides of the limits), and Hypothesis drew up to three
-changes at once. That found one fault in the new code: msgspec cannot look up a key that has a lone surrogate, even to
-ignore it. One difference remains: a workload line whose whole `job` is `-0.0` yields `0.0`, an invalid job either way.
+The old and the new readers were compared in two processes. In 64,630 cases, every field of each format was replaced in
+turn by awkward values (nulls, booleans, NaN, huge integers, lone surrogates, both sides of the limits), and Hypothesis
+drew up to three changes at once. That found one fault in the new code: msgspec cannot look up a key that has a lone
+surrogate, even to ignore it. One difference remains: a workload line whose whole `job` is `-0.0` yields `0.0`, an
+invalid job either way.

@@ -19,7 +19,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE, Job
 from overfly.model.job_format import parse_job
-from overfly.model.plan import Plan, PlanRequest, Refusal, piece_count
+from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner, warm_up
 from overfly.planning.refusals import Breakdown, breakdown
@@ -43,19 +43,19 @@ class Outcome(NamedTuple):
 
 def play(fleet: Fleet, contacts: ContactPlan, workload: Iterable[Submission]) -> list[Outcome]:
     planner = Planner(fleet, contacts)
-    live: list[tuple[float, bytes]] = []
+    live: list[tuple[float, str]] = []
     outcomes = []
     for submission in workload:
         now_s, job = submission.at_s, parse_job(submission.job, fleet)
         while live and live[0][0] <= now_s:
-            planner.ledger.unbook(heapq.heappop(live)[1])
+            planner.ledger.apply([Reservations(heapq.heappop(live)[1])])
         start_s, began = now_s + job.not_before_s, time.process_time()
         answer = planner.plan(PlanRequest(job, now_s, start_s, start_s + job.deadline_s))
         outcomes.append(Outcome(job, start_s, answer, 1000 * (time.process_time() - began)))
         if isinstance(answer, Plan):
-            assert planner.ledger.fits(answer.reservations)
-            planner.ledger.book(answer.reservations)
-            heapq.heappush(live, (answer.delivery_s, answer.reservations))
+            assert planner.ledger.fits([answer.reservations])
+            planner.ledger.apply([answer.reservations])
+            heapq.heappush(live, (answer.delivery_s, job.key))
     return outcomes
 
 
@@ -78,8 +78,8 @@ def exposures_s(job: Job, plan: Plan) -> list[float]:
     return [settled_s[task.output.step] - task.end_s for task in plan.tasks if task.op == CAPTURE]
 
 
-def moved_mb(plan: Plan, piece_mb: float) -> float:
-    sizes_mb = {task.output: task.size_mb / piece_count(task.size_mb, piece_mb) for task in plan.tasks}
+def moved_mb(plan: Plan, fleet: Fleet) -> float:
+    sizes_mb = {task.output: fleet.artifact(task.size_mb).size_of(1) for task in plan.tasks}
     return sum(sizes_mb[s.output] * len(s.pieces) * len(s.route) for s in plan.transfers)
 
 
@@ -102,7 +102,7 @@ def report(fleet: Fleet, outcomes: list[Outcome]) -> None:
     ).most_common(5):
         print(f"refused {count}: {reason}")
     exposed_s = [time_s for o, plan in admitted for time_s in exposures_s(o.job, plan)]
-    print(f"moved {sum(moved_mb(plan, fleet.settings.piece_mb) for _, plan in admitted) / 1e6:.1f} TB")
+    print(f"moved {sum(moved_mb(plan, fleet) for _, plan in admitted) / 1e6:.1f} TB")
     print(
         f"exposure p50 / p95: {percentile(exposed_s, 0.5) / 60:.1f} / {percentile(exposed_s, 0.95) / 60:.1f} min"
     )

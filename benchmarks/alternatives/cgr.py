@@ -24,7 +24,6 @@ from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.model.plan import piece_count
 from overfly.orbits.kernel import Floats
 
 HOP_TOLL_S = 400
@@ -77,7 +76,7 @@ class _Run:
         self.rank = (request.job.priority != "urgent", request.start_s)
         self.limit_s = request.start_s + PATIENCE_S
         self.size_mb = output_sizes_mb(self.job, fleet)
-        self.pieces = {name: piece_count(mb, fleet.settings.piece_mb) for name, mb in self.size_mb.items()}
+        self.pieces = {name: fleet.artifact(mb).piece_count for name, mb in self.size_mb.items()}
         self.lacking = {step.id: sum(self.pieces[name] for name in step.inputs) for step in self.job.steps}
         self.unread = Counter((name, self.node[step.id]) for step in self.job.steps for name in step.inputs)
         self.delivered_s = math.inf

@@ -10,7 +10,7 @@ import heapq
 from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
 from overfly.model.fleet import Fleet
-from overfly.model.plan import PlanRequest, Refusal
+from overfly.model.plan import PlanRequest, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 
@@ -20,20 +20,20 @@ HOP_TOLL_S = 180
 class PlannedPlacer:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._planner = fleet, Planner(fleet, contacts)
-        self._booked: list[tuple[float, bytes]] = []
-        """A heap of the reservations in the ledger, by when their job is delivered."""
+        self._booked: list[tuple[float, str]] = []
+        """A heap of the jobs in the ledger, by when they are delivered."""
 
     def place(self, request: Request) -> Placement | None:
         """None if Overfly would refuse the job. Requests must come in the order of their submission."""
         job, ledger = request.job, self._planner.ledger
         while self._booked and self._booked[0][0] < request.at_s:
-            ledger.unbook(heapq.heappop(self._booked)[1])
+            ledger.apply([Reservations(heapq.heappop(self._booked)[1])])
         due_s = request.start_s + job.deadline_s
         plan = self._planner.plan(PlanRequest(job, request.at_s, request.start_s, due_s))
         if isinstance(plan, Refusal):
             return None
-        ledger.book(plan.reservations)
-        heapq.heappush(self._booked, (plan.delivery_s, plan.reservations))
+        ledger.apply([plan.reservations])
+        heapq.heappush(self._booked, (plan.delivery_s, job.key))
         node = {task.output.step: self._fleet.index[task.node] for task in plan.tasks}
         captured_s = {task.output.step: task.end_s for task in plan.tasks if task.target}
         return Placement(node | {job.steps[-1].id: len(self._fleet.satellites)}, captured_s)

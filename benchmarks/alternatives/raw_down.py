@@ -15,7 +15,6 @@ from numba import njit
 from benchmarks.alternatives.network import PATIENCE_S, Network, Result, searcher
 from benchmarks.alternatives.tasking import Chances, Request, Tasking
 from overfly.model.fleet import Fleet
-from overfly.model.plan import piece_count
 from overfly.orbits.kernel import Floats, Ints
 
 HOP_TOLL_S = 60
@@ -82,7 +81,7 @@ search = searcher(_cross)
 
 class _Planner:
     def __init__(self, fleet: Fleet, net: Network, tasking: Tasking) -> None:
-        self._net, self._tasking, self._piece_mb = net, tasking, fleet.settings.piece_mb
+        self._net, self._tasking, self._artifact = net, tasking, fleet.artifact
         self._ledger = empty_ledger(net)
         self._usual_s = 0.0
         """When the last route that was found came down."""
@@ -103,7 +102,7 @@ class _Planner:
         return down_s
 
     def _send(self, chances: Chances, limit_s: float) -> float:
-        pieces = piece_count(chances.capture.size_mb, self._piece_mb)
+        pieces = self._artifact(chances.capture.size_mb).piece_count
         size_mb = chances.capture.size_mb / pieces
         look = self._choose(chances, min(pieces, PROBE_PIECES) * size_mb, limit_s)
         look = look or self._choose(chances, size_mb, limit_s)

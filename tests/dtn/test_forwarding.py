@@ -24,7 +24,7 @@ def hop(to: str, opens_s: float = 0) -> Hop:
 def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[ControlBundle]]:
     """Two relays, each with a window to the ground that is dead. `later` is a way that uses neither.
 
-    The network repeats every so many control bundles. Gives how often the control bundle crossed between them, and what then waits.
+    The network repeats every so many bundles. Gives how often the bundle crossed between them, and what then waits.
     """
 
     def route(source: str, _: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:

@@ -55,7 +55,7 @@ def test_shells_are_walker_deltas():
         (", control = true", "", "add `control = true`"),
         ('"troll"', '"dubai"', "`dubai` is used twice"),
         ('"troll"', '"ground"', "`ground` stands for any station"),
-        ('"troll"', '"../troll"', "control bundles, digits"),
+        ('"troll"', '"../troll"', "letters, digits"),
         ("planes = 10", "planes = 7", r"shell 3 \(c\).*multiple of 7"),
         ("shell = [", 'elements = "x"\nshell = [', "exactly one way"),
         ("shell = [", "shell = [3,", "shell 1: must be a table"),

@@ -4,14 +4,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
-from overfly.planning.timeline import BIN_S, BINS
 
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning import planner, refusals
+from overfly.resources.timelines import BIN_S, BINS
 from tests.fleets import small, small_contacts
-from tests.planning.desk import HOUR_S, Desk, small_with, tiled
+from tests.planning.bench import HOUR_S, Bench, small_with, tiled
 
 
 def refusal(answer: Plan | Refusal) -> Refusal:
@@ -20,46 +20,46 @@ def refusal(answer: Plan | Refusal) -> Refusal:
 
 
 def test_hundreds_of_jobs_on_one_spot_oversubscribe_nothing() -> None:
-    desk, rng = Desk(), random.Random(1)
-    answers = [desk.submit(tiled(f"j{i}", rng.randint(1, 6), size_mb=1500), i) for i in range(300)]
-    desk.validator.check_shares()
+    bench, rng = Bench(), random.Random(1)
+    answers = [bench.submit(tiled(f"j{i}", rng.randint(1, 6), size_mb=1500), i) for i in range(300)]
+    bench.validator.check_shares()
     admitted = [answer for answer in answers if isinstance(answer, Plan)]
     assert 40 < len(admitted) < 300
     for plan in admitted:
-        desk.ledger.unbook(plan.reservations)
-    assert not desk.ledger.books.busy.any() and not desk.ledger.books.level.any()
+        bench.release(plan)
+    assert not bench.ledger.timelines.busy.any() and not bench.ledger.timelines.level.any()
 
 
 @pytest.mark.parametrize("piece_mb", [250, 20])
 def test_tight_stores_are_never_overfilled_and_refusals_say_so(piece_mb: float) -> None:
-    desk = Desk(small_with(storage_mb=9000, piece_mb=piece_mb))
-    answers = [desk.submit(tiled(f"j{i}", 1 + i % 3), 10 * i) for i in range(60)]
-    desk.validator.check_shares()
-    assert desk.validator.fullest_mb() > 6500
+    bench = Bench(small_with(storage_mb=9000, piece_mb=piece_mb))
+    answers = [bench.submit(tiled(f"j{i}", 1 + i % 3), 10 * i) for i in range(60)]
+    bench.validator.check_shares()
+    assert bench.validator.fullest_mb() > 6500
     reasons = [answer.reason for answer in answers if isinstance(answer, Refusal)]
     assert sum("storage" in reason for reason in reasons) > len(reasons) / 2
 
 
 def test_a_tile_that_waits_for_the_processor_books_room_for_its_raw_bytes_alone() -> None:
-    desk = Desk()
-    plan = desk.admit(tiled("job", 12))
+    bench = Bench()
+    plan = bench.admit(tiled("job", 12))
     sources = {task.node for task in plan.tasks if task.target} - {plan.tasks[-1].node}
     tasks = max(([task for task in plan.tasks if task.node == node] for node in sources), key=len)
     last = max((task for task in tasks if task.target), key=lambda task: task.start_s)
     now = int(last.start_s) // BIN_S
     begun_mb = sum(task.size_mb for task in tasks if task.start_s // BIN_S <= now)
-    booked_mb = desk.booked_mb(last.node, last.start_s)
+    booked_mb = bench.booked_mb(last.node, last.start_s)
     assert booked_mb == pytest.approx(begun_mb, abs=10) and begun_mb < 0.8 * sum(t.size_mb for t in tasks)
 
 
 def test_a_strand_that_is_large_for_its_store_books_all_its_room_at_once() -> None:
-    desk = Desk(small_with(storage_mb=32_000))
-    capture = desk.admit(tiled("job", 1)).tasks[0]
-    assert desk.booked_mb(capture.node, capture.start_s) >= 3000 + 1800 + 900
+    bench = Bench(small_with(storage_mb=32_000))
+    capture = bench.admit(tiled("job", 1)).tasks[0]
+    assert bench.booked_mb(capture.node, capture.start_s) >= 3000 + 1800 + 900
 
 
 def test_a_capture_that_no_store_can_hold_is_refused() -> None:
-    assert "storage" in refusal(Desk(small_with(storage_mb=3000)).submit(tiled("big", 1))).reason
+    assert "storage" in refusal(Bench(small_with(storage_mb=3000)).submit(tiled("big", 1))).reason
 
 
 @st.composite
@@ -84,22 +84,22 @@ def dags(draw: st.DrawFn) -> Job:
 @settings(deadline=None, max_examples=60)
 @given(job=dags(), data=st.data())
 def test_any_dag_is_planned_and_survives_the_loss_of_any_node(job: Job, data: st.DataObject) -> None:
-    desk = Desk()
-    plan = desk.admit(job)
+    bench = Bench()
+    plan = bench.admit(job)
     lost = data.draw(st.sampled_from(sorted(plan.nodes())))
-    desk.mend(job, plan, {lost}, data.draw(st.floats(0, 1)) * plan.delivery_s)
-    desk.validator.check_shares()
+    bench.mend(job, plan, {lost}, data.draw(st.floats(0, 1)) * plan.delivery_s)
+    bench.validator.check_shares()
 
 
 @settings(deadline=None, max_examples=60)
 @given(job=dags())
 def test_reservations_cover_all_that_a_satellite_may_hold(job: Job) -> None:
-    desk = Desk()
-    plan = desk.admit(job)
+    bench = Bench()
+    plan = bench.admit(job)
     for node in {task.node for task in plan.tasks}.union(hop.to for s in plan.transfers for hop in s.route):
         if not small().is_station(node):
             for time_s in range(0, int(plan.delivery_s), BIN_S // 2):
-                assert desk.validator.held_mb(node, time_s) <= desk.booked_mb(node, time_s) + 1e-6
+                assert bench.validator.held_mb(node, time_s) <= bench.booked_mb(node, time_s) + 1e-6
 
 
 def test_forty_captures_around_the_globe_meet_a_long_deadline() -> None:
@@ -107,74 +107,74 @@ def test_forty_captures_around_the_globe_meet_a_long_deadline() -> None:
         Step(f"c{i}", "capture", lat=3 * i - 60, lon=47 * i % 360 - 180, size_mb=300) for i in range(40)
     ]
     ends = Step("all", "mosaic", tuple(step.id for step in captures)), Step("out", "downlink", ("all",))
-    desk = Desk()
-    desk.admit(Job("globe", (*captures, *ends), deadline_s=12 * HOUR_S))
-    desk.validator.check_shares()
+    bench = Bench()
+    bench.admit(Job("globe", (*captures, *ends), deadline_s=12 * HOUR_S))
+    bench.validator.check_shares()
 
 
 def test_every_tile_gets_a_second_holder_unless_the_product_follows_soon() -> None:
-    desk = Desk()
+    bench = Bench()
     for i in range(10):
-        plan = desk.admit(tiled(f"j{i}", 8, lon=35 * i - 170))
+        plan = bench.admit(tiled(f"j{i}", 8, lon=35 * i - 170))
         saved_s = max(s.route[0].end_s for s in plan.transfers if s.output.step == "change")
         early = {t.output for t in plan.tasks if t.op == "orthorectify" and t.end_s < saved_s - 1800}
         assert early <= set(plan.protected)
 
 
 def test_the_deadline_that_a_refusal_quotes_is_admitted() -> None:
-    desk, job = Desk(), tiled("hasty", 6, hours=0.2)
-    quoted_s = refusal(desk.submit(job)).earliest_deadline_s
+    bench, job = Bench(), tiled("hasty", 6, hours=0.2)
+    quoted_s = refusal(bench.submit(job)).earliest_deadline_s
     assert quoted_s is not None
-    assert desk.admit(replace(job, deadline_s=quoted_s)).delivery_s > 0.7 * quoted_s
+    assert bench.admit(replace(job, deadline_s=quoted_s)).delivery_s > 0.7 * quoted_s
 
 
 def test_a_capture_waits_for_daylight() -> None:
     capture = Step("c", "capture", lat=41, lon=12, size_mb=500, min_sun_elevation_deg=10)
-    desk, job = Desk(), Job("lit", (capture, Step("out", "downlink", ("c",))))
-    answer = refusal(desk.submit(job))
-    assert "look" in answer.reason and answer.earliest_deadline_s
-    assert desk.admit(replace(job, deadline_s=answer.earliest_deadline_s)).tasks[0].start_s > 7 * HOUR_S
+    bench, job = Bench(), Job("lit", (capture, Step("out", "downlink", ("c",))))
+    answer = refusal(bench.submit(job))
+    assert "pass over its targets" in answer.reason and answer.earliest_deadline_s
+    assert bench.admit(replace(job, deadline_s=answer.earliest_deadline_s)).tasks[0].start_s > 7 * HOUR_S
     polar_night = replace(job, steps=(replace(capture, lat=80), job.steps[1]))
-    assert "daylight" in refusal(desk.submit(polar_night)).reason
+    assert "daylight" in refusal(bench.submit(polar_night)).reason
 
 
 def test_nothing_is_captured_before_the_start_or_uses_a_node_that_is_down() -> None:
     job = replace(tiled("later", 4), not_before_s=5 * HOUR_S)
-    first = Desk().admit(job)
+    first = Bench().admit(job)
     down = frozenset(first.nodes() - set(small().sites[:3]))
-    assert not down & Desk().admit(job, avoid=down).nodes()
+    assert not down & Bench().admit(job, avoid=down).nodes()
 
 
 def test_plans_hold_across_the_end_of_the_ring_and_a_rebuilt_ledger_agrees() -> None:
-    desk, now_s = Desk(), BINS * BIN_S - 1500
-    plans = [desk.admit(tiled(f"j{i}", 3), now_s + 60 * i) for i in range(10)]
-    desk.validator.check_shares()
-    rebuilt = Desk()
+    bench, now_s = Bench(), BINS * BIN_S - 1500
+    plans = [bench.admit(tiled(f"j{i}", 3), now_s + 60 * i) for i in range(10)]
+    bench.validator.check_shares()
+    rebuilt = Bench()
     for plan in reversed(plans):
-        assert rebuilt.ledger.fits(plan.reservations)
-        rebuilt.ledger.book(plan.reservations)
-    assert rebuilt.admit(tiled("next", 3), now_s + 2000) == desk.admit(tiled("next", 3), now_s + 2000)
+        assert rebuilt.ledger.fits([plan.reservations])
+        rebuilt.ledger.apply([plan.reservations])
+    assert rebuilt.admit(tiled("next", 3), now_s + 2000) == bench.admit(tiled("next", 3), now_s + 2000)
 
 
 def test_under_overload_an_urgent_job_fits_where_a_routine_one_does_not() -> None:
-    desk, rng = Desk(), random.Random(2)
+    bench, rng = Bench(), random.Random(2)
     jobs = [tiled(f"j{i}", 3, lat=rng.uniform(-55, 55), lon=rng.uniform(-180, 179)) for i in range(900)]
-    refused = [job for job in jobs if isinstance(desk.submit(job), Refusal)][-30:]
-    assert sum(isinstance(desk.submit(replace(job, priority="urgent")), Plan) for job in refused) >= 5
-    desk.validator.check_shares()
+    refused = [job for job in jobs if isinstance(bench.submit(job), Refusal)][-30:]
+    assert sum(isinstance(bench.submit(replace(job, priority="urgent")), Plan) for job in refused) >= 5
+    bench.validator.check_shares()
 
 
 def test_a_lone_satellite_does_everything_itself() -> None:
     fleet = replace(small(), satellites=small().satellites[:1])
-    desk = Desk(fleet, ContactPlan(fleet))
-    plan = desk.admit(tiled("alone", 5, hours=24))
+    bench = Bench(fleet, ContactPlan(fleet))
+    plan = bench.admit(tiled("alone", 5, hours=24))
     assert {transfer.output.step for transfer in plan.transfers} == {"change"}
 
 
 def test_orders_leave_later_when_the_uplink_is_full() -> None:
     fleet = replace(small(), ground_link=replace(small().ground_link, up_mbps=0.001))
-    desk = Desk(fleet, small_contacts())
-    plans = [desk.admit(tiled(f"j{i}", 1, size_mb=100)) for i in range(10)]
+    bench = Bench(fleet, small_contacts())
+    plans = [bench.admit(tiled(f"j{i}", 1, size_mb=100)) for i in range(10)]
     assert len({command.route[0].start_s for plan in plans for command in plan.command_routes.values()}) > 1
 
 
@@ -183,8 +183,8 @@ def test_orders_queue_within_a_pass_that_is_far_off() -> None:
     fleet = replace(
         small(), satellites=small().satellites[:1], stations=small().stations[3:4], ground_link=slow
     )
-    desk = Desk(fleet, ContactPlan(fleet))
-    plans = [desk.admit(tiled(f"j{i}", 1, size_mb=100, hours=30)) for i in range(6)]
+    bench = Bench(fleet, ContactPlan(fleet))
+    plans = [bench.admit(tiled(f"j{i}", 1, size_mb=100, hours=30)) for i in range(6)]
     assert min(command.route[0].start_s for plan in plans for command in plan.command_routes.values()) > 1024
 
 
@@ -202,18 +202,18 @@ def test_warming_up_plans_a_job() -> None:
 
 def test_a_step_guard_keeps_the_steps_of_one_processor_apart() -> None:
     fleet = replace(small(), settings=replace(small().settings, step_guard_s=7))
-    capture, mask, ortho, _ = Desk(fleet).admit(tiled("a", 1), 0).tasks
+    capture, mask, ortho, _ = Bench(fleet).admit(tiled("a", 1), 0).tasks
     assert mask.start_s == capture.end_s
     assert ortho.start_s == mask.end_s + 7
 
 
 def test_a_job_that_would_fit_as_an_urgent_one_is_told_that_capacity_is_kept() -> None:
-    desk, rng = Desk(), random.Random(2)
+    bench, rng = Bench(), random.Random(2)
     jobs = [tiled(f"j{i}", 3, lat=rng.uniform(-55, 55), lon=rng.uniform(-180, 179)) for i in range(500)]
     kept = 0
     for job in jobs:
-        if isinstance(answer := desk.submit(job), Refusal):
-            as_urgent = desk.planner.plan(PlanRequest(replace(job, priority="urgent"), 0, 0, job.deadline_s))
+        if isinstance(answer := bench.submit(job), Refusal):
+            as_urgent = bench.planner.plan(PlanRequest(replace(job, priority="urgent"), 0, 0, job.deadline_s))
             assert "kept for" in answer.reason or isinstance(as_urgent, Refusal), answer.reason
             kept += isinstance(as_urgent, Plan)
     assert kept >= 5
@@ -222,10 +222,10 @@ def test_a_job_that_would_fit_as_an_urgent_one_is_told_that_capacity_is_kept() -
 @pytest.mark.parametrize("priority", ["routine", "urgent"])
 def test_a_job_that_lacks_only_its_margin_is_told_so(priority: str) -> None:
     job = replace(tiled("tight", 1), priority=priority)
-    deadline_s = Desk().admit(job).delivery_s + 30
-    assert "margin" in refusal(Desk().submit(replace(job, deadline_s=deadline_s))).reason
+    deadline_s = Bench().admit(job).delivery_s + 30
+    assert "margin" in refusal(Bench().submit(replace(job, deadline_s=deadline_s))).reason
 
 
 def test_a_job_that_needs_the_spare_share_of_a_store_is_told_so() -> None:
-    reason = refusal(Desk(small_with(storage_mb=6000)).submit(tiled("big", 1))).reason
+    reason = refusal(Bench(small_with(storage_mb=6000)).submit(tiled("big", 1))).reason
     assert "600 MB is kept for repairs" in reason

@@ -1,42 +1,49 @@
-"""How jobs leave room for those that come after them: prices on processors, and the express lane."""
+"""How jobs leave room for those that come after them: prices on processors, and overflights that are kept."""
 
 import random
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from overfly.planning.prices import Market, cost_s
-from overfly.planning.survey import Gathering, choose
-from overfly.planning.timeline import NEVER
 
 from overfly.model.job import CAPTURE, Job
 from overfly.model.plan import Plan, Refusal
+from overfly.model.policy import AdmissionPolicy, CostPolicy, Policy, PricePolicy
 from overfly.orbits.sky import Sky
-from overfly.planning import express, situation
+from overfly.planning.candidates.estimates import Gathering, choose
+from overfly.planning.problem.prices import PriceForecaster, cost_s
+from overfly.resources.timelines import NEVER
 from tests.fleets import kestrel, kestrel_contacts
-from tests.planning.desk import Desk, tiled
+from tests.planning.bench import Bench, tiled
 
 LAT, LON = 20.0, 12.0
 NOW_S = 1800
 
 
-def crowded(jobs: int, tiles: int = 12, lat: float = LAT, lon: float = LON) -> Desk:
+def crowded(jobs: int, tiles: int = 12, lat: float = LAT, lon: float = LON) -> Bench:
     """Jobs have been coming for one place."""
-    desk = Desk(kestrel(), kestrel_contacts())
+    bench = Bench(kestrel(), kestrel_contacts())
     for i in range(jobs):
-        desk.admit(tiled(f"job{i}", tiles, lat=lat, lon=lon, hours=6), i * NOW_S / jobs)
-    return desk
+        bench.admit(tiled(f"job{i}", tiles, lat=lat, lon=lon, hours=6), i * NOW_S / jobs)
+    return bench
 
 
-def last_look_s(desk: Desk, job: Job) -> float:
-    plan = desk.admit(job, NOW_S)
-    desk.ledger.unbook(plan.reservations)
+def under(policy: Policy, bench: Bench) -> Bench:
+    """The same reservations, under another policy."""
+    other = Bench(replace(kestrel(), policy=policy), kestrel_contacts())
+    other.ledger.apply(list(bench.ledger.held.values()))
+    return other
+
+
+def last_look_s(bench: Bench, job: Job) -> float:
+    plan = bench.admit(job, NOW_S)
+    bench.release(plan)
     return max(task.end_s for task in plan.tasks if task.op == CAPTURE) - NOW_S
 
 
 def test_a_processor_is_dear_after_a_busy_place_and_free_elsewhere() -> None:
-    desk, sky = crowded(12), Sky(kestrel())
-    prices = Market(sky, desk.ledger).prices(NOW_S)
+    bench, sky = crowded(12), Sky(kestrel())
+    prices = PriceForecaster(sky, bench.ledger, PricePolicy()).prices(NOW_S)
 
     def mean_price(lat: float, lon: float) -> float:
         looks = sky.access_windows(lat, lon, NOW_S + 1800, NOW_S + 3600)
@@ -46,55 +53,54 @@ def test_a_processor_is_dear_after_a_busy_place_and_free_elsewhere() -> None:
     assert mean_price(LAT, LON) > max(0.1, 5 * mean_price(-LAT, LON - 90))
 
 
-def test_quick_jobs_keep_off_dear_processors(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_quick_jobs_keep_off_dear_processors() -> None:
     lat, lon = 35, -100
-    desk, rng = crowded(12, lat=lat, lon=lon), random.Random(1)
-    prices = Market(Sky(kestrel()), desk.ledger).prices(NOW_S)
+    bench, rng = crowded(12, lat=lat, lon=lon), random.Random(1)
+    prices = PriceForecaster(Sky(kestrel()), bench.ledger, PricePolicy()).prices(NOW_S)
     near = [
         tiled(f"j{i}", 3, lat=lat + rng.uniform(-25, 25), lon=lon - rng.uniform(10, 30)) for i in range(90)
     ]
 
     def taken_s(plan: Plan) -> float:
-        desk.ledger.unbook(plan.reservations)
+        bench.release(plan)
         steps = (task for task in plan.tasks if task.op != CAPTURE)
         return sum(cost_s(prices, kestrel().index[t.node], int(t.start_s), int(t.end_s)) for t in steps)
 
-    priced_s = sum(taken_s(desk.admit(job, NOW_S)) for job in near)
-    monkeypatch.setattr(situation, "PROCESSOR_TOLL", 0.0)
-    assert priced_s < 0.8 * sum(taken_s(desk.admit(job, NOW_S)) for job in near)
+    priced_s = sum(taken_s(bench.admit(job, NOW_S)) for job in near)
+    bench = under(Policy(costs=CostPolicy(processor=0)), bench)
+    assert priced_s < 0.8 * sum(taken_s(bench.admit(job, NOW_S)) for job in near)
 
 
-@pytest.mark.parametrize(("patience", "chosen"), [(0.5, (200, 310)), (2.0, (400, 30))])
-def test_a_later_slot_is_waited_for_if_it_saves_more_in_tolls(
-    patience: float, chosen: tuple[int, int]
+@pytest.mark.parametrize(("cost_weight", "chosen"), [(0.5, (200, 310)), (2.0, (400, 30))])
+def test_a_later_opportunity_is_waited_for_if_it_saves_more_in_costs(
+    cost_weight: float, chosen: tuple[int, int]
 ) -> None:
-    arrivals_s, tolls_s = np.array([[400], [100], [NEVER], [200]]), np.array([[20], [300], [0], [10]])
+    arrivals_s, costs_s = np.array([[400], [100], [NEVER], [200]]), np.array([[20], [300], [0], [10]])
     gathered_s, paid_s = choose(
-        Gathering(np.array([0]), arrivals_s.T, tolls_s.T, np.array([200])), 2, patience
+        Gathering(np.array([0]), arrivals_s.T, costs_s.T, np.array([200])), 2, cost_weight
     )
     assert (gathered_s[0], paid_s[0]) == chosen
 
 
 def test_small_and_urgent_jobs_pass_a_queue_of_large_ones() -> None:
-    desk, large = crowded(20), tiled("large", 12, lat=LAT, lon=LON, hours=6)
-    queue_s = last_look_s(desk, large)
-    assert last_look_s(desk, tiled("small", 3, lat=LAT, lon=LON)) < 0.7 * queue_s
-    assert last_look_s(desk, replace(large, priority="urgent")) < 0.7 * queue_s
+    bench, large = crowded(20), tiled("large", 12, lat=LAT, lon=LON, hours=6)
+    queue_s = last_look_s(bench, large)
+    assert last_look_s(bench, tiled("small", 3, lat=LAT, lon=LON)) < 0.7 * queue_s
+    assert last_look_s(bench, replace(large, priority="urgent")) < 0.7 * queue_s
 
 
 def test_a_large_job_yields_to_a_crowd_of_small_ones_until_its_deadline_is_longer() -> None:
     large = tiled("large", 12, lat=LAT, lon=LON)
     assert isinstance(crowded(12).submit(large, NOW_S), Plan)
-    desk = crowded(56, tiles=3)
-    refusal = desk.submit(large, NOW_S)
+    bench = crowded(56, tiles=3)
+    refusal = bench.submit(large, NOW_S)
     assert isinstance(refusal, Refusal) and refusal.earliest_deadline_s
     assert "kept for urgent jobs, smaller jobs" in refusal.reason and "fully booked" not in refusal.reason
-    desk.admit(replace(large, deadline_s=refusal.earliest_deadline_s), NOW_S)
+    bench.admit(replace(large, deadline_s=refusal.earliest_deadline_s), NOW_S)
 
 
-def test_a_quiet_place_has_no_express_lane(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_quiet_place_keeps_no_overflights() -> None:
     large = tiled("large", 12, lat=LAT, lon=LON)
     plan = crowded(2).admit(large, NOW_S)
-    monkeypatch.setattr(express, "SMALL_SHARE", 0.0)
-    monkeypatch.setattr(express, "URGENT_SHARE", 0.0)
-    assert crowded(2).admit(large, NOW_S) == plan
+    keep_nothing = Policy(admission=AdmissionPolicy(urgent_camera_share=0, small_camera_share=0))
+    assert under(keep_nothing, crowded(2)).admit(large, NOW_S) == plan

@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.model.plan import Output, Plan, PlanRequest, Route, Task, Transfer, piece_count
+from overfly.model.plan import Output, Plan, PlanRequest, Route, Task, Transfer
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.sky import Sky
 
@@ -76,7 +76,7 @@ class Validator:
         return sum(mb for holder, start_s, end_s, mb in holds if holder == node and start_s <= time_s < end_s)
 
     def pieces(self, task: Task) -> range:
-        return range(piece_count(task.size_mb, self.settings.piece_mb))
+        return self.fleet.artifact(task.size_mb).pieces
 
     def place(self, node: str) -> str:
         return GROUND if self.fleet.is_station(node) else node
@@ -117,7 +117,7 @@ class Validator:
                 view = self.sky.view(task.node, step.lat, step.lon, time_s)
                 assert view.off_nadir_deg <= self.fleet.satellite.max_off_nadir_deg
         for source in task.inputs:
-            for piece in range(piece_count(sizes_mb[source.step], self.settings.piece_mb)):
+            for piece in self.fleet.artifact(sizes_mb[source.step]).pieces:
                 assert resting[source, piece][task.node] <= task.start_s
 
     def _check_transfer(self, request: PlanRequest, made: Task, transfer: Transfer, resting: Resting) -> None:

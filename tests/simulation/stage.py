@@ -2,7 +2,11 @@
 
 from pathlib import Path
 
+from overfly.dtn.signatures import Signer
+from overfly.ground.leader.leader import Leader
+from overfly.ground.network.messages import Downlinked
 from overfly.model.job import Answer
+from overfly.model.messages import Telemetry
 from overfly.traffic.calls import Call
 from overfly.traffic.faults import Fault, Kind
 from overfly.traffic.workload import Submission
@@ -43,9 +47,14 @@ def slow_join() -> Json:
 
 
 class Stage(Trial):
-    def __init__(self, folder: Path, *jobs: Json, shape: str = "five-sites", gap_s: float = 0) -> None:
+    def __init__(
+        self, folder: Path, *jobs: Json, shape: str = "five-sites", gap_s: float = 0, policy: str = ""
+    ) -> None:
         super().__init__(
-            folder, shape, [Submission(SUBMITTED_S + i * gap_s, job) for i, job in enumerate(jobs)]
+            folder,
+            shape,
+            [Submission(SUBMITTED_S + i * gap_s, job) for i, job in enumerate(jobs)],
+            policy=policy,
         )
 
     def all(self, event: str, **fields: object) -> list[Event]:
@@ -76,6 +85,15 @@ class Stage(Trial):
         while not answer.done:
             self.world.timeline.run_until(self.now_s + STEP_S)
         return answer.result()
+
+    @property
+    def ground_control(self) -> Leader:
+        return self.world.machines[self.leader()].core.leader
+
+    def downlink(self, telemetry: Telemetry) -> None:
+        """Hand the leader telemetry that the test has made up."""
+        signer = Signer(self.world.machines[telemetry.node], on_ground=False)
+        self.ground_control.handle(Downlinked(signer.sign(telemetry.node, telemetry)))
 
     def holders(self, key: str, step: str) -> set[str]:
         """The living nodes that have pieces of that step's output."""

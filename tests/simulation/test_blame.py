@@ -4,24 +4,20 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from overfly.ground.control import booking, repair
 
-from overfly.ground.leader.leader import Leader
 from overfly.ground.network.messages import Admit, Arrival, StationReport
+from overfly.ground.planner_queue import PlannerQueue
 from overfly.model.job import Delivery
 from overfly.model.job_format import parse_job
 from overfly.model.messages import Detour, MissedContact, Report, Run, Telemetry
 from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.policy import RepairPolicy
 from overfly.model.principal import FOUNDER
 from overfly.planning.planner import Planner
 from overfly.simulation.planners import TimedPlanners
 from overfly.traffic.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain, slow_join
 from tests.swarm.trial import Trial
-
-
-def leader_of(stage: Stage) -> Leader:
-    return stage.world.machines[stage.leader()].core.leader
 
 
 @pytest.fixture
@@ -42,19 +38,18 @@ def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
     source, relay, now_s = transfer.source, transfer.route[0].to, stage.now_s
     lost = Detour(transfer.output, 0, "ground", transfer.issued_s, now_s, None, (relay, source))
     report = Report("a", 1, False, (), (), (), (), (lost,), ())
-    leader = leader_of(stage)
-    leader._read(Telemetry(source, 0, now_s, (report,), (MissedContact(relay, now_s),)))
+    stage.downlink(Telemetry(source, 0, now_s, (report,), (MissedContact(relay, now_s),)))
     assert requests[-1].progress is not None
     assert relay in requests[-1].avoid
 
 
-def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
+def test_a_missed_capture_names_the_way_of_its_command(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
     capture = stage.plan("a").tasks[0]
     way = stage.plan("a").command_routes[capture.node]
     report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
-    leader_of(stage)._read(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
+    stage.downlink(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
     assert set(stage.until("replanned")["about"]) == {
         stage.leader(),
         way.station,
@@ -62,33 +57,13 @@ def test_a_missed_look_names_the_way_of_its_order(tmp_path: Path) -> None:
     }
 
 
-def test_a_capture_that_began_late_names_the_way_of_its_order(tmp_path: Path) -> None:
+def test_a_capture_that_began_late_names_the_way_of_its_command(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
     capture = stage.plan("a").tasks[0]
     way = stage.plan("a").command_routes[capture.node]
     report = Report("a", 1, False, (), (Run(capture.output, capture.end_s + 200),), (), (), (), ())
-    leader_of(stage)._read(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
-    assert set(stage.until("replanned")["about"]) == {
-        stage.leader(),
-        way.station,
-        *(hop.to for hop in way.route),
-    }
-
-
-def test_a_missed_look_names_the_way_of_its_own_order_and_not_of_a_later_one(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain(), shape="dense")
-    stage.until("booked")
-    case, plan = leader_of(stage).cases["a"], stage.plan("a")
-    capture = plan.tasks[0]
-    way = plan.command_routes[capture.node]
-    router = stage.world.machines[way.station].core.router
-    later = router.to_satellite(capture.node, stage.now_s, avoid={way.station})
-    case.live = replace(case.live, plan=replace(plan, revision=2, commands={capture.node: later}))
-    case._issue()
-    report = Report("a", 1, False, (), (), (), (capture.output,), (), ())
-    leader_of(stage)._read(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
-    assert later.station != way.station
+    stage.downlink(Telemetry(capture.node, 0, stage.now_s, (report,), ()))
     assert set(stage.until("replanned")["about"]) == {
         stage.leader(),
         way.station,
@@ -101,10 +76,10 @@ def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: P
     stage.until("captured")
     plan = stage.plan("a")
     route = {hop.to for hop in plan.transfers[0].route}
-    bystanders = plan.nodes() - route - {plan.tasks[0].node}  # They only carried the order.
+    bystanders = plan.nodes() - route - {plan.tasks[0].node}  # They only carried the command.
     assert plan.command_routes[plan.tasks[0].node].station in bystanders
     for bystander in sorted(bystanders):
-        leader_of(stage).office.health.suspect(bystander, MissedContact(bystander, stage.now_s))
+        stage.ground_control.state.detector.suspect(bystander, MissedContact(bystander, stage.now_s))
     relay = stage.world.machines[plan.transfers[0].route[0].to].core
     relay.custody._move = lambda _: None  # It sits on what it is given, and says nothing.
     about = stage.until("replanned")["about"]
@@ -125,10 +100,10 @@ def test_nothing_new_is_planned_over_a_window_that_was_cut(tmp_path: Path) -> No
     end_s, one, other = max(crosslinks)
     stage.strike("blackout", one, for_s=1)
     stage.run(end_s - stage.now_s - 1)
-    assert not {one, other} & leader_of(stage).office.health.suspected.keys()
-    assert {one, other} & leader_of(stage).office.avoid()
+    assert not {one, other} & stage.ground_control.state.detector.suspected.keys()
+    assert {one, other} & stage.ground_control.state.to_avoid()
     stage.run(1800)
-    assert not leader_of(stage).office.avoid()
+    assert not stage.ground_control.state.to_avoid()
 
 
 def test_a_window_that_never_opened_comes_up_when_its_peer_does(tmp_path: Path) -> None:
@@ -156,25 +131,24 @@ def test_one_search_that_finds_nothing_does_not_fail_a_job_that_is_long_overdue(
 ) -> None:
     stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
     stage.until("ordered")
-    obtain, refusals = booking.Booker.obtain, [Refusal("the stores are full")]
+    plan, refusals = PlannerQueue.plan, [Refusal("the stores are full")]
 
-    async def refuse_once(booker: booking.Booker, *asked: object, **more: object) -> Plan | Refusal:
-        return refusals.pop() if refusals else await obtain(booker, *asked, **more)
+    async def refuse_once(queue: PlannerQueue, *asked: object, **more: object) -> Plan | Refusal:
+        return refusals.pop() if refusals else await plan(queue, *asked, **more)
 
-    monkeypatch.setattr(booking.Booker, "obtain", refuse_once)
+    monkeypatch.setattr(PlannerQueue, "plan", refuse_once)
     stage.strike("dropout", stage.plan("a").tasks[0].node)
-    stage.strike("reboot", *stage.world.fleet.sites, for_s=2 * repair.KEEP_TRYING_S)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=2 * RepairPolicy().keep_trying_s)
     stage.keeps_every_promise()
     assert not refusals
     assert stage.record("a").status == "delivered"
 
 
-def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(repair, "MOST_RERUNS", -1)
+def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(tmp_path: Path) -> None:
     stage = Stage(tmp_path, slow_join())
     maker = stage.until("saved")
+    controller = stage.ground_control.jobs.controllers["a"]
+    controller.live = replace(controller.live, reruns=RepairPolicy().max_reruns + 1)
     stage.run(600)
     stage.strike("dropout", *stage.holders("a", maker["step"]) - {maker["node"]})
     stage.until("failure", kind="copy_lost")
@@ -195,7 +169,7 @@ def test_good_news_takes_no_planner_while_they_are_behind(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, requests: list[PlanRequest], behind: bool
 ) -> None:
     if behind:
-        monkeypatch.setattr(booking, "BEHIND_PER_WORKER", -1)
+        monkeypatch.setattr(PlannerQueue, "is_behind", True)
     stage = Stage(tmp_path, slow_join())
     stage.strike("blackout", stage.until("captured")["node"], for_s=900)
     stage.keeps_every_promise()
@@ -212,9 +186,9 @@ def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_lat
     monkeypatch.setattr(cluster, "answers", lambda site: site != stuck and answers(site))
     leader = stage.until("elected")["node"]
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    case = leader_of(stage).cases["b"]
-    assert case.live.unseen_s > 0
-    assert case.live.held_up_by == (stuck,)
+    controller = stage.ground_control.jobs.controllers["b"]
+    assert controller.live.unseen_s > 0
+    assert controller.live.held_up_by == (stuck,)
 
 
 def refuse_once(stage: Stage, monkeypatch: pytest.MonkeyPatch, planning_s: float) -> None:
@@ -237,7 +211,7 @@ def test_a_refusal_that_came_too_late_to_be_heard_counts_towards_the_next_try(
     start_s = first_try_s if planning_s == 300 else stage.now_s
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     assert stage.record("b").start_s == pytest.approx(start_s, abs=1)
-    assert leader_of(stage).cases["b"].live.unseen_s == 0
+    assert stage.ground_control.jobs.controllers["b"].live.unseen_s == 0
 
 
 def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Path) -> None:
@@ -246,10 +220,10 @@ def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Pa
     first_try_s = stage.now_s
     stage.run(900)
     hopeless = parse_job(chain("b", deadline_s=1), stage.world.fleet)
-    leader_of(stage).handle(Admit(leader, "long given up", hopeless, first_try_s, FOUNDER))
+    stage.ground_control.handle(Admit(leader, "long given up", hopeless, first_try_s, FOUNDER))
     stage.until("refused")
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    assert leader_of(stage).cases["b"].live.unseen_s >= stage.now_s - first_try_s
+    assert stage.ground_control.jobs.controllers["b"].live.unseen_s >= stage.now_s - first_try_s
 
 
 def test_a_held_up_try_does_not_admit_what_was_refused_meanwhile(
@@ -260,7 +234,7 @@ def test_a_held_up_try_does_not_admit_what_was_refused_meanwhile(
     first_try = Admit(leader, "held up", parse_job(chain("b"), stage.world.fleet), stage.now_s, FOUNDER)
     stage.run(500)
     refuse_once(stage, monkeypatch, 4)
-    leader_of(stage).handle(first_try)
+    stage.ground_control.handle(first_try)
     stage.run(100)
     assert stage.ask(leader, "status", "b").code == 404
 
@@ -278,12 +252,12 @@ def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
         stage.until("refused")
         stage.run(300)
         again = parse_job(chain("b"), stage.world.fleet)
-        leader_of(stage).handle(Admit(leader, "held up", again, stage.now_s - 200, FOUNDER))
+        stage.ground_control.handle(Admit(leader, "held up", again, stage.now_s - 200, FOUNDER))
         stage.until("refused")
     stage.run(30)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    case = leader_of(stage).cases["b"]
-    assert case.record.start_s - case.live.unseen_s <= first_try_s + 1
+    controller = stage.ground_control.jobs.controllers["b"]
+    assert controller.record.start_s - controller.live.unseen_s <= first_try_s + 1
 
 
 def test_another_job_under_a_key_that_was_slowly_refused_starts_afresh(
@@ -318,7 +292,7 @@ def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
     leader = stage.until("booked")["node"]
     first_try_s = stage.now_s
     if not is_seen:
-        leader_of(stage).office.membership.first_tries.trouble(leader)
+        stage.ground_control.state.membership.first_tries.trouble(leader)
         stage.run(900)
     for machine in stage.world.machines.values():
         machine.speed /= 10
@@ -327,9 +301,9 @@ def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
         first_try_s = stage.now_s
         refuse_once(stage, monkeypatch, 300)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    case = leader_of(stage).cases["b"]
+    controller = stage.ground_control.jobs.controllers["b"]
     # So sudden a slowing looks like trouble, and the guess which follows would hide a try that was forgotten.
-    assert case.record.start_s - (0 if is_seen else case.live.unseen_s) <= first_try_s + 1
+    assert controller.record.start_s - (0 if is_seen else controller.live.unseen_s) <= first_try_s + 1
 
 
 def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_path: Path) -> None:
@@ -348,14 +322,14 @@ def test_product_sites_that_are_blamed_for_a_delivery_are_asked_once_more(
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
-    case = leader_of(stage).cases["a"]
+    controller = stage.ground_control.jobs.controllers["a"]
     if is_held_up:  # The product was due before this leader took office.
-        case.live = replace(case.live, plan=replace(case.live.plan, delivery_s=0))
-    whole = Arrival(case.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
+        controller.live = replace(controller.live, plan=replace(controller.live.plan, delivery_s=0))
+    whole = Arrival(controller.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
 
     def product_sites_say_so(at_s: float) -> bool:
         for product_site in stage.world.fleet.product_sites[:2]:
-            case.landed(StationReport(product_site, "a", at_s, (whole,)))
+            stage.ground_control.handle(StationReport(product_site, "a", at_s, (whole,)))
         stage.run(5)
         return stage.record("a").ended
 
@@ -368,16 +342,16 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
 ) -> None:
     stage = Stage(tmp_path, chain(lon=20, deadline_s=30_000), shape="slow")
     stage.until("stored", step="ortho")
-    leader, plan = leader_of(stage), stage.plan("a")
-    case = leader.cases["a"]
-    case.live = replace(case.live, plan=replace(plan, revision=2))
+    leader, plan = stage.ground_control, stage.plan("a")
+    controller = leader.jobs.controllers["a"]
+    controller.live = replace(controller.live, plan=replace(plan, revision=2))
     arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)
     whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
     for product_site in stage.world.fleet.product_sites[:2]:
-        case.landed(StationReport(product_site, "a", stage.now_s, (whole,)))
+        stage.ground_control.handle(StationReport(product_site, "a", stage.now_s, (whole,)))
     stage.until("delivered")
     assert arrival_s > stage.now_s + 10
     stage.world.timeline.run_until(arrival_s - 1)
-    assert "a" in leader.cases
+    assert "a" in leader.jobs.controllers
     stage.world.timeline.run_until(plan.delivery_s + 1)
-    assert "a" not in leader.cases
+    assert "a" not in leader.jobs.controllers

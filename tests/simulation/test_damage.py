@@ -24,8 +24,8 @@ def restart_without(stage: Stage, node: str, shelf: str) -> None:
 
 
 def alarms_at_the_leader(stage: Stage) -> list[tuple[str, ...]]:
-    logbook = stage.world.machines[stage.leader()].core.leader.office.logbook
-    return [entry.about for entry in logbook.entries if entry.kind == "damaged"]
+    failures = stage.ground_control.failures
+    return [entry.about for entry in failures.entries if entry.kind == "damaged"]
 
 
 @pytest.mark.parametrize("shelf", ["archived by key", "archived by place", "segments", PRODUCTS])

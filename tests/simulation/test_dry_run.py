@@ -1,7 +1,7 @@
 from pathlib import Path
 
-from overfly.ground.planner_queue import MOST_QUOTING
 from overfly.model.job import Answer, Quote
+from overfly.model.policy import QueuePolicy
 from overfly.model.principal import FOUNDER
 from tests.simulation.stage import STEP_S, Stage, chain
 
@@ -30,7 +30,7 @@ def test_a_dry_run_foretells_the_job_and_leaves_nothing_behind(tmp_path: Path) -
     [refused], [invalid] = quotes(job(deadline_s=60)), quotes(job(size_mb=0))
     assert (refused.code, invalid.code) == (409, 422)
     crowd = quotes(*[job()] * 20)
-    assert MOST_QUOTING <= sum(isinstance(quote, Quote) for quote in crowd) < 20
+    assert QueuePolicy().max_dry_runs <= sum(isinstance(quote, Quote) for quote in crowd) < 20
     assert {quote.code for quote in crowd if isinstance(quote, Answer)} == {503}
 
     admitted = stage.ask(site, "submit", "a", job(deadline_s=last.earliest_deadline_s))

@@ -3,8 +3,8 @@
 from pathlib import Path
 
 import pytest
-from overfly.ground.control import leader as leading
 
+from overfly.ground.leader import leader as leading
 from overfly.ground.leader.leader import Leader
 from overfly.ground.records.schema import LEADER, LIVE
 from overfly.model.errors import Unavailable
@@ -118,8 +118,8 @@ def test_a_site_that_can_win_but_never_read_the_jobs_lets_another_lead(
 def test_a_new_leader_admits_before_it_has_sent_all_orders_again_and_forgets_no_job(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, per_read: int
 ) -> None:
-    monkeypatch.setattr(leading, "LIVE_PER_READ", per_read)
-    monkeypatch.setattr(leading, "CASES_PER_BREATH", 4)
+    monkeypatch.setattr(leading, "JOBS_PER_READ", per_read)
+    monkeypatch.setattr(leading, "JOBS_PER_TURN", 4)
     monkeypatch.setattr(leading, "breathe", lambda host: sleep(host, 10 * WALL_S))
     stage = Stage(tmp_path, *(chain(f"j{i}", not_before_s=3000) for i in range(7)), gap_s=30)
     stage.strike("reboot", stage.until("booked", job="j5")["node"], for_s=900)

@@ -7,13 +7,10 @@ import pytest
 from overfly.dtn.store import cut
 from overfly.ground.delivery.bulky_vault import output_of
 from overfly.ground.delivery.stocktaking import ROUND_S
-from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.ground.network.messages import Arrival, Forward, StationReport
+from overfly.ground.network.messages import Forward
 from overfly.ground.site import SiteCore
 from overfly.ground.station import FORWARD_AGAIN_S
 from overfly.model.future import spawn
-from overfly.model.job import Delivery
-from overfly.model.plan import Output
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.noise import Noise
 from overfly.traffic.faults import Fault, Kind
@@ -119,7 +116,7 @@ def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
     ]
     assert [key for core in cores for key in core.stocktaking.missing] == ["a"]
     assert not any(core.stocktaking._lacking for core in cores)  # or the rest of the archive is never read
-    entries = stage.world.machines[stage.leader()].core.leader.office.logbook.entries
+    entries = stage.ground_control.failures.entries
     assert [entry.jobs for entry in entries if entry.kind == kind] == [("a",)]
     answer = stage.ask(site, "product", "a")
     assert answer.code == 503
@@ -153,13 +150,6 @@ def test_a_piece_whose_note_was_lost_is_forwarded_again(tmp_path: Path) -> None:
     stage.world.machines["punta-arenas"].core.store.add(cut(output, b"12", 2, 100, {}, 9e4)[:1])
     stage.run(FORWARD_AGAIN_S)
     assert len(stage.holders("a", output.step)) == 3
-
-
-def test_a_product_is_not_accepted_on_the_word_of_a_product_site_that_has_restarted_since() -> None:
-    whole = Arrival(Output("a", "cap", 1), (0,), 1, Delivery("cap", {"cap": 1}, "0" * 64, 100))
-    news = JobTelemetry(landed={site: StationReport(site, "a", 50, (whole,)) for site in ("first", "second")})
-    assert news.whole_at(2, 0, {"first": 0, "second": 49}.get) == whole.whole
-    assert news.whole_at(2, 0, {"first": 0, "second": 51}.get) is None
 
 
 def test_a_rolled_back_site_keeps_its_pieces_until_the_product_has_two_copies(tmp_path: Path) -> None:

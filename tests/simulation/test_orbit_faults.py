@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.jobs.replanning import MOST_RERUNS
+from overfly.model.policy import RepairPolicy
 from overfly.satellite.payload import Camera
 from overfly.traffic.faults import Fault
 from tests.simulation.stage import Stage, chain, diamond, job, slow_join
@@ -150,7 +150,7 @@ def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     prepare = Camera.prepare
-    in_time = MOST_RERUNS + 3
+    in_time = RepairPolicy().max_reruns + 3
     monkeypatch.setattr(
         Camera,
         "prepare",
@@ -169,7 +169,7 @@ def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     stage = Stage(tmp_path, chain(lon=lon, deadline_s=30_000), shape="slow")
     holder = stage.until("captured")["node"]
     stage.strike("miss", holder)
-    detours = stage.world.machines[stage.leader()].core.leader.cases["a"].news.detours
+    detours = stage.ground_control.jobs.controllers["a"].telemetry.detours
     while not detours:
         stage.run(5)
     stage.run(60)

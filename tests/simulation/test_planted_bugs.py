@@ -8,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody, Transit
-from overfly.ground.jobs.replanning import GRACE_S
-from overfly.ground.records.schema import Deposed, FencedWriter, LiveJob
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.future import spawn
 from overfly.model.job import JobRecord
 from overfly.model.messages import Command
+from overfly.model.policy import RepairPolicy
 from overfly.satellite import payload
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import SUBMITTED_S, Stage, chain, diamond
@@ -38,7 +39,7 @@ def release_custody_on_sending(patch: Patch) -> None:
 def a_leader_cut_off_while_it_plans(folder: Path, patch: Patch) -> Stage:
     stage = Stage(folder, chain())
     stage.run(SUBMITTED_S + 2)
-    calls = stage.world.machines[stage.leader()].core.leader._submissions._latest
+    calls = stage.ground_control.admissions.submissions.open
     assert "a" in calls
     # Only the site that took the client's call can still hear it.
     askers = [s for s in stage.world.fleet.sites if stage.world.machines[s].core.calls._open]
@@ -47,22 +48,25 @@ def a_leader_cut_off_while_it_plans(folder: Path, patch: Patch) -> Stage:
 
 
 def acknowledge_before_the_commit(patch: Patch) -> None:
-    commit = FencedWriter.open
+    commit = FencedWriter.save
 
-    async def commit_later(self: FencedWriter, record: JobRecord, live: LiveJob) -> None:
+    async def commit_later(self: FencedWriter, job: tuple[JobRecord, LiveJob | None]) -> None:
+        if job[1] is None or job[1].plan.revision > 1:
+            return await commit(self, job)
+
         async def in_the_background() -> None:
             with suppress(Deposed):
-                await commit(self, record, live)
+                await commit(self, job)
 
         spawn(in_the_background())
 
-    patch.setattr(FencedWriter, "open", commit_later)
+    patch.setattr(FencedWriter, "save", commit_later)
 
 
 def a_leader_paused_for_hours(folder: Path, patch: Patch) -> Stage:
     """It wakes to find its job long overdue, and gives it up. Its successor has delivered it."""
     stage = Stage(folder, chain(deadline_s=3000))
-    stage.strike("pause", stage.until("booked")["node"], for_s=3000 + GRACE_S + 60)
+    stage.strike("pause", stage.until("booked")["node"], for_s=3000 + RepairPolicy().grace_s + 60)
     return stage
 
 
@@ -75,7 +79,7 @@ def write_without_the_fence(patch: Patch) -> None:
     patch.setattr(FencedWriter, "_commit", commit)
 
 
-def an_command_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
+def a_command_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
     """The ground never orders this. Here a repair's order is bent to read one side from the first capture."""
     stage = Stage(folder, diamond())
     take = SatelliteCore._take
@@ -110,7 +114,7 @@ def skip_the_lineage_check(patch: Patch) -> None:
         (a_relayed_product, release_custody_on_sending, "promise-2."),
         (a_leader_cut_off_while_it_plans, acknowledge_before_the_commit, "promise-1.vanished"),
         (a_leader_paused_for_hours, write_without_the_fence, "promise-4.status"),
-        (an_command_to_join_two_captures, skip_the_lineage_check, "promise-3.lineage"),
+        (a_command_to_join_two_captures, skip_the_lineage_check, "promise-3.lineage"),
     ],
 )
 def test_a_planted_bug_is_caught(

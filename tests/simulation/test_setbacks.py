@@ -5,10 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.messages import Arrival, StationReport
-from overfly.ground.records.schema import FencedWriter
+from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Delivery
-from overfly.planning.ledger import decode
-from overfly.planning.timeline import PARTS, START
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
 from tests.swarm.trial import Event
 
@@ -99,7 +97,7 @@ def test_a_new_leader_does_not_name_a_job_whose_delivery_was_logged_long_ago(
     stage = Stage(tmp_path, chain(), shape="dense")
     with monkeypatch.context() as patch:
         # The job stays among the live ones after its end, as one does whose pieces are still under way.
-        patch.setattr(FencedWriter, "close", FencedWriter.logged)
+        patch.setattr(FencedWriter, "close", FencedWriter.mark_logged)
         stage.until("delivered")
         stage.run(10)
     stage.strike("reboot", stage.leader(), for_s=300)
@@ -129,9 +127,10 @@ def test_a_repair_keeps_the_slots_of_pieces_that_a_radio_has_queued(tmp_path: Pa
     stage.strike("dropout", last.route[1].to, for_s=9000)
     stage.until("replanned")
     new, slot_s = stage.plan("a"), int(last.route[0].start_s)
-    assert last not in new.transfers and new.commands[last.source].route[-1].end_s < slot_s
-    rows = [row for row in decode(old.reservations).tolist() if row[START] == slot_s and not row[PARTS]]
-    assert rows and all(row in decode(new.reservations).tolist() for row in rows)
+    assert last not in new.transfers and new.command_routes[last.source].route[-1].end_s < slot_s
+    describe = stage.ground_control.committer.ledger.describe
+    slots = {r for r in describe(old.reservations) if r.start_s == slot_s and r.purpose == "transmit"}
+    assert slots and slots <= set(describe(new.reservations))
 
 
 def test_a_relay_names_a_job_whose_piece_comes_for_a_contact_that_has_failed_already(tmp_path: Path) -> None:

@@ -5,15 +5,16 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.planner_queue import BACKLOG_S, SWAMPED_S, SWAMPED_WALL_S
 from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
+from overfly.model.policy import QueuePolicy
 from overfly.simulation import planners
 from overfly.simulation.planners import TimedPlanners
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 
 Patch = pytest.MonkeyPatch
+POLICY = QueuePolicy()
 
 
 def flood(folder: Path, patch: Patch) -> Stage:
@@ -39,8 +40,8 @@ def test_each_job_of_a_flood_is_answered_and_none_is_late(tmp_path: Path, monkey
 def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, monkeypatch: Patch) -> None:
     stage = flood(tmp_path, monkeypatch)
     stage.run(SUBMITTED_S + 3000)
-    backlog_s = stage.world.machines[stage.leader()].core.leader.office.booker.backlog_s
-    assert BACKLOG_S < backlog_s < SWAMPED_WALL_S * stage.world.timeline.speed
+    backlog_s = stage.ground_control.planners.backlog_s
+    assert POLICY.slow_clock_backlog_s < backlog_s < POLICY.refuse_backlog_wall_s * stage.world.timeline.speed
     assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
 
 
@@ -50,13 +51,15 @@ def test_a_wait_from_before_the_clock_slowed_does_not_pass_for_a_longer_one(
     monkeypatch.setattr(TimedPlanners, "_pace", lambda _: 1)
     stage = flood(tmp_path, monkeypatch)
     stage.until("booked")
-    booker = stage.world.machines[stage.leader()].core.leader.office.booker
-    while booker.backlog_s <= SWAMPED_S:
+    queue = stage.ground_control.planners
+    while queue.backlog_s <= POLICY.refuse_backlog_s:
         stage.run(10)
     for machine in stage.world.machines.values():
         machine.speed /= 2
     stage.run(100)
-    assert SWAMPED_S < booker.backlog_s < SWAMPED_WALL_S * stage.world.timeline.speed
+    assert (
+        POLICY.refuse_backlog_s < queue.backlog_s < POLICY.refuse_backlog_wall_s * stage.world.timeline.speed
+    )
     assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
 
 

@@ -3,40 +3,33 @@
 from pathlib import Path
 
 import pytest
-from overfly.planning.ledger import decode
-from overfly.planning.situation import usable_storage_mb
-from overfly.planning.timeline import END, FULL, PARTS, START, WHERE
 
-from overfly.ground.jobs.replanning import MOST_RERUNS
 from overfly.model.plan import Refusal
+from overfly.model.policy import RepairPolicy
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import Stage, chain, job
 
 
 def booked_mb(stage: Stage, node: str) -> float:
-    rows, fleet = decode(stage.plan("a").reservations), stage.world.fleet
-    now = (
-        (rows[:, WHERE] == fleet.index[node]) & (rows[:, START] <= stage.now_s) & (stage.now_s < rows[:, END])
-    )
-    return float(rows[now, PARTS].sum() / FULL * usable_storage_mb(fleet))
+    reservations = stage.ground_control.committer.ledger.describe(stage.plan("a").reservations)
+    now = (r for r in reservations if r.resource == f"{node}/store/0" and r.start_s <= stage.now_s < r.end_s)
+    return sum(reservation.share for reservation in now) * stage.world.fleet.plannable_storage_mb(node)
 
 
 def held_mb(stage: Stage, node: str) -> float:
     return stage.world.machines[node].core.store.used_mb
 
 
-def test_a_repair_books_room_for_an_attempt_that_was_given_up_and_has_turned_up(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("overfly.ground.jobs.replanning.WORTHWHILE_S", 1e6)  # or it would be taken up again
-    stage = Stage(tmp_path, chain(), shape="dense")
+def test_a_repair_books_room_for_an_attempt_that_was_given_up_and_has_turned_up(tmp_path: Path) -> None:
+    never_take_it_up_again = "repair.min_gain_s = 1e6"
+    stage = Stage(tmp_path, chain(), shape="dense", policy=never_take_it_up_again)
     maker = stage.until("captured")["node"]
     stage.strike("reboot", maker, for_s=900)
     stage.until("replanned")
     stage.until("kept", node=maker)
-    news = stage.world.machines[stage.leader()].core.leader.cases["a"].news
-    while not news.heard[maker].boot_s:
+    telemetry = stage.ground_control.jobs.controllers["a"].telemetry
+    while not telemetry.satellites[maker].boot_s:
         stage.run(1)
     capture = stage.plan("a").tasks[0]
     assert capture.output.attempt > 1 and capture.node != maker
@@ -69,7 +62,7 @@ def test_a_job_outlasts_a_store_that_is_full_for_a_while(
     with monkeypatch.context() as patch:
         patch.setattr(SatelliteCore, "made", lambda core, task, *_, **__: core.drop(task, "store_full"))
         stage.run(3000)
-    assert len(stage.all("failure", kind="store_full")) > MOST_RERUNS + 1
+    assert len(stage.all("failure", kind="store_full")) > RepairPolicy().max_reruns + 1
     assert stage.judge().figures["delivered"] == 1
 
 

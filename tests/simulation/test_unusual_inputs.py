@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from overfly.model.plan import Refusal
 from overfly.orbits.contacts import ContactPlan
 from tests.fleets import kestrel, small
-from tests.planning.desk import Desk, tiled
+from tests.planning.bench import Bench, tiled
 from tests.simulation.stage import Stage, chain, job
 
 
@@ -28,11 +28,11 @@ def test_the_longest_chain_of_shrinking_steps_is_delivered(tmp_path: Path) -> No
 @pytest.mark.parametrize("ratio", [1e10, 1e300])
 def test_outputs_that_grow_without_bound_are_refused(ratio: float) -> None:
     ops = {name: replace(cost, output_ratio=ratio) for name, cost in small().ops.items()}
-    answer = Desk(replace(small(), ops=ops)).submit(tiled("a", 1))
+    answer = Bench(replace(small(), ops=ops)).submit(tiled("a", 1))
     assert isinstance(answer, Refusal) and "storage" in answer.reason
 
 
 def test_a_dense_fleet_without_terminals_serves_a_job_by_passes_alone() -> None:
     fleet = replace(kestrel(), crosslink=replace(kestrel().crosslink, terminals=0))
-    plan = Desk(fleet, ContactPlan(fleet)).admit(tiled("a", 2, hours=6))
+    plan = Bench(fleet, ContactPlan(fleet)).admit(tiled("a", 2, hours=6))
     assert all(fleet.is_station(hop.to) for transfer in plan.transfers for hop in transfer.route)

@@ -5,8 +5,6 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
-from overfly.planning.ledger import Ledger, decode, encode
-from overfly.planning.timeline import FLAGS, SUNK
 
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
@@ -22,7 +20,10 @@ from overfly.ground.records.schema import (
 )
 from overfly.ground.site import SiteCore
 from overfly.model.job import UNDER_WAY, JobRecord
+from overfly.model.plan import Reservations
 from overfly.model.ports import PIECES
+from overfly.resources.ledger import Ledger
+from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
@@ -36,8 +37,6 @@ class Invariants:
         self._world = world
         self.broken: dict[str, str] = {}
         """The first breach of each invariant."""
-        self._booked: dict[str, bytes] = {}
-        """Of each live plan in the records."""
         self.records: dict[str, JobRecord] = {}
         """The last that was written of each job."""
         self._ledger = Ledger(world.fleet)
@@ -80,14 +79,15 @@ class Invariants:
                     self._flag("archive", f"that of {machine.name} has {archive.record(key)} for {key}")
 
     def _watch_leader(self, machine: Machine) -> None:
-        office = machine.core.leader.office
-        state = office.writer.term, self._changes
-        if office.writer.term != self._world.cluster.get(LEADER).revision:
-            self._doubts[office.writer.term] += 1
-            if self._doubts[office.writer.term] > LOOKS_TO_CATCH_UP:
+        leader = machine.core.leader
+        term = leader.term.writer.term
+        state = term, self._changes
+        if term != self._world.cluster.get(LEADER).revision:
+            self._doubts[term] += 1
+            if self._doubts[term] > LOOKS_TO_CATCH_UP:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
-            if _equal(office.booker._ledger, self._ledger) and _equal(
+            if _equal(leader.committer.ledger, self._ledger) and _equal(
                 self._world.replicas._planners[machine.name].ledger, self._ledger
             ):
                 self._agreed = state
@@ -111,10 +111,10 @@ class Invariants:
                 plan = decode_live(value).plan
                 if before[key] and plan.revision <= decode_live(before[key].value).plan.revision:
                     self._flag("records", f"revision {plan.revision} of {plan.job} is written twice")
-                self._book(plan.job, plan.reservations)
+                self._book(plan.reservations)
         for key in delete if revision else ():
             if key.startswith(LIVE):
-                self._book(key.removeprefix(LIVE), b"")
+                self._book(Reservations(key.removeprefix(LIVE)))
             elif key.startswith(JOB) and not self.records[key.removeprefix(JOB)].ended:
                 self._flag("archive", f"{key} is archived before it has ended")
             elif key.startswith(SEGMENT) and before[key]:
@@ -133,16 +133,13 @@ class Invariants:
             count = self._world.machines[site].core.archive.count
             self._most_segments[site] = max(self._most_segments[site], count)
 
-    def _book(self, job: str, reservations: bytes) -> None:
+    def _book(self, reservations: Reservations) -> None:
         self._changes += 1
-        self._ledger.unbook(self._booked.pop(job, b""))
-        rows = decode(reservations)
-        # Bytes that are in a store already are booked whether or not they fit.
-        chosen = rows[rows[:, FLAGS] & SUNK == 0]
-        if not self._ledger.fits(encode(chosen)):
+        job, rows = reservations.owner, self._ledger.unpack(reservations)
+        # Bytes that are in a store already are reserved whether or not they fit.
+        if not self._ledger.fits([self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0])]):
             self._flag("double-booking", f"{job} is committed to capacity that another job holds")
-        self._ledger.book(reservations)
-        self._booked[job] = reservations
+        self._ledger.apply([reservations])
 
 
 def has_intact_segments(archive: Archive) -> bool:
@@ -182,14 +179,16 @@ def _memory(machine: Machine) -> dict[str, object]:
         return memory | {"tasks": core._camera.pending | core._processor.pending}
     memory["mentions"] = core._mentioned_s
     if isinstance(core, SiteCore) and core.leader:
-        books = core.leader.office.booker._ledger.books
-        memory["admissions"] = core.leader._submissions._latest
+        books = core.leader.committer.ledger.timelines
+        memory["admissions"] = core.leader.admissions.submissions.open
         memory["reservations"] = ["in the ledger"] * bool(books.busy.any() or books.level.any())
     return memory
 
 
 def _equal(a: Ledger, b: Ledger) -> bool:
-    return np.array_equal(a.books.busy, b.books.busy) and np.array_equal(a.books.level, b.books.level)
+    return np.array_equal(a.timelines.busy, b.timelines.busy) and np.array_equal(
+        a.timelines.level, b.timelines.level
+    )
 
 
 def _rank(status: str) -> int:

@@ -44,10 +44,12 @@ class Trial:
         workload: Sequence[Submission],
         seed: int = 0,
         noise: Noise | None = None,
+        policy: str = "",
     ) -> None:
+        """`policy` has lines for the `[policy]` table of the fleet file."""
         folder.mkdir(parents=True, exist_ok=True)
         scenario = Scenario(folder / "fleet.toml", folder / "workload.jsonl", None, folder / "record")
-        scenario.fleet_path.write_text(SHAPES[shape].text())
+        scenario.fleet_path.write_text(SHAPES[shape].text() + (policy and f"\n[policy]\n{policy}\n"))
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, contacts_of(shape))
         self._noise = noise

@@ -1,6 +1,6 @@
 """Forwards control bundles along their routes, and finds new routes for those that miss a contact.
 
-There is no custody here: a relay that dies loses its control bundles, and the ends ask again. A control bundle carries each
+There is no custody here: a relay that dies loses its bundles, and the ends ask again. A bundle carries each
 peer whose window was dead, or two relays would go on sending it towards each other's dead windows.
 """
 

@@ -4,7 +4,7 @@ A seal is an HMAC-SHA256 of the body, the satellite's name, the direction and th
 key of its own, which the control sites derive from theirs. A reader remembers each seal until it is too old, and so
 opens a control bundle once. It forgets when it restarts: `docs/security.md` says why that does no harm.
 
-A sender that is not sure that a control bundle has crossed sends it again, so genuine control bundles do come twice. A replay cannot
+A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do come twice. A replay cannot
 be told from that, and achieves as little. Neither is a rejection: they are counted, in an event of their own.
 
 In a simulation there is no key, and bodies travel as they are.

@@ -118,7 +118,7 @@ class Store:
         source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
     ) -> Held | None:
-        """Make a piece durable that has just come. It rests here unless it has a source route. None if that took too long.
+        """Make a new piece durable. It rests here unless it has a source route. None if that took too long.
 
         After its contact `closes_s`, wall time is no excuse: the speed that a run will have reached is not known yet.
         """

@@ -118,7 +118,7 @@ class StationCore(Agent):
             self._mention(job)
 
     async def _let_go(self, ended: Ended) -> None:
-        """Pieces of the product go only on its product sites' word: one of them may have lost it since it was accepted."""
+        """Pieces of the product go only on its sites' word: one of them may have lost it since it was accepted."""
         job, delivery = ended.job, ended.delivery
         if delivery is not None:
             self._shelve(job, delivery)

@@ -11,9 +11,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from overfly.model.fields import Latitude, Longitude, NonNegative, Positive, Table
-
 from overfly.model.artifact import Artifact
+from overfly.model.fields import Latitude, Longitude, NonNegative, Positive, Table
 from overfly.model.policy import Policy
 
 GROUND = "ground"
@@ -23,7 +22,7 @@ NodeName = Annotated[
     str,
     Meta(
         pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z",
-        description="at most 64 control bundles, digits, `-`, `_` or `.`, starting with a control bundle or digit",
+        description="at most 64 letters, digits, `-`, `_` or `.`, starting with a letter or digit",
     ),
 ]
 """A node's name also names its folder, and is part of its address."""

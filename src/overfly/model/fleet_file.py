@@ -28,6 +28,7 @@ from overfly.model.fleet import (
     Station,
 )
 from overfly.model.job import CAPTURE, DOWNLINK
+from overfly.model.policy import Policy
 
 _ONE_OR_MORE = Meta(min_length=1, max_length=100_000)
 _WGS72_RADIUS_KM = 6378.135
@@ -67,6 +68,7 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     ground_link: GroundLink
     ops: dict[str, OpCost] = field(name="op")
     settings: Settings = field(name="overfly", default=Settings())
+    policy: Policy = Policy()
 
     def __post_init__(self) -> None:
         if not 1957 <= self.epoch.year <= 2200:

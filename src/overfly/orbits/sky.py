@@ -53,7 +53,7 @@ class Sky:
         north = line[2] * math.cos(phi) - (line[0] * math.cos(lam) + line[1] * math.sin(lam)) * math.sin(phi)
         return View(math.degrees(math.acos(min(cosine, 1.0))), math.degrees(math.atan2(east, north)) % 360)
 
-    def looks(
+    def access_windows(
         self, lat: float, lon: float, start_s: float, end_s: float, min_sun_elevation_deg: float | None = None
     ) -> AccessWindows:
         """Cut to the span. A look may be too short for a capture."""

@@ -114,9 +114,9 @@ def test_an_unknown_block_is_skipped_unless_it_is_essential() -> None:
         ("piece", {"index": "one"}, r"label: Expected `int`, got `str` - at `\$\[0\]\[1\]`"),
         ("piece", {"crc32c": 2**63}, "out of range"),
         ("piece", {"crc32c": 2**70}, "bad CBOR"),
-        ("waybill", {"route": ()}, "route is empty"),
-        ("waybill", {"anchor": "mallory"}, "no node is called 'mallory'"),
-        ("waybill", {"needed_s": math.nan}, "not a number"),
+        ("source_route", {"route": ()}, "route is empty"),
+        ("source_route", {"origin": "mallory"}, "no node is called 'mallory'"),
+        ("source_route", {"needed_s": math.nan}, "not a number"),
     ],
 )
 def test_a_label_that_would_trip_a_core_is_refused(part: str, change: dict[str, Any], message: str) -> None:

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 import pytest
 
-from overfly.ground.records.schema import LEADER, Deposed, FencedWriter
+from overfly.ground.records.schema import LEADER
+from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.job import JobRecord
@@ -35,7 +36,7 @@ class SlowRecords:
 def update(writer: FencedWriter, key: str) -> Future[str]:
     async def write() -> str:
         try:
-            await writer.update(JobRecord(key, "capturing", "", "routine", 0, 10800, 1800))
+            await writer.save((JobRecord(key, "capturing", "", "routine", 0, 10800, 1800), None))
         except Deposed:
             return "deposed"
         return "written"

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 import uvloop
 
-from overfly.model.plan import Plan, Refusal
+from overfly.model.plan import Plan, Refusal, Reservations
 from overfly.runtime.bridge import awaited
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node import lending
@@ -65,11 +65,11 @@ def with_sites(story: Callable[[Sites], Awaitable[None]]) -> None:
 
 def test_a_change_that_a_lender_missed_is_in_the_replica_that_answers() -> None:
     async def story(sites: Sites) -> None:
-        sites.pool.book(b"a")
+        sites.pool.apply([Reservations("a", b"a")])
         assert await sites.replicas() == {Refusal("a")}
         sites.cut = True
-        sites.pool.book(b"b")
-        sites.pool.unbook(b"a")
+        sites.pool.apply([Reservations("b", b"b")])
+        sites.pool.apply([Reservations("a")])
         asked = sites.pool.plan(request("k"))
         await until(lambda: sites.pool.workers == 0)
         sites.cut = False

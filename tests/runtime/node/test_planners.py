@@ -11,15 +11,16 @@ import uvloop
 
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest, Progress, Refusal
+from overfly.model.plan import Plan, PlanRequest, Progress, Refusal, Reservations
 from overfly.runtime.bridge import awaited
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 
-PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, b""), frozenset(), frozenset(), (), ())
+PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
 
 
-class Telltale(list[bytes]):
-    book, unbook = list.append, list.remove
+class Telltale(dict[str, bytes]):
+    def apply(self, change: list[Reservations]) -> None:
+        self.update((new.owner, new.packed) for new in change)
 
     @property
     def ledger(self) -> "Telltale":
@@ -29,7 +30,7 @@ class Telltale(list[bytes]):
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)
         assert request.job.key != "poison"
-        return Refusal(b" ".join(sorted(self)).decode())
+        return Refusal(b" ".join(sorted(filter(None, self.values()))).decode())
 
 
 def request(key: str, priority: Any = "routine", progress: Progress | None = None) -> PlanRequest:
@@ -53,13 +54,12 @@ def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
         async def replicas() -> set[Plan | Refusal]:
             return {await awaited(answer) for answer in [pool.plan(request("k")) for _ in range(9)]}
 
-        pool.book(b"old")
+        pool.apply([Reservations("old", b"old")])
         assert await replicas() == {Refusal("old")}
         pool.reset()
-        for reservations in (b"a", b"b", b"b", b"c"):
-            pool.book(reservations)
-        pool.unbook(b"b")
-        pool.unbook(b"c")
+        for job, packed in (("a", b"a"), ("b", b"first"), ("c", b"c")):
+            pool.apply([Reservations(job, packed)])
+        pool.apply([Reservations("b", b"b"), Reservations("c")])
         assert await replicas() == {Refusal("a b")}
         for _ in range(3):
             with pytest.raises(Unavailable):

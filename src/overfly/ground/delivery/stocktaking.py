@@ -8,7 +8,7 @@ The work of a routine round does not grow with history: it reads the products of
 records, and those of the next few thousand in the archive, in turn. Only when a product site comes or goes, and every
 share changes, is the whole archive gone through; and that reads no product that is in its place.
 
-A product that no product site within reach has is *missing*. Its first product site says so, once, and asks for it again only in
+A product that no site within reach has is *missing*. Its first site says so, once, and asks for it again only in
 the next round that would have looked at it anyway.
 """
 

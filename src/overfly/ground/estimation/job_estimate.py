@@ -174,7 +174,7 @@ class JobEstimate:
             self._transfers.append(transfer)
 
     def _can_leave(self, detour: Detour) -> bool:
-        """Return whether a detour's holder stays up until it has left. A restart loses it, but a past pause does not."""
+        """Return whether a detour's holder stays up until it has left. Only a restart loses the detour."""
         holder, detector = detour.about[-1], self._detector
         is_gone = holder in detector.down or detector.boot_s(holder) > detour.at_s
         if is_gone and detector.was_out(holder, detour.at_s, detour.leaves_s):

@@ -2,7 +2,8 @@
 
 A repair plans a new second copy of everything that it builds on. That leaves out replaced attempts, which are needed
 until they are superseded, and all data while no repair can be found. Their lone holders are asked to leave a *spare*
-copy with a neighbour. A spare has no reservation: it uses idle link time, and the share of a store that plans leave free.
+copy with a neighbour. A spare has no reservation. It uses idle link time, and the share of a store that plans leave
+free.
 """
 
 import math

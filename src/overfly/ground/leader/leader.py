@@ -61,7 +61,7 @@ class Leader:
         self._admin = Admin(host, state, contacts, self.committer.ledger, self.failures, self.jobs)
 
     async def recover(self) -> None:
-        """Rebuild the ledger and the jobs from the records. Nothing is planned before that, so nothing is reserved twice.
+        """Rebuild the ledger and the jobs from the records before anything is planned, so nothing is reserved twice.
 
         This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
         relies on that.
@@ -114,7 +114,7 @@ class Leader:
                 self._tell(message.asker, msg.Reply(message.ticket, Answer(200, body=body)))
 
     async def _start_inherited_jobs(self) -> None:
-        """Start the jobs a few at a time. Sending all their commands takes long, and heartbeats must not wait for it."""
+        """Start the jobs a few at a time. Sending all their commands takes long, and heartbeats cannot wait."""
         for number, controller in enumerate(list(self.jobs.controllers.values()), 1):
             if self.term.is_open:
                 self.jobs.handle(controller, Started(is_inherited=True))

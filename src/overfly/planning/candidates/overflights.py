@@ -52,7 +52,7 @@ class Scene:
         return self.pipelines[int(firsts_s.argmax())].capture if self.covered_s == NEVER else None
 
     def round_down_s(self, until_s: int) -> int:
-        """Return that time, or the end of the known windows if that is so near that going on would mostly repeat work."""
+        """Return that time, or the end of the known windows if going on from there would mostly repeat work."""
         return self._known_s if 0 < until_s - self._known_s < _OVERLAP_S else until_s
 
     def overflights(self, until_s: int) -> Overflights:

@@ -62,7 +62,7 @@ class Problem:
         return parts_of(size_mb, self.ledger.resources.parts_per_mb[node])
 
     def batches(self, step: str, pieces: Sequence[int]) -> tuple[list[Sequence[int]], NDArray[np.float64]]:
-        """Split pieces into the batches that are routed together, which fit any contact and store. Give their MB too."""
+        """Split pieces into batches that fit any contact and store. Return the batches, and their sizes in MB."""
         piece_mb = self.graph.artifacts[step].size_of(1)
         each = max(1, int(self._batch_mb / max(piece_mb, 1e-6)))
         batches = [pieces[i : i + each] for i in range(0, len(pieces), each)]

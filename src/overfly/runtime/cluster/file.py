@@ -104,9 +104,7 @@ def cluster_text(cluster: Cluster) -> str:
 def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
     for name, count in Counter(host.name for host in cluster.hosts).items():
         if count > 1 or not _NAME.fullmatch(name):
-            raise InputError(
-                f"{place}: host {name!r} needs a name of its own, of control bundles, digits and . _ -"
-            )
+            raise InputError(f"{place}: host {name!r} needs a name of its own, of letters, digits and . _ -")
     placed = Counter(node for host in cluster.hosts for node in host.nodes)
     for node in placed.keys() - fleet.index.keys():
         raise InputError(f"{place}: {node!r} is not in the fleet; {suggestion(node, fleet.names)}")

@@ -2,11 +2,11 @@
 
 import numpy as np
 import pytest
-from overfly.planning.ledger import Ledger, encode
-from overfly.planning.load import load_of
-from overfly.planning.timeline import BIN_S, BINS, FULL
 
 from overfly.orbits.contacts import ContactPlan
+from overfly.resources.ledger import Ledger
+from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, TRANSMIT
+from overfly.resources.utilization import load_of
 from tests.fleets import small
 
 
@@ -16,19 +16,31 @@ def test_it_finds_what_was_booked(now_s: int) -> None:
     contacts, ledger, satellites = ContactPlan(fleet), Ledger(fleet), len(fleet.satellites)
     assert load_of(fleet, contacts, ledger, now_s).links == ()
 
+    number = ledger.resources.number
     table = contacts.near(now_s).table
     guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
-    reservations, shares = [(7, now_s + 640, now_s + 700, FULL // 4, 0)], {}
+    reservations, shares = (
+        [(number[f"{fleet.names[7]}/store/0"], now_s + 640, now_s + 700, FULL // 4, HOLD, 0, 0)],
+        {},
+    )
     for row in np.flatnonzero((table.start_s > now_s + 300) & (table.start_s < now_s + 1500))[::9]:
         sender, start_s = np.searchsorted(table.first, row, "right") - 1, int(table.start_s[row])
         if sender < satellites:
             booked_s = 11 + len(reservations)
             reservations.append(
-                (sender * ledger.lanes_each + table.lane[row], start_s + 5, start_s + 5 + booked_s, 0, 0)
+                (
+                    number[f"{fleet.names[sender]}/transmitter/{table.lane[row]}"],
+                    start_s + 5,
+                    start_s + 5 + booked_s,
+                    0,
+                    TRANSMIT,
+                    0,
+                    0,
+                )
             )
             name = fleet.names[sender], fleet.names[table.peer[row]], start_s
             shares[name] = round(booked_s / (table.end_s[row] - start_s - guards_s), 3)
-    ledger.book(encode(np.array(reservations, np.int32)))
+    ledger.apply([ledger.pack("a", np.array(reservations, np.int32))])
 
     load = load_of(fleet, contacts, ledger, now_s)
     assert [(store.satellite, store.share) for store in load.stores] == [(fleet.names[7], 0.25)]

@@ -1,15 +1,14 @@
-"""Jobs to plan, and a desk that plans, validates and books them as ground control would."""
+"""Jobs to plan, and a test bench that plans, validates and commits them as ground control would."""
 
 import numpy as np
 from msgspec.structs import replace
-from overfly.planning.situation import usable_storage_mb
-from overfly.planning.timeline import BIN_S, FULL
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
-from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Refusal
+from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
+from overfly.resources.timelines import BIN_S, FULL
 from tests.fleets import small, small_contacts
 from tests.planning.validator import Validator
 
@@ -46,22 +45,20 @@ def small_with(storage_mb: float = 128_000, piece_mb: float = 250) -> Fleet:
     return replace(fleet, satellite=hardware, settings=settings)
 
 
-class Desk:
+class Bench:
     def __init__(self, fleet: Fleet | None = None, contacts: ContactPlan | None = None) -> None:
         fleet, contacts = fleet or small(), contacts or small_contacts()
         self.planner, self.validator = Planner(fleet, contacts), Validator(fleet, contacts)
         self.ledger = self.planner.ledger
 
     def ask(self, request: PlanRequest) -> Plan | Refusal:
-        before = [array.copy() for array in self.ledger.books[:2]]
+        before = [array.copy() for array in self.ledger.timelines[:2]]
         answer = self.planner.plan(request)
-        assert all(map(np.array_equal, before, self.ledger.books[:2])), "planning changed the ledger"
+        assert all(map(np.array_equal, before, self.ledger.timelines[:2])), "planning changed the ledger"
         if isinstance(answer, Plan):
-            old = request.progress.plan.reservations if request.progress else b""
             self.validator.add(request, answer)
-            assert self.ledger.fits(answer.reservations, replacing=old)
-            self.ledger.unbook(old)
-            self.ledger.book(answer.reservations)
+            assert self.ledger.fits([answer.reservations])
+            self.ledger.apply([answer.reservations])
         return answer
 
     def submit(self, job: Job, now_s: float = 0, avoid: frozenset[str] = frozenset()) -> Plan | Refusal:
@@ -73,10 +70,15 @@ class Desk:
         assert isinstance(plan, Plan), plan
         return plan
 
+    def release(self, plan: Plan) -> None:
+        self.ledger.apply([Reservations(plan.job)])
+
     def booked_mb(self, node: str, time_s: float) -> float:
         fleet = self.validator.fleet
-        parts = int(self.ledger.books.level[fleet.index[node], int(time_s) // BIN_S])
-        return parts / FULL * usable_storage_mb(fleet)
+        parts = int(
+            self.ledger.timelines.level[self.ledger.resources.number[f"{node}/store/0"], int(time_s) // BIN_S]
+        )
+        return parts / FULL * fleet.plannable_storage_mb(node)
 
     def repair(self, job: Job, plan: Plan, lost: set[str], now_s: float) -> Plan | Refusal:
         progress = self.after_loss(plan, lost, now_s)

@@ -57,15 +57,21 @@ flipped bits, cuts and deletions in about half of a stopped site's files, or in 
 | 1 | 5 | 2,504 | 9 | 10 | 6 | 8 | 0 |
 | 2 | 3 | 2,657 | 10 | 18 | 3 | 15 | 0 |
 
-`python -m benchmarks.etcd_speed --seconds 40`, with the old and the new code side by side at a load average of 105 to
-120. Only the ratios mean anything. The links between sites became mutual TLS by default at the same time, which is most
-of the difference. Figures are the medians of the second 20 s, in ms.
+`python -m benchmarks.etcd_speed`, about 145 writes and 1,800 single reads a second, at a load average near 16. Each row
+is one run, and each cell has the run's two halves, in ms. Links between sites became mutual TLS by default at the same
+time, and that is most of the difference at the median.
 
-| against | write, old | write, new | read, old | read, new |
-|---|--:|--:|--:|--:|
-| the old code with plain links | 153 | 207 | 202 | 270 |
-| the old code with TLS links | 111 | 116 | 148 | 159 |
+| | write p50 | write p99 | read p50 | read p99 | the busiest site's cores |
+|---|---|---|---|---|---|
+| the old code, plain links | 4.6, 4.7 | 7.7, 15 | 3.6, 3.7 | 7.2, 16 | 0.55 |
+| the old code, TLS links | 6.4, 6.1 | 10, 9.4 | 5.7, 5.4 | 12, 11 | 1.00 |
+| the new code, at first | 6.8, 6.6 | 29, 25 | 6.2, 5.8 | 28, 27 | 1.06 |
+| the new code, whose reading back yields to the event loop | 6.2, 6.1 | 22, 11 | 5.3, 5.1 | 27, 12 | 0.99 |
 
-In the first 20 s of the second row, the new code was 18% and 14% slower. We guessed that reads would gain from sharing
-their question to etcd. They took 166 ms against the old code's 122 with plain links, the same ratio as before, so
-that was taken out again.
+A host that is short of processors feels the extra work more. Side by side at a load average of 46, a write's median
+went from 8.5 and 11.7 ms with plain links to 15.4 and 17.2. A site's return took 2.9 s in place of 2.3, and a restart
+of all five 5.1 to 6.1 s in place of 6.5. We guessed that reads would gain from sharing their question to etcd. On a
+saturated host they gained nothing, so that was taken out again.
+
+The tests of damage, of strangers and of the `Records` port were also tried in part on etcd 3.5.1, and passed. The
+reading of 3.5.16's log was tested with the earlier design only.

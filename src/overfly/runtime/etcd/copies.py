@@ -7,6 +7,7 @@ folder. A copy appears and disappears by a rename, so a kill never leaves half o
 
 import os
 import shutil
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -73,6 +74,9 @@ class Copy:
             for place, commit in read_entries(self._log, start):
                 if commit is not None and checksum_of(commit) == checksum:
                     return place
+                time.sleep(
+                    0
+                )  # Hands the interpreter to the event loop, which would otherwise wait 5 ms for it.
         except OSError as error:
             raise Damaged(f"etcd's log cannot be read ({error.strerror})") from None
         raise Damaged("the latest commits are missing from etcd's log")

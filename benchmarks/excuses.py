@@ -13,16 +13,16 @@ from msgspec.structs import replace
 from overfly.audit.case import Case
 from overfly.audit.events import Replanned
 from overfly.audit.feasibility import explained, overran
+from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.record import read_record
-from overfly.audit.story import Story, gather_stories
 
 LATE_BY_S = 60
 
 
-def made_late(story: Story) -> Story:
-    deadline_s = story.wait_s - LATE_BY_S
-    lines = [line._replace(job=line.job and replace(line.job, deadline_s=deadline_s)) for line in story.lines]
-    return Story(story.key, lines, story.calls, story.events)
+def made_late(log: JobLog) -> JobLog:
+    deadline_s = log.wait_s - LATE_BY_S
+    lines = [line._replace(job=line.job and replace(line.job, deadline_s=deadline_s)) for line in log.lines]
+    return JobLog(log.key, lines, log.calls, log.events)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,14 +31,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> bool:
     case = Case(read_record(args.record))
-    stories = [s for s in gather_stories(case.record) if s.ending == "delivered" and not s.all(Replanned)]
-    excused = [s for s in map(made_late, stories) if explained(case, s) or overran(case, s)]
-    named = sum(bool(case.setbacks[story.key]) for story in stories)
-    print(
-        f"{len(stories)} jobs were delivered on their first plan, and a failure event names {named} of them."
-    )
-    print(f"{len(excused)} ({len(excused) / len(stories):.1%}) would pass the check had they been late.")
-    kinds = Counter(kind for story in excused for kind in {f.kind for f in case.setbacks[story.key]})
+    logs = [s for s in gather_job_logs(case.record) if s.ending == "delivered" and not s.all(Replanned)]
+    excused = [s for s in map(made_late, logs) if explained(case, s) or overran(case, s)]
+    named = sum(bool(case.setbacks[log.key]) for log in logs)
+    print(f"{len(logs)} jobs were delivered on their first plan, and a failure event names {named} of them.")
+    print(f"{len(excused)} ({len(excused) / len(logs):.1%}) would pass the check had they been late.")
+    kinds = Counter(kind for log in excused for kind in {f.kind for f in case.setbacks[log.key]})
     for kind, count in kinds.most_common():
         print(f"  {count} of those have a {kind} event")
     return True

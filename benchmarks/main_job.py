@@ -19,8 +19,8 @@ from msgspec.structs import replace
 
 from benchmarks.harness import ROOT, add_fleet, add_hours, add_seed, minutes, print_table
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
+from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.record import read_record
-from overfly.audit.story import Story, gather_stories
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE
@@ -75,11 +75,11 @@ def play(args: argparse.Namespace, lead_in_s: float, scratch: Path, out: Path) -
         sys.exit("The run failed.")
 
 
-def print_waits(stories: Sequence[Story]) -> None:
-    jobs = [(story, story.job) for story in stories if story.job]
-    groups = {"all": list(stories)}
+def print_waits(logs: Sequence[JobLog]) -> None:
+    jobs = [(log, log.job) for log in logs if log.job]
+    groups = {"all": list(logs)}
     for priority in ("routine", "urgent"):
-        groups[priority] = [story for story, job in jobs if job.priority == priority]
+        groups[priority] = [log for log, job in jobs if job.priority == priority]
     for label, (least, most) in SIZES.items():
         groups[label] = [s for s, job in jobs if least <= sum(t.op == CAPTURE for t in job.steps) <= most]
     ranks = (50, 75, 90, 95, 99)
@@ -95,8 +95,8 @@ def print_waits(stories: Sequence[Story]) -> None:
     print_table(("wait, min", "jobs", "undelivered", *(f"p{rank}" for rank in ranks)), rows)
 
 
-def print_paths(stories: Sequence[Story], fleet: Fleet) -> None:
-    paths = [critical_path(story, fleet) for story in sorted(stories, key=lambda story: story.wait_s)]
+def print_paths(logs: Sequence[JobLog], fleet: Fleet) -> None:
+    paths = [critical_path(log, fleet) for log in sorted(logs, key=lambda log: log.wait_s)]
     spent_s = [time_spent_s(path) for path in paths if path]
     if not spent_s:
         return
@@ -112,11 +112,11 @@ def report(args: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
     """Whether the figures count."""
     checked = overfly(args.checkout, "check", folder)
     record = read_record(folder)
-    stories = [story for story in gather_stories(record) if story.line and story.line.at_s >= lead_in_s]
-    if not stories:
+    logs = [log for log in gather_job_logs(record) if log.line and log.line.at_s >= lead_in_s]
+    if not logs:
         sys.exit("No job falls in the slice. Check --from-hour and --hours against the workload.")
-    print_waits(stories)
-    print_paths(stories, record.fleet)
+    print_waits(logs)
+    print_paths(logs, record.fleet)
     summary = record.summary
     kept_up = summary.simulated or summary.speed >= LEAST_SPEED_SHARE * args.speed
     print(f"\n{summary.refused} refused, {summary.failed} failed, {summary.late} late, lead-in included")
@@ -124,7 +124,7 @@ def report(args: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
     if not kept_up:
         print(f"The host did not keep up with speed {args.speed:g}, so the figures do not count.")
     print(checked.stdout if checked.returncode else "Every promise held.")
-    print(f"p95 wait: {minutes((story.wait_s for story in stories), [95])[0]:.1f} min")
+    print(f"p95 wait: {minutes((log.wait_s for log in logs), [95])[0]:.1f} min")
     return kept_up and not checked.returncode
 
 

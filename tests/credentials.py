@@ -5,9 +5,9 @@ from functools import cache
 from pathlib import Path
 
 from overfly.runtime.layout import LOOPBACK
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
-from overfly.runtime.security.trust import issue_credentials
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
+from overfly.security.trust import issue_credentials
 from tests.fleets import small
 
 

@@ -16,8 +16,8 @@ from benchmarks.alternatives.placement import Placer
 from benchmarks.alternatives.tasking import Request, Tasking
 from benchmarks.harness import add_fleet, minutes, print_table
 from overfly.audit.events import Stored
+from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
-from overfly.audit.story import gather_stories
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
@@ -75,10 +75,10 @@ def read_source(source: Path, fleet_path: Path) -> tuple[Fleet, list[Request], d
     record = read_record(source)
     if record.faults:
         raise InputError(f"{source} is a run with faults, and the alternatives have none; name one without")
-    fleet, stories = record.fleet, [story for story in gather_stories(record) if story.job]
-    crossed = (piece for story in stories for piece in story.all(Stored) if piece.source)
+    fleet, logs = record.fleet, [log for log in gather_job_logs(record) if log.job]
+    crossed = (piece for log in logs for piece in log.all(Stored) if piece.source)
     moved_mb = sum(piece.size_mb for piece in crossed if not fleet.is_station(str(piece.source)))
-    overfly = Result([story.wait_s for story in stories], moved_mb)
+    overfly = Result([log.wait_s for log in logs], moved_mb)
     return fleet, requests_of(record.workload, fleet), {"overfly": overfly}
 
 

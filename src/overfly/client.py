@@ -28,12 +28,12 @@ from msgspec.structs import replace
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
+from overfly.model.history import JobHistory
 from overfly.model.job import Complaint, JobRecord, Quote
 from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.principal import Principal, QuotaChange
-from overfly.model.story import Story
 from overfly.products.recipes import USUAL_TERMS, Terms, write_job
 
 T = TypeVar("T")
@@ -140,8 +140,8 @@ class Client:
     def cancel(self, key: str) -> JobRecord:
         return _record(self._call("DELETE", _path(key)))
 
-    def story(self, key: str) -> Story:
-        return _decoded(self._call("GET", f"{_path(key)}/story"), Story)
+    def history(self, key: str) -> JobHistory:
+        return _decoded(self._call("GET", f"{_path(key)}/history"), JobHistory)
 
     def page(self, query: Query = _ALL) -> Page:
         filters = {

@@ -86,9 +86,9 @@ class Draft:
         self.faults: list[Line] = []
         self.events: list[Line] = []
         self.history: list[Line] = []
-        self._tell_the_story()
+        self._write_events()
 
-    def _tell_the_story(self) -> None:
+    def _write_events(self) -> None:
         for node in (CAMERA, WORKER, SPARE, "alpha", "beta", "gamma"):
             self.log(0, node, "started")
         self.call(10, "submit", 201, status="accepted")

@@ -1,8 +1,8 @@
 from itertools import pairwise
 
 from overfly.audit.critical_path import critical_path, time_spent_s
+from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
-from overfly.audit.story import gather_stories
 from tests.audit.records import CAMERA, SPARE, WORKER
 
 PLAIN = {"order": 72, "look": 78, "gathering": 45, "queue": 5, "work": 25, "downlink": 90, "repair": 0}
@@ -10,8 +10,8 @@ PLAIN = {"order": 72, "look": 78, "gathering": 45, "queue": 5, "work": 25, "down
 
 def path(draft):
     record = read_record(draft.write())
-    (story,) = gather_stories(record)
-    return critical_path(story, record.fleet)
+    (log,) = gather_job_logs(record)
+    return critical_path(log, record.fleet)
 
 
 def spent(draft):

@@ -16,11 +16,11 @@ from overfly.backup.take import take_backup
 from overfly.client import Client
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
 from overfly.model.errors import InputError, NoAnswer
+from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord, Parts, Step
 from overfly.model.listing import Change
 from overfly.model.ports import PARTS
 from overfly.model.principal import Principal
-from overfly.model.story import Story
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL, small
 
@@ -52,10 +52,10 @@ class Api(Client):
         return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens)
 
     def segment(self, number: int) -> list[SavedJob]:
-        return [SavedJob(number, self.story("archived"))]
+        return [SavedJob(number, self.history("archived"))]
 
-    def story(self, key: str) -> Story:
-        return Story(self.records[key], Job(key, STEPS), (), (), ())
+    def history(self, key: str) -> JobHistory:
+        return JobHistory(self.records[key], Job(key, STEPS), (), (), ())
 
     def fetch_product(self, key: str, path: Path) -> Path:
         if key in self.lost:
@@ -66,7 +66,7 @@ class Api(Client):
 
 
 def products_in(backup: Backup) -> dict[str, bytes | None]:
-    records = [job.story.record for jobs in (backup.recent_jobs(), *backup.segments()) for job in jobs]
+    records = [job.history.record for jobs in (backup.recent_jobs(), *backup.segments()) for job in jobs]
     paths = {record.key: backup.product(record.delivery) for record in records if record.delivery}
     return {key: path.read_bytes() if path else None for key, path in paths.items()}
 

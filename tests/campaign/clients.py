@@ -18,7 +18,7 @@ _REQUESTS = {
     "submit": ("POST", "/v1/jobs"),
     "clash": ("POST", "/v1/jobs"),
     "status": ("GET", "/v1/jobs/{}"),
-    "story": ("GET", "/v1/jobs/{}/story"),
+    "history": ("GET", "/v1/jobs/{}/history"),
     "product": ("GET", "/v1/jobs/{}/product"),
     "cancel": ("DELETE", "/v1/jobs/{}"),
     "list": ("GET", "/v1/jobs?limit=1000"),
@@ -26,7 +26,7 @@ _REQUESTS = {
     "revoke token": ("DELETE", "/v1/tokens/{}"),
     "use token": ("GET", "/v1/fleet"),
 }
-_POLLS = {"status": 20, "product": 5, "submit": 4, "clash": 2, "story": 2, "use token": 6, "list": 1}
+_POLLS = {"status": 20, "product": 5, "submit": 4, "clash": 2, "history": 2, "use token": 6, "list": 1}
 _FIXED_AT_ADMISSION = ("key", "fingerprint", "priority", "start_s", "due_s", "owner", "submitted_s")
 
 
@@ -151,10 +151,10 @@ class Clients:
         elif call.call == "list":
             page = json.loads(body)
             call.listed = None if page["next"] else [(job["key"], job["status"]) for job in page["jobs"]]
-        elif call.call == "story":
-            story = json.loads(body)
-            call.facts["job"] = _digest(story["job"])
-            self._note_record(call, story["record"])
+        elif call.call == "history":
+            history = json.loads(body)
+            call.facts["job"] = _digest(history["job"])
+            self._note_record(call, history["record"])
         elif call.call != "revoke token":
             self._note_record(call, json.loads(body))
 

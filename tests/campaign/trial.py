@@ -248,8 +248,8 @@ class Trial:
         if undelivered := [key for key in fresh if clients.statuses.get(key) != "delivered"]:
             raise NotHealed(f"new jobs were refused or failed: {undelivered}")
         await self._heal(NODES, SITES)
-        for key in list(clients.statuses):  # For a story, a site reads the archive itself and not an index.
-            await self._await_answers("story", key)
+        for key in list(clients.statuses):  # For a history, a site reads the archive itself and not an index.
+            await self._await_answers("history", key)
         self._judge_crashes([])
 
     def _judge_crashes(self, just_damaged: list[str]) -> None:

@@ -19,7 +19,7 @@ CODES = {
     "submit": (200, 201, 409),
     "clash": (409,),
     "status": (200,),
-    "story": (200,),
+    "history": (200,),
     "product": (200, 409),
     "cancel": (200, 409),
     "list": (200,),

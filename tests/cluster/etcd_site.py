@@ -24,8 +24,8 @@ from overfly.model.future import Future
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
 
 T = TypeVar("T")
 

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.binary import find_etcd
-from overfly.runtime.security.trust import issue_credentials
+from overfly.security.trust import issue_credentials
 from tests.cluster.etcd_site import Setup
 from tests.fleets import small
 

@@ -19,11 +19,11 @@ import pytest
 from overfly.backup.folder import Backup
 from overfly.client import Client
 from overfly.model.errors import InputError, NotFound, Refused
+from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
 from overfly.model.principal import Principal
-from overfly.model.story import Story
 from overfly.traffic.generate import make_workload
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
@@ -96,7 +96,7 @@ class Loss:
     delivered_before_backup: set[str] = field(default_factory=set)
     products: dict[str, bytes] = field(default_factory=dict)
     records: dict[str, JobRecord] = field(default_factory=dict)
-    stories: dict[str, Story] = field(default_factory=dict)
+    histories: dict[str, JobHistory] = field(default_factory=dict)
     cursor: int = 0
 
     @property
@@ -106,7 +106,7 @@ class Loss:
     def in_backup(self) -> dict[str, JobRecord]:
         backup = Backup.verified(self.backup)
         jobs = [*backup.recent_jobs(), *(job for segment in backup.segments() for job in segment)]
-        records = {job.story.record.key: job.story.record for job in jobs}
+        records = {job.history.record.key: job.history.record for job in jobs}
         assert len(records) == len(jobs)
         return records
 
@@ -139,7 +139,7 @@ def loss(tmp_path_factory: pytest.TempPathFactory) -> Loss:
         under_way = {key for key, record in loss.in_backup().items() if not record.ended}
         eventually(lambda: under_way & delivered(client))
         loss.products = {key: client.product(key) for key in delivered(client)}
-        loss.stories = {key: client.story(key) for key in loss.products}
+        loss.histories = {key: client.history(key) for key in loss.products}
         loss.records = {job.key: job for job in client.jobs()}
         loss.cursor = client.page().cursor
     shutil.rmtree(data / "disks")
@@ -170,7 +170,7 @@ def test_every_job_that_the_backup_calls_delivered_comes_back_whole(loss: Loss, 
     for key in saved:
         assert restored.client.status(key) == loss.records[key]
         assert restored.client.product(key) == loss.products[key]
-        assert restored.client.story(key) == loss.stories[key]
+        assert restored.client.history(key) == loss.histories[key]
     assert restored.client.outages().outages == (OUTAGE,)
 
 
@@ -197,8 +197,8 @@ def test_a_product_that_was_fetched_after_the_backup_is_never_made_again(
     assert not list(client.jobs(Query(frozenset(["accepted", "capturing", "processing", "downlinking"]))))
     with pytest.raises(Refused, match="is taken"):
         client.submit(JOB | {"key": "after the backup"})
-    with pytest.raises(Refused, match="no story"):
-        client.story("after the backup")
+    with pytest.raises(Refused, match="no history"):
+        client.history("after the backup")
     assert "What a restore cannot undo" in restored.said
 
 

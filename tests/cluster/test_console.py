@@ -87,7 +87,7 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
     page.get_by_label("Find a job").fill("<img")
     expect(page.locator("a.job")).to_have_count(1)
     page.locator("a.job").click()
-    expect(page.locator("#story h1")).to_have_text(KEY)
+    expect(page.locator("#job h1")).to_have_text(KEY)
     expect(page.locator("#dag .step.good")).to_have_count(len(JOB["steps"]))
     expect(page.locator("#timeline .slot")).to_have_count(len(JOB["steps"]) - 1)
     expect(page.get_by_alt_text("quick look")).not_to_have_js_property("naturalWidth", 0)

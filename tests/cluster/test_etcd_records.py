@@ -12,8 +12,8 @@ from overfly.model.ports import Entry
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
 from tests.cluster.etcd_site import outcome
 from tests.cluster.etcd_sites import PATIENCE_S, free_addresses, issue_keys
 

@@ -13,8 +13,8 @@ import pytest
 
 from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
 from tests.cluster.fleets import events, eventually, family, overfly, three_site_fleet
 from tests.fleets import EXAMPLES
 

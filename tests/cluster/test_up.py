@@ -118,7 +118,7 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
         assert times_s == sorted(times_s)
 
 
-def test_a_client_lists_watches_and_reads_stories_before_and_after_archiving(tmp_path: Path) -> None:
+def test_a_client_lists_watches_and_reads_histories_before_and_after_archiving(tmp_path: Path) -> None:
     fleet, data = three_site_fleet(tmp_path, "archive_after_h = 0.01"), tmp_path / "data"
     with (
         up(fleet, data) as running,
@@ -136,15 +136,15 @@ def test_a_client_lists_watches_and_reads_stories_before_and_after_archiving(tmp
             if change.job.ended:
                 break
         assert seen == sorted(seen, key=(*UNDER_WAY, "delivered").index) and seen[-1] == "delivered"
-        story, listed = client.story("rotterdam"), list(client.jobs(Query(limit=1)))
+        history, listed = client.history("rotterdam"), list(client.jobs(Query(limit=1)))
         assert [job.key for job in listed] == ["a b&c", "rotterdam"]
-        assert story.record == listed[1] and story.revisions[0].cause == "admitted"
+        assert history.record == listed[1] and history.revisions[0].cause == "admitted"
 
         eventually(lambda: sum(event["jobs"] for event in events(data, "archived")) == 2)
-        assert client.story("rotterdam") == story
+        assert client.history("rotterdam") == history
         assert list(client.jobs(Query(frozenset(["cancelled"]), since_s=0))) == listed[:1]
         assert {change.job.key for change in islice(client.changes(0), 2)} == {job.key for job in listed}
-        assert client.submit(JOB) == story.record and client.product("rotterdam")
+        assert client.submit(JOB) == history.record and client.product("rotterdam")
 
 
 def test_it_outlasts_odd_jobs_and_the_death_of_its_processes(tmp_path: Path) -> None:

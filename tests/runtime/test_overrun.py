@@ -6,9 +6,9 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from overfly.aio.bridge import awaited
 from overfly.model.fleet import Settings
 from overfly.model.ports import sleep
-from overfly.runtime.bridge import awaited
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.overrun import MANY_ROUNDS, ONE_ROUNDS, ROUNDS, Governor, OverrunWatch, guarded_for
 from tests.dtn.samples import FLEET

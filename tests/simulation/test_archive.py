@@ -37,20 +37,20 @@ def test_an_archived_job_answers_as_before_after_two_of_five_disks_are_lost_twic
     stage = Stage(tmp_path, chain())
     sites = stage.world.fleet.sites
     stage.until("delivered")
-    story, product = at_desk(stage, sites[0], "story", "a"), stage.ask(sites[0], "product", "a").body
+    history, product = at_desk(stage, sites[0], "history", "a"), stage.ask(sites[0], "product", "a").body
     until_archived(stage)
     product_sites = stage.world.machines[sites[0]].core.membership.product_sites("a")
     for pair in (product_sites[0:3:2], product_sites[1:4:2], product_sites[4:]):
         stage.strike("dropout", *pair, for_s=100)
         stage.run(1800)
     for site in sites:
-        assert stage.ask(site, "status", "a").record == story.record
+        assert stage.ask(site, "status", "a").record == history.record
         assert stage.ask(site, "product", "a").body == product
         assert stage.ask(site, "submit", "a", chain()).code == 200
         assert "is taken" in stage.ask(site, "submit", "a", chain(size_mb=5)).reason
         assert stage.ask(site, "cancel", "a").code == 409
         assert stage.ask(site, "status", "b").code == 404
-        assert at_desk(stage, site, "story", "a") == story
+        assert at_desk(stage, site, "history", "a") == history
     stage.keeps_every_promise()
 
 
@@ -177,27 +177,27 @@ def test_lists_and_changes_span_the_records_and_the_archive(tmp_path: Path, monk
     assert listed(sites[3], ADA) == listed(sites[3], owner="ada") == ["hers"]
     assert {change.job.key for change in at_desk(stage, sites[3], "changes", 0, ADA).changes} <= {"hers"}
     assert at_desk(stage, sites[3], "list_jobs", Query(owner=""), ADA).code == 403
-    assert at_desk(stage, sites[3], "story", "j0", ADA).code == 403
+    assert at_desk(stage, sites[3], "history", "j0", ADA).code == 403
 
 
-def test_a_story_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path) -> None:
+def test_a_history_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     lost = stage.until("captured")["node"]
     stage.strike("dropout", lost, for_s=3 * 3600)
     stage.until("replanned")
     stage.until("saved", attempt=stage.plan("a").tasks[0].output.attempt)
-    while (story := at_desk(stage, "oregon", "story", "a")).tasks[0].reported_end_s is None:
+    while (history := at_desk(stage, "oregon", "history", "a")).tasks[0].reported_end_s is None:
         stage.run(30)
-    assert not story.record.ended
+    assert not history.record.ended
     until_archived(stage)
-    story = at_desk(stage, "oregon", "story", "a")
-    assert [step.id for step in story.job.steps] == ["cap", "mask", "ortho", "out"]
-    assert [chapter.cause for chapter in story.revisions[:2]] == ["admitted", "plan_broken"]
-    assert lost in story.revisions[1].about
-    capture = stage.all("captured", attempt=story.tasks[0].attempt)[0]
-    assert (story.tasks[0].node, story.tasks[0].reported_end_s) == (
+    history = at_desk(stage, "oregon", "history", "a")
+    assert [step.id for step in history.job.steps] == ["cap", "mask", "ortho", "out"]
+    assert [chapter.cause for chapter in history.revisions[:2]] == ["admitted", "plan_broken"]
+    assert lost in history.revisions[1].about
+    capture = stage.all("captured", attempt=history.tasks[0].attempt)[0]
+    assert (history.tasks[0].node, history.tasks[0].reported_end_s) == (
         capture["node"],
         pytest.approx(capture["t"], abs=1),
     )
-    down = [s for s in story.transfers if stage.world.fleet.is_station(s.route[-1].to)]
-    assert sum(s.size_mb for s in down) == pytest.approx(story.record.delivery.size_mb)
+    down = [s for s in history.transfers if stage.world.fleet.is_station(s.route[-1].to)]
+    assert sum(s.size_mb for s in down) == pytest.approx(history.record.delivery.size_mb)

@@ -9,11 +9,11 @@ import numpy as np
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
     HEAD,
+    HISTORY,
     JOB,
     LEADER,
     LIVE,
     SEGMENT,
-    STORY,
     decode_live,
     decode_record,
     head_of,
@@ -149,7 +149,7 @@ def has_intact_segments(archive: Archive) -> bool:
 
 def leftovers(world: World) -> Iterator[str]:
     """All that remembers a job, but for archives and products. Once faults stop, that must come to nothing."""
-    for prefix in (LIVE, JOB, STORY, SEGMENT):
+    for prefix in (LIVE, JOB, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
             yield f"the records have {entry.key}"
     for site in world.fleet.sites:

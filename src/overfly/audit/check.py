@@ -20,12 +20,12 @@ from overfly.audit.figures import Figures, check_summary, job_figures, percentil
 from overfly.audit.geometry import Orbits
 from overfly.audit.holdings import trace_outputs
 from overfly.audit.injection import check_injection, check_stillness
+from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.orders import check_orders
 from overfly.audit.products import Products
 from overfly.audit.record import read_record
 from overfly.audit.status import check_status
 from overfly.audit.stores import Stores
-from overfly.audit.story import Story, gather_stories
 from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.verdict import Rule, Verdict
 from overfly.model.job import DOWNLINK, Job
@@ -44,37 +44,37 @@ def check(folder: Path) -> Verdict:
 
 
 def _judge(case: Case) -> Verdict:
-    stories = gather_stories(case.record)
+    logs = gather_job_logs(case.record)
     orbits = Orbits(case.fleet)
     check_contacts(case, orbits)
     check_injection(case)
-    for story in stories:
-        check_stillness(case, story.events)
-        check_answers(case, story)
-        check_status(case, story)
-        check_feasibility(case, story)
-    check_orders(case, stories)
-    data_figures = _follow_data(case, orbits, stories)
-    case.verdict.figures = job_figures(case, stories) | data_figures | repair_figures(case, stories)
-    check_summary(case, stories)
+    for log in logs:
+        check_stillness(case, log.events)
+        check_answers(case, log)
+        check_status(case, log)
+        check_feasibility(case, log)
+    check_orders(case, logs)
+    data_figures = _follow_data(case, orbits, logs)
+    case.verdict.figures = job_figures(case, logs) | data_figures | repair_figures(case, logs)
+    check_summary(case, logs)
     return case.verdict
 
 
-def _follow_data(case: Case, orbits: Orbits, stories: Sequence[Story]) -> Figures:
+def _follow_data(case: Case, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
     executions, crossings, stores = Executions(case), Crossings(case), Stores(case)
     custody, products = Custody(case), Products(case)
-    for story in stories:
-        job = story.job
-        if job is None or not story.events:
+    for log in logs:
+        job = log.job
+        if job is None or not log.events:
             continue
         sizes_mb = output_sizes_mb(job, case.fleet)
-        if _makes_sense(case, story, job, sizes_mb):
-            traces = trace_outputs(case, story, sizes_mb)
-            executions.add(story, job, sizes_mb, traces)
+        if _makes_sense(case, log, job, sizes_mb):
+            traces = trace_outputs(case, log, sizes_mb)
+            executions.add(log, job, sizes_mb, traces)
             crossings.add(traces)
-            stores.add(story, traces)
-            custody.add(story, job, traces)
-            products.add(story, job, sizes_mb, traces)
+            stores.add(log, traces)
+            custody.add(log, job, traces)
+            products.add(log, job, sizes_mb, traces)
     executions.finish(orbits)
     crossings.finish()
     stores.finish()
@@ -94,10 +94,10 @@ def _follow_data(case: Case, orbits: Orbits, stories: Sequence[Story]) -> Figure
     }
 
 
-def _makes_sense(case: Case, story: Story, job: Job, sizes_mb: dict[str, float]) -> bool:
+def _makes_sense(case: Case, log: JobLog, job: Job, sizes_mb: dict[str, float]) -> bool:
     """Whether the events name only nodes, steps and bytes that exist. The other rules count on it."""
     limits_mb = {step.id: sizes_mb[step.id] + SIZE_MB for step in job.steps if step.op != DOWNLINK}
-    for event in story.events:
+    for event in log.events:
         if event.node not in case.fleet.index:
             wrong = "is from no node of the fleet"
         elif isinstance(event, OutputEvent) and event.step not in limits_mb:
@@ -108,6 +108,6 @@ def _makes_sense(case: Case, story: Story, job: Job, sizes_mb: dict[str, float])
             wrong = f"lies outside the output's {sizes_mb[event.step]:.2f} MB"
         else:
             continue
-        case.flag(Rule.EVENTS, f"job {story.key}: {event!r} {wrong}")
+        case.flag(Rule.EVENTS, f"job {log.key}: {event!r} {wrong}")
         return False
     return True

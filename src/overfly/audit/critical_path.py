@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple, get_args
 
 from overfly.audit.events import Booked, Captured, Computed, Delivered, Kept, Ordered, Output, Stored
-from overfly.audit.story import Story
+from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.model.fleet import Fleet
 
@@ -31,15 +31,15 @@ class Leg(NamedTuple):
     until_s: float
 
 
-def critical_path(story: Story, fleet: Fleet) -> list[Leg]:
+def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
     """In order of time. Empty unless the record shows the job's delivery and every step on the way."""
-    deliveries = story.all(Delivered)
-    if story.job is None or story.ending != "delivered" or not deliveries:
+    deliveries = log.all(Delivered)
+    if log.job is None or log.ending != "delivered" or not deliveries:
         return []
-    walk, product = _Walk(story), story.job.product
+    walk, product = _Walk(log), log.job.product
     output = Output(product, deliveries[0].attempts.get(product, 0))
-    walk.carry("downlink", walk.last_piece([output], {s.name for s in fleet.stations}, story.ended_s))
-    while isinstance(made := story.made.get(output), Computed):
+    walk.carry("downlink", walk.last_piece([output], {s.name for s in fleet.stations}, log.ended_s))
+    while isinstance(made := log.made.get(output), Computed):
         walk.back("work", made.step, made.node, made.start)
         inputs = [Output(*named) for named in made.inputs.items()]
         piece = walk.last_piece(inputs, {made.node}, made.start)
@@ -64,18 +64,18 @@ def time_spent_s(legs: Iterable[Leg]) -> dict[Part, float]:
 class _Walk:
     """Goes back in time from the delivery, and never forward: clocks may disagree a little."""
 
-    def __init__(self, story: Story) -> None:
+    def __init__(self, log: JobLog) -> None:
         self.legs: list[Leg] = []
-        self._story = story
-        self._now_s = story.ended_s
-        self._plans = story.all(Booked)
-        replanned_s = self._plans[1].t if len(self._plans) > 1 else story.ended_s
+        self._log = log
+        self._now_s = log.ended_s
+        self._plans = log.all(Booked)
+        replanned_s = self._plans[1].t if len(self._plans) > 1 else log.ended_s
         # An order of the first plan may be slow on its way up, and is no sign of repair.
-        again = (order for order in story.all(Ordered) if order.t >= replanned_s and order.revision != 1)
-        self._resumptions: list[Ordered | Kept] = [*again, *story.all(Kept)]
+        again = (order for order in log.all(Ordered) if order.t >= replanned_s and order.revision != 1)
+        self._resumptions: list[Ordered | Kept] = [*again, *log.all(Kept)]
 
     def back(self, part: Part, step: str, node: str, to_s: float) -> None:
-        to_s = max(to_s, self._story.start_s)
+        to_s = max(to_s, self._log.start_s)
         if to_s < self._now_s:
             self.legs.append(Leg(part, step, node, to_s, self._now_s))
             self._now_s = to_s
@@ -88,7 +88,7 @@ class _Walk:
     def last_piece(self, outputs: Collection[Output], nodes: Collection[str], by_s: float) -> Stored | None:
         """The piece that completed these outputs there. A piece that comes twice counts when it first did."""
         firsts: dict[tuple[Output, float], Stored] = {}
-        for piece in self._story.all(Stored):
+        for piece in self._log.all(Stored):
             if piece.node in nodes and piece.t <= by_s + SKEW_S and piece.output in outputs:
                 firsts.setdefault((piece.output, piece.offset_mb), piece)
         return max(firsts.values(), key=lambda piece: piece.t, default=None)
@@ -101,7 +101,7 @@ class _Walk:
         output, byte_mb = piece.output, piece.offset_mb + SIZE_MB
         copies = [
             copy
-            for copy in self._story.all(Stored)
+            for copy in self._log.all(Stored)
             if copy.output == output and copy.offset_mb <= byte_mb < copy.offset_mb + copy.size_mb
         ]
         passed = {piece.node}
@@ -109,7 +109,7 @@ class _Walk:
             piece = held[0]
             passed.add(piece.node)
             self.wait(part, piece.step, piece.node, piece.t)
-        if made := self._story.made.get(output):
+        if made := self._log.made.get(output):
             self.back(part, made.step, made.node, made.t)
 
     def order(self, capture: Captured) -> None:
@@ -118,10 +118,10 @@ class _Walk:
         known = self._plans[: bisect_right(self._plans, capture.start, key=lambda plan: plan.t)]
         asking = next((plan for plan in known if plan.revision == capture.attempt), None)
         asking = asking or next((plan for plan in known if node in plan.nodes), None)
-        asked_s = asking.t if asking else self._story.start_s
-        orders = (o.t for o in self._story.all(Ordered) if o.node == node and o.t >= asked_s - SKEW_S)
+        asked_s = asking.t if asking else self._log.start_s
+        orders = (o.t for o in self._log.all(Ordered) if o.node == node and o.t >= asked_s - SKEW_S)
         self.back("look", step, node, min(next(orders, asked_s), capture.start))
         if asking and asking is not known[0]:
             self.back("order", step, node, asked_s)
             self.back("repair", step, node, known[0].t)
-        self.back("order", step, node, self._story.start_s)
+        self.back("order", step, node, self._log.start_s)

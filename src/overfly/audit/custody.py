@@ -10,8 +10,8 @@ from typing import NamedTuple, cast
 from overfly.audit.case import Case
 from overfly.audit.events import Captured, Output, Saved, Stored, Superseded
 from overfly.audit.holdings import Holding, Part, Trace, Traces, believed_holders
+from overfly.audit.job_log import JobLog
 from overfly.audit.outages import SILENCES
-from overfly.audit.story import Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import Job
@@ -41,23 +41,23 @@ class Custody:
         """For each output and lost holder, how long until every byte had two again."""
         self.saved_outputs_lost = 0
 
-    def add(self, story: Story, job: Job, traces: Traces) -> None:
+    def add(self, log: JobLog, job: Job, traces: Traces) -> None:
         saved_s = {output: trace.saved_s() for output, trace in traces.items()}
-        step_needed_s = _steps_needed_s(story, job, saved_s)
+        step_needed_s = _steps_needed_s(log, job, saved_s)
         needed_s = {output: step_needed_s[output.step] for output in traces}
-        for event in story.all(Superseded):
+        for event in log.all(Superseded):
             if event.output in traces and event.t < needed_s[event.output]:
                 self._check_superseded(event, traces[event.output], saved_s)
                 needed_s[event.output] = event.t
-        for saved in story.all(Saved):
+        for saved in log.all(Saved):
             self._check_saved(saved, traces.get(saved.output), saved_s.get(saved.output, math.inf))
-        for capture in story.all(Captured):
+        for capture in log.all(Captured):
             until_s = min(saved_s[capture.output], needed_s[capture.output], self._case.record.end_s)
             self.exposures_s.append(max(0.0, until_s - capture.t))
         for output, trace in traces.items():
-            name = f"job {story.key}: {output}"
-            self._check_releases(name, trace, needed_s[output], story.due_s + EXPIRY_S)
-            self._check_remade(name, trace, min(needed_s[output], story.due_s + EXPIRY_S))
+            name = f"job {log.key}: {output}"
+            self._check_releases(name, trace, needed_s[output], log.due_s + EXPIRY_S)
+            self._check_remade(name, trace, min(needed_s[output], log.due_s + EXPIRY_S))
 
     def _check_releases(self, name: str, trace: Trace, needed_s: float, expires_s: float) -> None:
         case = self._case
@@ -157,18 +157,18 @@ def gap_named(gap: Gap) -> str:
     )
 
 
-def _steps_needed_s(story: Story, job: Job, saved_s: dict[Output, float]) -> dict[str, float]:
+def _steps_needed_s(log: JobLog, job: Job, saved_s: dict[Output, float]) -> dict[str, float]:
     """Until when each step's output is needed."""
     step_saved_s = dict.fromkeys(job.step, math.inf)
     for output, time_s in saved_s.items():
         step_saved_s[output.step] = min(step_saved_s[output.step], time_s)
-    for event in story.all(Saved):
+    for event in log.all(Saved):
         # It may rest on a copy that is destroyed, unknown to the node. If it is false, that is flagged once.
         step_saved_s[event.step] = min(step_saved_s[event.step], event.t)
     needed_s: dict[str, float] = {}
     for step in reversed(job.steps):
         readers_s = [min(step_saved_s[reader], needed_s[reader]) for reader in job.readers[step.id]]
-        needed_s[step.id] = max(readers_s, default=story.ended_s)
+        needed_s[step.id] = max(readers_s, default=log.ended_s)
     return needed_s
 
 

@@ -10,8 +10,8 @@ from overfly.audit.case import Case
 from overfly.audit.events import Captured, Computed, Kept, Ordered, Output, Stored
 from overfly.audit.geometry import Orbits, angle_deg, ground_points, samples
 from overfly.audit.holdings import Traces, piece_named
+from overfly.audit.job_log import JobLog
 from overfly.audit.outages import KILLS, STOPS
-from overfly.audit.story import Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import CAPTURE, Job, Step
@@ -35,30 +35,30 @@ class Executions:
         self._looks: list[tuple[Captured, Step]] = []
         self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
 
-    def add(self, story: Story, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
-        ordered_s = {order.node: order.t for order in reversed(story.all(Ordered))}
-        for event in story.all(Captured) + story.all(Computed):
+    def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
+        ordered_s = {order.node: order.t for order in reversed(log.all(Ordered))}
+        for event in log.all(Captured) + log.all(Computed):
             step = job.step[event.step]
             rule = Rule.CAPTURE if isinstance(event, Captured) else Rule.STEP
-            if story.made[event.output] is not event:
-                wrong: str | None = f"repeats the attempt of {story.made[event.output].t:.1f} s"
+            if log.made[event.output] is not event:
+                wrong: str | None = f"repeats the attempt of {log.made[event.output].t:.1f} s"
             elif event.node in self._case.stations:
                 wrong = "is not in orbit"
             elif isinstance(event, Captured) != (step.op == CAPTURE):
                 wrong = f"is the wrong kind of event for a {step.op}"
             elif isinstance(event, Captured):
-                wrong = self._capture(event, step, story, ordered_s.get(event.node))
+                wrong = self._capture(event, step, log, ordered_s.get(event.node))
             else:
                 wrong = self._step(event, step, sizes_mb, traces)
             if wrong:
                 self._case.flag(rule, f"{_named(event)} {wrong}")
-        for stored in story.all(Stored):
+        for stored in log.all(Stored):
             if stored.source is None:
-                made = story.made.get(stored.output)
+                made = log.made.get(stored.output)
                 if not made or made.node != stored.node or made.t > stored.t + self._case.tolerance.store_s:
                     self._case.flag(Rule.STEP, f"{piece_named(stored)} has no `from` and was not made there")
-        for kept in story.all(Kept):
-            if kept.output not in story.made:
+        for kept in log.all(Kept):
+            if kept.output not in log.made:
                 self._case.flag(Rule.STEP, f"{piece_named(kept)} is of an output that nothing made")
 
     def finish(self, orbits: Orbits) -> None:
@@ -69,7 +69,7 @@ class Executions:
         if self._looks:
             self._check_looks(orbits)
 
-    def _capture(self, event: Captured, step: Step, story: Story, ordered_s: float | None) -> str | None:
+    def _capture(self, event: Captured, step: Step, log: JobLog, ordered_s: float | None) -> str | None:
         end_s = event.start + self._case.fleet.satellite.capture_s
         self._looks.append((event, step))
         self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
@@ -77,8 +77,8 @@ class Executions:
             return f"is shorter than {end_s - event.start:g} s"
         if ordered_s is None or event.start < ordered_s - SKEW_S:
             return "starts before an order has reached that satellite"
-        if event.start < story.start_s - SKEW_S:
-            return f"starts before its job does, at {story.start_s:.1f} s"
+        if event.start < log.start_s - SKEW_S:
+            return f"starts before its job does, at {log.start_s:.1f} s"
         for outage in self._case.outages.during(event.node, event.start + SKEW_S, end_s - SKEW_S, STOPS):
             return f"was spoiled by {outage}"
         return None

@@ -16,9 +16,9 @@ from collections.abc import Iterator
 
 from overfly.audit.case import Case
 from overfly.audit.events import Booked, Failure, Ordered, Stored
+from overfly.audit.job_log import JobLog
 from overfly.audit.outages import STOPS, STRIKES, Outage
 from overfly.audit.stakes import Stakes
-from overfly.audit.story import Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.registry import BUILT_IN
@@ -28,53 +28,53 @@ OVERRUN_REACH_S = 600
 """A node does not log every lag. So if it is blamed for a job's setback, one entry stands for this long either way."""
 
 
-def check_feasibility(case: Case, story: Story) -> None:
-    failed = story.ending == "failed"
-    if not (failed or story.late(by_s=SKEW_S)) or explained(case, story):
+def check_feasibility(case: Case, log: JobLog) -> None:
+    failed = log.ending == "failed"
+    if not (failed or log.late(by_s=SKEW_S)) or explained(case, log):
         return
-    if plug_in_failed(case, story) if failed else overran(case, story):
+    if plug_in_failed(case, log) if failed else overran(case, log):
         return
-    stakes = Stakes(case, story)
+    stakes = Stakes(case, log)
     named = [
-        f"{f.kind} about {', '.join(f.about) or 'nobody'} at {f.t:.1f} s {_objection(case, story, stakes, f)}"
-        for f in case.setbacks[story.key]
+        f"{f.kind} about {', '.join(f.about) or 'nobody'} at {f.t:.1f} s {_objection(case, log, stakes, f)}"
+        for f in case.setbacks[log.key]
     ]
     why = f"no failure event excuses it: {'; '.join(named[:4])}" if named else "no failure event names it"
     if failed:
-        case.flag(Rule.FAILED, f"job {story.key}: failed at {story.ended_s:.1f} s, and {why}")
+        case.flag(Rule.FAILED, f"job {log.key}: failed at {log.ended_s:.1f} s, and {why}")
     else:
         case.flag(
             Rule.LATE,
-            f"job {story.key}: due at {story.due_s:.1f} s, delivered at {story.ended_s:.1f} s, and {why}",
+            f"job {log.key}: due at {log.due_s:.1f} s, delivered at {log.ended_s:.1f} s, and {why}",
         )
 
 
-def explained(case: Case, story: Story) -> bool:
+def explained(case: Case, log: JobLog) -> bool:
     """Whether a fault excuses the job, or would if it were late."""
-    stakes = Stakes(case, story)
-    return any(_objection(case, story, stakes, failure) is None for failure in case.setbacks[story.key])
+    stakes = Stakes(case, log)
+    return any(_objection(case, log, stakes, failure) is None for failure in case.setbacks[log.key])
 
 
-def plug_in_failed(case: Case, story: Story) -> bool:
+def plug_in_failed(case: Case, log: JobLog) -> bool:
     """A satellite with an order for the job said so, of a step whose operation is neither built in nor stood in for."""
     ours = (CAPTURE, DOWNLINK, *BUILT_IN, *case.record.summary.stand_ins)
-    steps = [step.id for step in story.job.steps if step.op not in ours] if story.job else []
-    ordered = {order.node for order in story.all(Ordered)}
+    steps = [step.id for step in log.job.steps if step.op not in ours] if log.job else []
+    ordered = {order.node for order in log.all(Ordered)}
     return any(
         failure.kind == "operation_failed"
         and failure.step in steps
         and failure.node in ordered
-        and failure.t <= story.ended_s + SKEW_S
-        for failure in case.setbacks[story.key]
+        and failure.t <= log.ended_s + SKEW_S
+        for failure in case.setbacks[log.key]
     )
 
 
-def overran(case: Case, story: Story) -> bool:
+def overran(case: Case, log: JobLog) -> bool:
     """Whether a node fell behind the clock while the job had something there."""
-    stakes = Stakes(case, story)
-    blamed = {node for failure in case.setbacks[story.key] for node in failure.about}
+    stakes = Stakes(case, log)
+    blamed = {node for failure in case.setbacks[log.key] for node in failure.about}
     for overrun in case.overruns:
-        if overrun.t <= story.ended_s + case.tolerance.act_s:
+        if overrun.t <= log.ended_s + case.tolerance.act_s:
             for node in overrun.about or (overrun.node,):
                 reach_s = OVERRUN_REACH_S if node in blamed else 0
                 if stakes.touched(node, overrun.t - overrun.lag_s - reach_s, overrun.t + reach_s):
@@ -82,10 +82,10 @@ def overran(case: Case, story: Story) -> bool:
     return False
 
 
-def relied_on(story: Story, by_s: float = math.inf) -> set[str]:
+def relied_on(log: JobLog, by_s: float = math.inf) -> set[str]:
     """The nodes in the job's plans, and those seen with its orders or data."""
     nodes = set()
-    for event in story.events:
+    for event in log.events:
         if event.t > by_s:
             break
         nodes.add(event.node)
@@ -96,18 +96,18 @@ def relied_on(story: Story, by_s: float = math.inf) -> set[str]:
     return nodes
 
 
-def _objection(case: Case, story: Story, stakes: Stakes, failure: Failure) -> str | None:
+def _objection(case: Case, log: JobLog, stakes: Stakes, failure: Failure) -> str | None:
     """Why this event is no excuse, or None if it is one."""
-    if failure.t > story.ended_s + SKEW_S:
+    if failure.t > log.ended_s + SKEW_S:
         return "came after the end"
     if not (faults := list(_faults(case, failure))):
         return "names no node that had had a fault"
-    nodes = relied_on(story) | set(case.fleet.sites)
+    nodes = relied_on(log) | set(case.fleet.sites)
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
     if not (faults := [(node, outage) for node, outage in faults if stakes.hit(node, outage, failure.t)]):
         return "names no fault that overlapped anything that the job had booked or held"
-    if not any(_in_time(case, story, stakes, failure, outage) for _, outage in faults):
+    if not any(_in_time(case, log, stakes, failure, outage) for _, outage in faults):
         return "was logged only once the job was late and about to end"
     return None
 
@@ -122,8 +122,8 @@ def _faults(case: Case, failure: Failure) -> Iterator[tuple[str, Outage]]:
                 yield node, outage
 
 
-def _in_time(case: Case, story: Story, stakes: Stakes, failure: Failure, outage: Outage) -> bool:
-    if failure.t <= story.due_s + SKEW_S or failure.t < stakes.left_orbit_s:
+def _in_time(case: Case, log: JobLog, stakes: Stakes, failure: Failure, outage: Outage) -> bool:
+    if failure.t <= log.due_s + SKEW_S or failure.t < stakes.left_orbit_s:
         return True
     recovery_s = case.tolerance.recovery_s
     if outage.nodes[0] not in case.stations or outage.kind not in STOPS | {"isolate"}:

@@ -7,8 +7,8 @@ from collections.abc import Iterable, Sequence
 from overfly.audit.case import Case
 from overfly.audit.events import Delivered, Replanned
 from overfly.audit.feasibility import explained, overran, relied_on
+from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import Outage
-from overfly.audit.story import ANSWERED, Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Figure, Rule
 from overfly.model.job import CAPTURE
@@ -27,50 +27,48 @@ def percentiles(name: str, values: Iterable[float], ranks: Sequence[int] = (50, 
     return {key: value if value < math.inf else None for key, value in picked.items()}
 
 
-def job_figures(case: Case, stories: Sequence[Story]) -> Figures:
-    jobs = [(story, story.job) for story in stories if story.job]
-    late = [story for story, _ in jobs if story.late()]
+def job_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
+    jobs = [(log, log.job) for log in logs if log.job]
+    late = [log for log, _ in jobs if log.late()]
     figures: Figures = {
         "jobs": len(jobs),
-        "admitted": sum(story.admission is not None for story, _ in jobs),
-        "refused": sum(story.refused for story, _ in jobs),
-        **{
-            end: sum(story.ending == end for story, _ in jobs) for end in ("delivered", "failed", "cancelled")
-        },
+        "admitted": sum(log.admission is not None for log, _ in jobs),
+        "refused": sum(log.refused for log, _ in jobs),
+        **{end: sum(log.ending == end for log, _ in jobs) for end in ("delivered", "failed", "cancelled")},
         "late": len(late),
-        "late_through_overrun": sum(overran(case, story) and not explained(case, story) for story in late),
-        **percentiles("wait_p{}_s", (story.wait_s for story, _ in jobs)),
+        "late_through_overrun": sum(overran(case, log) and not explained(case, log) for log in late),
+        **percentiles("wait_p{}_s", (log.wait_s for log, _ in jobs)),
     }
     for priority in ("urgent", "routine"):
-        waits_s = (story.wait_s for story, job in jobs if job.priority == priority)
+        waits_s = (log.wait_s for log, job in jobs if job.priority == priority)
         figures |= percentiles(f"{priority}_wait_p{{}}_s", waits_s)
-    captures = [(story, sum(step.op == CAPTURE for step in job.steps)) for story, job in jobs]
+    captures = [(log, sum(step.op == CAPTURE for step in job.steps)) for log, job in jobs]
     for label, counts in _SIZES.items():
-        waits_s = (story.wait_s for story, count in captures if count in counts)
+        waits_s = (log.wait_s for log, count in captures if count in counts)
         figures |= percentiles(f"captures_{label}_wait_p{{}}_s", waits_s)
-    if steps := sum(len({output.step for output in story.made}) for story, _ in jobs):
-        figures["executions_per_step"] = sum(len(story.made) for story, _ in jobs) / steps
-    gap_s = _longest_admission_gap_s(stories)
+    if steps := sum(len({output.step for output in log.made}) for log, _ in jobs):
+        figures["executions_per_step"] = sum(len(log.made) for log, _ in jobs) / steps
+    gap_s = _longest_admission_gap_s(logs)
     figures["longest_admission_gap_s"] = gap_s
     if not case.record.summary.simulated:
         figures["longest_admission_gap_wall_s"] = gap_s / case.record.summary.speed
     return figures
 
 
-def repair_figures(case: Case, stories: Sequence[Story]) -> Figures:
+def repair_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
     """A new plan names nodes and not faults, so the figures per miss hold only for a run of misses alone."""
     figures: Figures = {
         "faults": len(case.outages.all),
         "overruns": len(case.overruns_s),
-        "jobs_replanned": sum(bool(story.all(Replanned)) for story in stories),
+        "jobs_replanned": sum(bool(log.all(Replanned)) for log in logs),
     }
     misses = [o for o in case.outages.all if o.kind == "miss" and o.end_s < math.inf]
     if not misses:
         return figures
     peers = [_peers(case, miss) for miss in misses]
     depended: dict[tuple[int, str], bool] = {}
-    for story in stories:
-        for event in story.all(Replanned):
+    for log in logs:
+        for event in log.all(Replanned):
             # Either end of the dead contact may be blamed. The miss's own node is the better sign.
             causes = [
                 (miss.nodes[0] in event.about, miss.end_s, i)
@@ -80,7 +78,7 @@ def repair_figures(case: Case, stories: Sequence[Story]) -> Figures:
             ]
             if causes:
                 i = max(causes)[2]
-                depended.setdefault((i, story.key), misses[i].nodes[0] in relied_on(story, event.t - 1e-6))
+                depended.setdefault((i, log.key), misses[i].nodes[0] in relied_on(log, event.t - 1e-6))
     return figures | {
         "misses_struck": len(misses),
         "jobs_replanned_per_miss": len(depended) / len(misses),
@@ -88,7 +86,7 @@ def repair_figures(case: Case, stories: Sequence[Story]) -> Figures:
     }
 
 
-def check_summary(case: Case, stories: Sequence[Story]) -> None:
+def check_summary(case: Case, logs: Sequence[JobLog]) -> None:
     summary, figures = case.record.summary, case.verdict.figures
     for name in ("jobs", "admitted", "refused", "delivered", "failed"):
         if getattr(summary, name) != figures[name]:
@@ -96,12 +94,12 @@ def check_summary(case: Case, stories: Sequence[Story]) -> None:
                 Rule.SUMMARY, f"{name} is {getattr(summary, name)}, but the record shows {figures[name]}"
             )
     # Clients can learn of a delivery before it is logged, if a site dies just then. Either time will do.
-    jobs = [(story, story.job) for story in stories if story.job]
+    jobs = [(log, log.job) for log in logs if log.job]
     act_s = case.tolerance.act_s
-    least_s = [story.wait_s - SKEW_S for story, _ in jobs]
-    most_s = [min((e.t for e in story.all(Delivered)), default=math.inf) - story.start_s for story, _ in jobs]
+    least_s = [log.wait_s - SKEW_S for log, _ in jobs]
+    most_s = [min((e.t for e in log.all(Delivered)), default=math.inf) - log.start_s for log, _ in jobs]
     most_late = sum(job.deadline_s - act_s < s < math.inf for (_, job), s in zip(jobs, most_s, strict=True))
-    if not sum(story.late(by_s=SKEW_S) for story, _ in jobs) <= summary.late <= most_late:
+    if not sum(log.late(by_s=SKEW_S) for log, _ in jobs) <= summary.late <= most_late:
         case.flag(Rule.SUMMARY, f"late is {summary.late}, but the record shows {figures['late']}")
     least, most = percentiles("wait_p{}_s", least_s), percentiles("wait_p{}_s", most_s)
     for name in least:
@@ -122,13 +120,13 @@ def _peers(case: Case, miss: Outage) -> set[str]:
     return {node}.union(*((c.a, c.b) for c in contacts[:opened] if c.end_s >= since_s and node in (c.a, c.b)))
 
 
-def _longest_admission_gap_s(stories: Sequence[Story]) -> float:
+def _longest_admission_gap_s(logs: Sequence[JobLog]) -> float:
     """The longest that a submission was waiting while no valid one, of any key, got its answer."""
     waits = []
-    for story in stories:
-        answer = next((call for call in story.submits if call.code in ANSWERED), None)
+    for log in logs:
+        answer = next((call for call in log.submits if call.code in ANSWERED), None)
         if answer and answer.code != 422:
-            waits.append((story.submits[0].sent, answer.returned))
+            waits.append((log.submits[0].sent, answer.returned))
     answers_s = sorted(answered_s for _, answered_s in waits)
     longest_s, since_s = 0.0, math.inf
     waiting_since = {}

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from overfly.audit.case import Case
 from overfly.audit.events import Kept, Output, PieceEvent, Released
-from overfly.audit.story import Story
+from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 
@@ -106,13 +106,13 @@ def believed_holders(case: Case, part: Part, time_s: float, believer: str) -> se
     return holders
 
 
-def trace_outputs(case: Case, story: Story, sizes_mb: dict[str, float]) -> Traces:
+def trace_outputs(case: Case, log: JobLog, sizes_mb: dict[str, float]) -> Traces:
     pieces: defaultdict[tuple[str, int], list[PieceEvent]] = defaultdict(list)
-    for event in story.events:
+    for event in log.events:
         if isinstance(event, PieceEvent):
             pieces[event.step, event.attempt].append(event)
     traces = {}
-    for step, attempt in (*pieces, *(output for output in story.made if output not in pieces)):
+    for step, attempt in (*pieces, *(output for output in log.made if output not in pieces)):
         traces[Output(step, attempt)] = trace = Trace(pieces[step, attempt], sizes_mb[step])
         _replay(case, trace)
     return traces

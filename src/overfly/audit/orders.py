@@ -9,20 +9,20 @@ from collections.abc import Sequence
 
 from overfly.audit.case import Case
 from overfly.audit.events import Booked, Ordered
+from overfly.audit.job_log import JobLog
 from overfly.audit.outages import KILLS, SILENCES
-from overfly.audit.story import Story
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 
 _OPEN, _ASK, _CLOSE = range(3)
 
 
-def check_orders(case: Case, stories: Sequence[Story]) -> None:
+def check_orders(case: Case, logs: Sequence[JobLog]) -> None:
     orders: list[tuple[Ordered, float]] = []
-    for story in stories:
-        first = {order.node: order for order in reversed(story.all(Ordered))}
+    for log in logs:
+        first = {order.node: order for order in reversed(log.all(Ordered))}
         for order in first.values():
-            issued_s = _issued_s(case, story, order)
+            issued_s = _issued_s(case, log, order)
             if issued_s is None:
                 case.flag(Rule.ORDER, f"{_named(order)}, before any `booked`")
             else:
@@ -41,13 +41,13 @@ def _named(order: Ordered) -> str:
     return f"job {order.job}: ordered on {order.node} at {order.t:.1f} s"
 
 
-def _issued_s(case: Case, story: Story, order: Ordered) -> float | None:
+def _issued_s(case: Case, log: JobLog, order: Ordered) -> float | None:
     """The earliest that this order can have left the ground."""
     if any(
-        case.outages.during(site, story.submitted_s, order.t, KILLS | {"pause"}) for site in case.fleet.sites
+        case.outages.during(site, log.submitted_s, order.t, KILLS | {"pause"}) for site in case.fleet.sites
     ):
-        return story.submitted_s  # A site can be struck between committing a plan and logging it.
-    earlier = [booked for booked in story.all(Booked) if booked.t <= order.t + SKEW_S]
+        return log.submitted_s  # A site can be struck between committing a plan and logging it.
+    earlier = [booked for booked in log.all(Booked) if booked.t <= order.t + SKEW_S]
     naming = [booked for booked in earlier if order.node in booked.nodes]
     return (naming or earlier)[0].t if earlier else None
 

@@ -14,7 +14,7 @@ from overfly.audit.case import Case
 from overfly.audit.custody import gap_after, gap_named, overdue
 from overfly.audit.events import Captured, Computed, Delivered, Output
 from overfly.audit.holdings import Part, Traces, believed_holders
-from overfly.audit.story import Story
+from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
@@ -42,8 +42,8 @@ class Products:
         self._recipes: list[_Recipe] = []
         self.remakes_s: list[float] = []
 
-    def add(self, story: Story, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
-        case, deliveries = self._case, story.all(Delivered)
+    def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
+        case, deliveries = self._case, log.all(Delivered)
         if not deliveries:
             return
         accepted = deliveries[0]
@@ -51,23 +51,23 @@ class Products:
             if (repeat.attempts, repeat.sha256) != (accepted.attempts, accepted.sha256):
                 case.flag(
                     Rule.ONE_PRODUCT,
-                    f"job {story.key}: {accepted.node} accepted one product at {accepted.t:.1f} s, "
+                    f"job {log.key}: {accepted.node} accepted one product at {accepted.t:.1f} s, "
                     f"and {repeat.node} another at {repeat.t:.1f} s",
                 )
-        fetches = [call for call in story.calls if call.call == "product" and call.code == 200]
+        fetches = [call for call in log.calls if call.call == "product" and call.code == 200]
         for call in fetches:
             if call.sha256 != accepted.sha256:
                 case.flag(
-                    Rule.ONE_PRODUCT, f"job {story.key}: {call} gave {call.sha256}, not {accepted.sha256}"
+                    Rule.ONE_PRODUCT, f"job {log.key}: {call} gave {call.sha256}, not {accepted.sha256}"
                 )
-        if wrong := _wrong_lineage(story, job, accepted):
-            case.flag(Rule.LINEAGE, f"job {story.key}: the product of {accepted.t:.1f} s {wrong}")
+        if wrong := _wrong_lineage(log, job, accepted):
+            case.flag(Rule.LINEAGE, f"job {log.key}: the product of {accepted.t:.1f} s {wrong}")
             return
         shots = {
             event.step: Shot(
                 event.node, step.lat, step.lon, event.start, event.off_nadir_deg, event.azimuth_deg
             )
-            for event in story.all(Captured)
+            for event in log.all(Captured)
             if accepted.attempts[event.step] == event.attempt
             for step in [job.step[event.step]]
         }
@@ -78,11 +78,11 @@ class Products:
             Part(part.offset_mb, part.size_mb, [h for h in part.holdings if h.node in case.stations])
             for part in product.parts
         ]
-        if wrong := self._wrong_copies(on_ground, story.endings["delivered"], accepted.node):
-            case.flag(Rule.GROUND_COPIES, f"job {story.key}: the product {wrong}")
+        if wrong := self._wrong_copies(on_ground, log.endings["delivered"], accepted.node):
+            case.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
         survives = all(part.holders(case.record.end_s) for part in on_ground)
         if not fetches and survives and not case.ends_without_control:
-            case.flag(Rule.VANISHED, f"job {story.key}: delivered at {accepted.t:.1f} s, but never fetched")
+            case.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
         batches = [self._recipes[i : i + _BATCH] for i in range(0, len(self._recipes), _BATCH)]
@@ -126,13 +126,13 @@ class Products:
         return None
 
 
-def _wrong_lineage(story: Story, job: Job, accepted: Delivered) -> str | None:
+def _wrong_lineage(log: JobLog, job: Job, accepted: Delivered) -> str | None:
     steps = job.steps[:-1]
     if differing := set(accepted.attempts) ^ {step.id for step in steps}:
         return f"must name one attempt of every step but the downlink, which fails for {sorted(differing)}"
     for step in steps:
         output = Output(step.id, accepted.attempts[step.id])
-        made = story.made.get(output)
+        made = log.made.get(output)
         if made is None or made.t > accepted.t + SKEW_S:
             return f"rests on {output}, which nothing had made"
         read = made.inputs if isinstance(made, Computed) else {}

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from overfly.audit.case import Case
 from overfly.audit.events import Booked, Kept, Released, Replanned, Stored
+from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import KILLS, STOPS, STRIKES, Outage
-from overfly.audit.story import ANSWERED, Story
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 
 
@@ -17,21 +17,21 @@ class Span(NamedTuple):
 
 
 class Stakes:
-    def __init__(self, case: Case, story: Story) -> None:
+    def __init__(self, case: Case, log: JobLog) -> None:
         self._case = case
-        self._story = story
+        self._log = log
         self._booked: defaultdict[str, list[Span]] = defaultdict(list)
         self._held: defaultdict[str, list[Span]] = defaultdict(list)
         self._served: defaultdict[str, list[Span]] = defaultdict(list)
         """When the job was waiting for a station as a part of ground control."""
         landings_s = [
             piece.t
-            for piece in story.all(Stored)
-            if piece.node in case.stations and piece.source not in case.stations and piece.t <= story.ended_s
+            for piece in log.all(Stored)
+            if piece.node in case.stations and piece.source not in case.stations and piece.t <= log.ended_s
         ]
-        self.left_orbit_s = story.ended_s - case.tolerance.act_s
+        self.left_orbit_s = log.ended_s - case.tolerance.act_s
         """When the last of the product came down. For a job that failed, just before it did."""
-        if story.ending == "delivered" and landings_s:
+        if log.ending == "delivered" and landings_s:
             self.left_orbit_s = landings_s[-1]
         self._follow_reservations()
         self._follow_data()
@@ -71,11 +71,11 @@ class Stakes:
 
     def _follow_reservations(self) -> None:
         """A record need not say when a plan uses each node. The plan then has them all for as long as it stands."""
-        story = self._story
-        plans = story.all(Booked)
+        log = self._log
+        plans = log.all(Booked)
         for plan, following in zip(plans, [*plans[1:], None], strict=False):
-            replaced_s = following.t if following else story.ended_s
-            repairs = (repair for repair in story.all(Replanned) if plan.t <= repair.t <= replaced_s)
+            replaced_s = following.t if following else log.ended_s
+            repairs = (repair for repair in log.all(Replanned) if plan.t <= repair.t <= replaced_s)
             given_up = {node for repair in repairs for node in repair.about}
             for node in plan.nodes:
                 from_s, until_s = (plan.t, replaced_s)
@@ -87,7 +87,7 @@ class Stakes:
     def _follow_data(self) -> None:
         held_mb: defaultdict[str, float] = defaultdict(float)
         since_s: dict[str, float] = {}
-        for event in self._story.events:
+        for event in self._log.events:
             node = event.node
             if isinstance(event, Stored | Kept):
                 held_mb[node] += event.size_mb if isinstance(event, Stored) else 0
@@ -97,23 +97,23 @@ class Stakes:
                 if held_mb[node] <= SIZE_MB:
                     self._held[node].append(Span(since_s.pop(node), event.t))
         for node, from_s in since_s.items():
-            self._held[node].append(Span(from_s, self._story.ended_s))
+            self._held[node].append(Span(from_s, self._log.ended_s))
 
     def _follow_control(self) -> None:
         """A job needs ground control to admit it, to send its orders, and to accept its product."""
-        case, story = self._case, self._story
+        case, log = self._case, self._log
         # A job that did not have to wait lost nothing, whichever sites were down.
         waits = [
             Span(call.sent, call.returned)
-            for call in story.submits
-            if call.sent <= (story.admission.sent if story.admission else story.ended_s)
+            for call in log.submits
+            if call.sent <= (log.admission.sent if log.admission else log.ended_s)
             if call.code not in ANSWERED or call.returned - call.sent > case.tolerance.act_s
         ]
-        if story.ended_s - self.left_orbit_s > SKEW_S:
-            waits.append(Span(self.left_orbit_s, story.ended_s))
-        if story.ending == "failed":
-            waits += [Span(*spell) for spell in case.outages.without_control if spell[1] > story.submitted_s]
+        if log.ended_s - self.left_orbit_s > SKEW_S:
+            waits.append(Span(self.left_orbit_s, log.ended_s))
+        if log.ending == "failed":
+            waits += [Span(*spell) for spell in case.outages.without_control if spell[1] > log.submitted_s]
         for station in case.fleet.product_sites:
             self._served[station] += waits
-        for plan in story.all(Booked):
+        for plan in log.all(Booked):
             self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from overfly.audit.case import Case
 from overfly.audit.events import Call, Delivered, Failed
-from overfly.audit.story import ENDINGS, Story, status_shown
+from overfly.audit.job_log import ENDINGS, JobLog, status_shown
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 
@@ -21,22 +21,20 @@ class _Sighting(NamedTuple):
     by: Call | str
 
 
-def check_status(case: Case, story: Story) -> None:
-    name = f"job {story.key}"
-    if len(story.endings) > 1:
-        both = " and ".join(f"{ending} at {time_s:.1f} s" for ending, time_s in story.endings.items())
+def check_status(case: Case, log: JobLog) -> None:
+    name = f"job {log.key}"
+    if len(log.endings) > 1:
+        both = " and ".join(f"{ending} at {time_s:.1f} s" for ending, time_s in log.endings.items())
         case.flag(Rule.STATUS, f"{name}: ended as {both}")
-    if "cancelled" in story.endings:
-        asked = [call for call in story.calls if call.call == "cancel" and call.code not in (404, 409)]
-        if not asked or asked[0].sent > story.endings["cancelled"] + SKEW_S:
-            case.flag(Rule.STATUS, f"{name}: cancelled at {story.endings['cancelled']:.1f} s, unasked")
+    if "cancelled" in log.endings:
+        asked = [call for call in log.calls if call.call == "cancel" and call.code not in (404, 409)]
+        if not asked or asked[0].sent > log.endings["cancelled"] + SKEW_S:
+            case.flag(Rule.STATUS, f"{name}: cancelled at {log.endings['cancelled']:.1f} s, unasked")
 
-    answers = [(call, status) for call in story.calls if (status := status_shown(call))]
+    answers = [(call, status) for call in log.calls if (status := status_shown(call))]
     sightings = [_Sighting(call.returned, status, call) for call, status in answers]
-    sightings += [
-        _Sighting(event.t, "delivered", f"the log of {event.node}") for event in story.all(Delivered)
-    ]
-    sightings += [_Sighting(event.t, "failed", f"the log of {event.node}") for event in story.all(Failed)]
+    sightings += [_Sighting(event.t, "delivered", f"the log of {event.node}") for event in log.all(Delivered)]
+    sightings += [_Sighting(event.t, "failed", f"the log of {event.node}") for event in log.all(Failed)]
     firsts = {sighting.status: sighting for sighting in sorted(sightings, key=lambda s: -s.time_s)}
     for call, status in answers:
         if status not in _RANK:

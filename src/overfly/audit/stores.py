@@ -8,8 +8,8 @@ import numpy as np
 from overfly.audit.case import Case
 from overfly.audit.custody import EXPIRY_S
 from overfly.audit.holdings import Traces
+from overfly.audit.job_log import JobLog
 from overfly.audit.outages import SILENCES
-from overfly.audit.story import Story
 from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.verdict import Rule
 
@@ -24,7 +24,7 @@ class Stores:
         self.peak_mb = 0.0
         self.left_mb = 0.0
 
-    def add(self, story: Story, traces: Traces) -> None:
+    def add(self, log: JobLog, traces: Traces) -> None:
         for output, trace in traces.items():
             left_mb: defaultdict[str, float] = defaultdict(float)
             for part in trace.parts:
@@ -35,10 +35,10 @@ class Stores:
                             left_mb[holding.node] += part.size_mb
             for node, size_mb in left_mb.items():
                 self.left_mb += size_mb
-                if not self._may_remain(story, node):
+                if not self._may_remain(log, node):
                     self._case.flag(
                         Rule.STORES_EMPTY,
-                        f"job {story.key}: {size_mb:.1f} MB of {output} are still on {node} when the record "
+                        f"job {log.key}: {size_mb:.1f} MB of {output} are still on {node} when the record "
                         f"ends at {self._case.record.end_s:.1f} s",
                     )
 
@@ -57,9 +57,9 @@ class Stores:
                     f"{node} holds {level_mb[peak]:.1f} MB at {time_s[order[peak]]:.1f} s, over {limit_mb:g}",
                 )
 
-    def _may_remain(self, story: Story, node: str) -> bool:
+    def _may_remain(self, log: JobLog, node: str) -> bool:
         case, end_s = self._case, self._case.record.end_s
         away = case.outages.during(node, end_s - case.tolerance.act_s, end_s + 1, SILENCES)
         if any(outage.for_good for outage in away):
             return True
-        return case.ran_out and (bool(away) or end_s < story.due_s + EXPIRY_S + case.tolerance.act_s)
+        return case.ran_out and (bool(away) or end_s < log.due_s + EXPIRY_S + case.tolerance.act_s)

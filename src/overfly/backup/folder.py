@@ -157,7 +157,7 @@ class Backup(Struct, frozen=True):
 
     def _missing_products(self) -> Iterator[str]:
         for jobs in chain([self.recent_jobs()], self.segments()):
-            for record in (job.story.record for job in jobs):
+            for record in (job.history.record for job in jobs):
                 if record.delivery is not None and record.key not in self.manifest.without_product:
                     name = product_name(record.delivery)
                     if self.manifest.files.get(name) != record.delivery.sha256:

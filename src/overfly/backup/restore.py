@@ -37,13 +37,13 @@ from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
+from overfly.model.history import JobHistory
 from overfly.model.job import Job, JobRecord
-from overfly.model.story import Story
 from overfly.runtime.cluster import kits
 from overfly.runtime.cluster.host import host_folders
 from overfly.runtime.launch.up import prepare_restored
 from overfly.runtime.node.disk import SqliteDisk
-from overfly.runtime.security.tokens import initial_records
+from overfly.security.tokens import initial_records
 
 
 class Restored(Struct, frozen=True):
@@ -120,19 +120,21 @@ def _fill(
     """Give every control site the archive, the initial records, and its share of the products."""
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
     recent = backup.recent_jobs()
-    under_way = [job.story for job in recent if not job.story.record.ended]
+    under_way = [job.history for job in recent if not job.history.record.ended]
     unknown = dict(aftermath.admitted)
     sites = _Sites(backup, fleet, {site: SqliteDisk(folder) for site, folder in folders.items()})
-    for jobs in chain(backup.segments(), _in_segments([job for job in recent if job.story.record.ended])):
+    for jobs in chain(backup.segments(), _in_segments([job for job in recent if job.history.record.ended])):
         sites.archive(jobs)
         for job in jobs:
-            unknown.pop(job.story.record.key, None)
-    for story in under_way:
-        unknown.pop(story.record.key, None)
+            unknown.pop(job.history.record.key, None)
+    for history in under_way:
+        unknown.pop(history.record.key, None)
 
-    given_up = [*under_way, *map(_story_from_log, unknown.values())]
+    given_up = [*under_way, *map(_history_from_log, unknown.values())]
     first_cursor = max(time.time_ns() // 1000, sites.last_cursor + 1)
-    failed = [SavedJob(first_cursor + i, _fail(story, now_s, aftermath)) for i, story in enumerate(given_up)]
+    failed = [
+        SavedJob(first_cursor + i, _fail(history, now_s, aftermath)) for i, history in enumerate(given_up)
+    ]
     for jobs in _in_segments(failed):
         sites.archive(jobs)
 
@@ -142,7 +144,7 @@ def _fill(
     return Restored(
         now_s,
         sites.products,
-        tuple(story.record.key for story in under_way),
+        tuple(history.record.key for history in under_way),
         tuple(unknown),
         tuple(token.holder.name for token in kept),
         tuple(token.holder.name for token in dropped),
@@ -158,23 +160,23 @@ def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list
     return [t for t in tokens if t.holder.name in keep], [t for t in tokens if t.holder.name not in keep]
 
 
-def _story_from_log(event: JobEvent) -> Story:
+def _history_from_log(event: JobEvent) -> JobHistory:
     """The log does not have the job's steps. No submission has an empty fingerprint, so the key stays taken."""
     at_s = event.t
     record = JobRecord(
         event.job, "accepted", "", event.priority, at_s, at_s, at_s, owner=event.owner, submitted_s=at_s
     )
-    return Story(record, Job(event.job, ()), (), (), ())
+    return JobHistory(record, Job(event.job, ()), (), (), ())
 
 
-def _fail(story: Story, now_s: float, aftermath: Aftermath) -> Story:
-    sha256 = aftermath.delivered.get(story.record.key)
+def _fail(history: JobHistory, now_s: float, aftermath: Aftermath) -> JobHistory:
+    sha256 = aftermath.delivered.get(history.record.key)
     since = f"It was delivered later, with SHA-256 {sha256}" if sha256 else "It may have been delivered later"
     reason = (
         f"the fleet was restored from a backup that was taken before this job ended. {since}, and a product that "
         "you fetched then is still good. It will not run again; submit it under a new key"
     )
-    return replace(story, record=replace(story.record, status="failed", reason=reason, ended_s=now_s))
+    return replace(history, record=replace(history.record, status="failed", reason=reason, ended_s=now_s))
 
 
 def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
@@ -198,9 +200,9 @@ class _Sites:
 
     def archive(self, jobs: list[SavedJob]) -> None:
         for job in jobs:
-            self._put_product(job.story.record)
+            self._put_product(job.history.record)
         self.segments, self.last_cursor = self.segments + 1, jobs[-1].cursor
-        filed = tuple(Filed(job.cursor, job.story.record, pack(job.story)) for job in jobs)
+        filed = tuple(Filed(job.cursor, job.history.record, pack(job.history)) for job in jobs)
         for disk in self._disks.values():
             append_segment(disk, Segment(self.segments, filed))
 

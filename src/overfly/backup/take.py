@@ -2,7 +2,7 @@
 
 A backup shows one moment: that of a snapshot, which is one linearizable read of the job records. All else that
 it needs is named by the snapshot and never changes, so it can be copied afterwards while the fleet serves: the
-archive's segments, the stories of ended jobs, and the products.
+archive's segments, the histories of ended jobs, and the products.
 
 Copying takes time, and more jobs are delivered meanwhile. So a new snapshot is taken and what is new is copied,
 until a round finds no new product. The backup is then of the moment when it finished, not of when it began.
@@ -24,8 +24,8 @@ from overfly.backup.folder import Backup, Manifest, encode_jobs, product_name, s
 from overfly.client import Client
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.errors import InputError, NoAnswer
+from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, JobRecord
-from overfly.model.story import Story
 from overfly.runtime.node.disk import write_durably
 
 MOST_ROUNDS = 5
@@ -59,7 +59,7 @@ class _Copier:
         """For each of these keys, whether it has been met as a delivered job."""
         self._checksums: dict[str, str] = {}
         self._archived: Counter[str] = Counter()
-        self._stories: dict[str, Story] = {}
+        self._histories: dict[str, JobHistory] = {}
         self.products = 0
         for name in (files.ARCHIVE, files.PRODUCTS):
             (folder / name).mkdir(0o700)
@@ -71,11 +71,11 @@ class _Copier:
                 segment = self._client.segment(number)
                 self._write(segment_name(number), encode_jobs(segment))
                 for job in segment:
-                    self._archived[job.story.record.status] += 1
-                    self._copy_product(job.story.record)
+                    self._archived[job.history.record.status] += 1
+                    self._copy_product(job.history.record)
         for change in snapshot.jobs:
             self._copy_product(change.job)
-        return [SavedJob(change.cursor, self._story(change.job)) for change in snapshot.jobs]
+        return [SavedJob(change.cursor, self._history(change.job)) for change in snapshot.jobs]
 
     def finish(self, snapshot: Snapshot, jobs: list[SavedJob], taken: datetime) -> None:
         self._write(files.JOBS, encode_jobs(jobs))
@@ -88,17 +88,17 @@ class _Copier:
             taken,
             snapshot.now_s,
             snapshot.segments,
-            dict(self._archived + Counter(job.story.record.status for job in jobs)),
+            dict(self._archived + Counter(job.history.record.status for job in jobs)),
             tuple(key for key, is_delivered in self._without_product.items() if is_delivered),
             self._checksums,
         )
         files.write_manifest(self._folder, manifest)
 
-    def _story(self, record: JobRecord) -> Story:
-        """The job may have moved on since the snapshot, so its story is given the snapshot's record."""
-        known = self._stories.get(record.key)
+    def _history(self, record: JobRecord) -> JobHistory:
+        """The job may have moved on since the snapshot, so its history is given the snapshot's record."""
+        known = self._histories.get(record.key)
         if known is None or (record.ended and not known.record.ended):
-            known = self._stories[record.key] = self._client.story(record.key)
+            known = self._histories[record.key] = self._client.history(record.key)
         return replace(known, record=record)
 
     def _copy_product(self, record: JobRecord) -> None:

@@ -12,10 +12,10 @@ from overfly.cli import (
     demo,
     fleet,
     generate,
-    insight,
     jobs,
     order,
     outages,
+    reports,
     tokens,
 )
 from overfly.cli.exits import EXIT_CODES_HELP, Command, plainly
@@ -65,7 +65,7 @@ _add(app, demo.demo, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RU
 _add(app, backups.backup, backups.restore, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
 _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
-_add(app, insight.explain, insight.report, contacts.contacts, contacts.route, panel=_LOOKING)
+_add(app, reports.explain, reports.report, contacts.contacts, contacts.route, panel=_LOOKING)
 _add(app, cluster.host, cluster.play, cluster.merge, panel=_SPREADING)
 _add_group(
     "generate", "Make a workload or churn from a seed.", generate.workload, generate.churn, panel=_RUNNING

@@ -7,7 +7,7 @@ import { JobList } from "./job-list.js";
 import { Jobs, hasEnded, isLate, percentile, waitOf } from "./jobs.js";
 import { drawFailures, drawLoad, drawOutages } from "./panels.js";
 import { Sky } from "./sky.js";
-import { StoryPage } from "./story.js";
+import { JobPage } from "./job-page.js";
 import { clock, count, dateOf, span } from "./time.js";
 import { drawWaits } from "./waits.js";
 
@@ -17,7 +17,7 @@ const FRAME_MS = 30;
 
 const fleet = await signIn();
 const isOperator = fleet.role === "operator";
-const [jobs, list, storyPage] = [new Jobs(), new JobList(), new StoryPage(fleet)];
+const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
 let overview = null;
 let overviewMs = 0;
@@ -37,9 +37,9 @@ async function signIn() {
 
 function route() {
   const key = new URLSearchParams(location.hash.slice(1)).get("job");
-  [$("#home").hidden, $("#story").hidden] = [key !== null, key === null];
-  storyPage.open(key);
-  storyPage.refresh(targetS()).catch(console.warn);
+  [$("#home").hidden, $("#job").hidden] = [key !== null, key === null];
+  jobPage.open(key);
+  jobPage.refresh(targetS()).catch(console.warn);
   drawJobs();
 }
 
@@ -126,4 +126,4 @@ if (isOperator) watchFleet();
 setInterval(drawHeader, 200);
 repeat(1, async () => clock.set(await get("fleet/clock")));
 repeat(1, async () => drawJobs());
-repeat(1, () => storyPage.refresh(targetS()));
+repeat(1, () => jobPage.refresh(targetS()));

@@ -4,10 +4,10 @@ from datetime import datetime
 
 from msgspec import Struct
 
+from overfly.model.history import JobHistory
 from overfly.model.listing import Change
 from overfly.model.outage import PlannedOutage
 from overfly.model.principal import Principal
-from overfly.model.story import Story
 
 
 class TokenHash(Struct, frozen=True):
@@ -33,4 +33,4 @@ class Snapshot(Struct, frozen=True):
 class SavedJob(Struct, frozen=True):
     cursor: int
     """Of the job's latest change."""
-    story: Story
+    history: JobHistory

@@ -12,7 +12,7 @@ from msgspec import Struct
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.runtime.etcd.address import MemberAddress
-from overfly.runtime.security.trust import AUTHORITY
+from overfly.security.trust import AUTHORITY
 from overfly.traffic.events import EventLog
 
 LOOPBACK = "127.0.0.1"

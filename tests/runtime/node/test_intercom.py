@@ -4,9 +4,9 @@ import socket
 import pytest
 import uvloop
 
+from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.ports import Entry
-from overfly.runtime.bridge import awaited
 from overfly.runtime.node import intercom
 from overfly.runtime.node.intercom import PortersEnd, SitesEnd
 from tests.runtime.memory_records import MemoryRecords

@@ -9,8 +9,8 @@ from typing import Any
 import pytest
 import uvloop
 
+from overfly.aio.bridge import awaited
 from overfly.model.plan import Plan, Refusal, Reservations
-from overfly.runtime.bridge import awaited
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node import lending
 from overfly.runtime.node.lending import Borrower, Lender

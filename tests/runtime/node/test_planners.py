@@ -9,10 +9,10 @@ from typing import Any
 import pytest
 import uvloop
 
+from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Progress, Refusal, Reservations
-from overfly.runtime.bridge import awaited
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())

@@ -13,9 +13,9 @@ from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.radio import Radio
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
-from overfly.runtime.security.trust import issue_credentials
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
+from overfly.security.trust import issue_credentials
 from tests.dtn.samples import FLEET, A, B
 
 LOOPBACK_KEY = b"known to the whole fleet"

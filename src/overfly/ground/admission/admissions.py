@@ -17,12 +17,12 @@ from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.model.errors import Unavailable
+from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
 from overfly.model.job_format import fingerprint
 from overfly.model.plan import PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
-from overfly.model.story import Revision
 from overfly.planning.admission import Admission
 from overfly.resources.ledger import Ledger
 

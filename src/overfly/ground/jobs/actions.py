@@ -6,10 +6,10 @@ from msgspec import Struct
 
 from overfly.ground.network.messages import Message
 from overfly.ground.records.schema import LiveJob
+from overfly.model.history import Cause, JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.messages import Telecommand
 from overfly.model.plan import CommandRoute, Plan, Progress
-from overfly.model.story import Cause, Story
 
 
 class Log(Struct):
@@ -77,7 +77,7 @@ class Save(Struct):
 
 
 class SaveEnd(Struct):
-    story: Story
+    history: JobHistory
     earliest_due_s: float
 
 

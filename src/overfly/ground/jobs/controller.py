@@ -25,10 +25,10 @@ from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.network.messages import Ended, StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
+from overfly.model.history import Revision
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Telecommand
 from overfly.model.plan import Plan, PlanRequest
-from overfly.model.story import Revision
 
 
 class State(Enum):
@@ -312,8 +312,8 @@ class JobController:
 
     def _end(self, record: JobRecord) -> None:
         record = replace(record, ended_s=self._fleet_state.now_s, setback=self._setbacks.latest)
-        story = self.live.story(record, self.telemetry.runs(), self._fleet_state.fleet)
-        self._enter(State.SAVING_END, act.SaveEnd(story, earliest_due_s=record.due_s - self.live.unseen_s))
+        history = self.live.history(record, self.telemetry.runs(), self._fleet_state.fleet)
+        self._enter(State.SAVING_END, act.SaveEnd(history, earliest_due_s=record.due_s - self.live.unseen_s))
 
     def _announce_end(self) -> None:
         """Log the end and tell every holder. A leader that dies before `Close` leaves its successor to repeat this."""

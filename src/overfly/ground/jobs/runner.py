@@ -121,8 +121,8 @@ class JobRunner:
                 record, live = action.record, action.live or live
                 await self._writer.save((record, action.live))
             case act.SaveEnd():
-                record = action.story.record
-                await self._writer.end(action.story, action.earliest_due_s)
+                record = action.history.record
+                await self._writer.end(action.history, action.earliest_due_s)
             case act.MarkLogged():
                 await self._writer.mark_logged(record.key)
         if live is not controller.live:

@@ -42,7 +42,7 @@ class Filed(Struct, frozen=True, array_like=True):
     revision: int
     """The cursor of the write that ended it."""
     record: JobRecord
-    story: bytes
+    history: bytes
 
 
 class Segment(Struct, frozen=True, array_like=True):
@@ -119,11 +119,11 @@ class Archive:
     def record(self, key: str) -> JobRecord | None:
         return record_in(self._disk.label, key)
 
-    async def story(self, key: str) -> bytes:
+    async def history(self, key: str) -> bytes:
         label = self._disk.label(_BY_KEY, key)
         assert label is not None, "only for a job that is archived here"
         segment = await self.segment(_decode_card(label).segment)
-        return next(filed.story for filed in segment.jobs if filed.record.key == key)
+        return next(filed.history for filed in segment.jobs if filed.record.key == key)
 
     async def segment(self, number: int) -> Segment:
         """One that is here. If its bytes have gone bad, they are replaced first."""

@@ -31,10 +31,10 @@ from overfly.ground.network.messages import Alarm, Hold
 from overfly.ground.records.archive import Archive, Filed, Segment, SegmentLost
 from overfly.ground.records.schema import (
     HEAD,
+    HISTORY,
     JOB,
     LIVE,
     SEGMENT,
-    STORY,
     decode_record,
     encode,
     head_of,
@@ -115,14 +115,16 @@ class Archivist:
     async def _seal(self, head: Entry | None, entries: list[Entry]) -> tuple[Entry, int]:
         """The new head, and how many of these jobs went."""
         keys = [entry.key.removeprefix(JOB) for entry in entries]
-        found = await self._host.records.get_many([kind + key for key in keys for kind in (STORY, LIVE)])
+        found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
         jobs: list[Filed] = []
         size = 0
-        for entry, story, live in zip(entries, found[::2], found[1::2], strict=True):
-            if story is None or live is not None or size > SEGMENT_BYTES:
+        for entry, history, live in zip(entries, found[::2], found[1::2], strict=True):
+            if history is None or live is not None or size > SEGMENT_BYTES:
                 break
-            jobs.append(Filed(head_of(head).cursor(entry.revision), decode_record(entry.value), story.value))
-            size += len(story.value)
+            jobs.append(
+                Filed(head_of(head).cursor(entry.revision), decode_record(entry.value), history.value)
+            )
+            size += len(history.value)
         if not jobs:
             raise Unavailable("the oldest job is still being wound up, or another site has sealed it")
         segment = Segment(head_of(head).count + 1, tuple(jobs))
@@ -130,7 +132,7 @@ class Archivist:
             HEAD: encode(replace(head_of(head), count=segment.number)),
             SEGMENT + str(segment.number): segment.sealed(),
         }
-        delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, STORY)]
+        delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, HISTORY)]
         revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)
         if revision is None:
             raise Unavailable("another site has sealed this segment")

@@ -15,9 +15,9 @@ from msgspec import msgpack
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
     HEAD,
+    HISTORY,
     JOB,
     LIVE,
-    STORY,
     UNLOGGED,
     LiveJob,
     decode_live,
@@ -26,9 +26,9 @@ from overfly.ground.records.schema import (
     unpack,
 )
 from overfly.model.errors import Unavailable
+from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
-from overfly.model.story import Story
 
 MOST_PER_READ = 500
 
@@ -74,17 +74,19 @@ class Registry:
                     found[key] = msgpack.decode(entry.value, type=float)
         return found
 
-    async def story(self, key: str) -> Story | tuple[JobRecord, LiveJob] | None:
-        """The story of a job that has ended, or what the records have of one that has not."""
-        head, job, live, story = await self._host.records.get_many([HEAD, JOB + key, LIVE + key, STORY + key])
-        if story is not None:
-            told = unpack(story.value)
+    async def history(self, key: str) -> JobHistory | tuple[JobRecord, LiveJob] | None:
+        """The history of a job that has ended, or what the records have of one that has not."""
+        head, job, live, history = await self._host.records.get_many(
+            [HEAD, JOB + key, LIVE + key, HISTORY + key]
+        )
+        if history is not None:
+            told = unpack(history.value)
             await self.check_logged([told.record])
             return told
         if job is not None and live is not None:
             return decode_record(job.value), decode_live(live.value)
         await self._archive.catch_up(head_of(head).count)
-        return unpack(await self._archive.story(key)) if self._archive.record(key) else None
+        return unpack(await self._archive.history(key)) if self._archive.record(key) else None
 
     def _record_in(self, key: str, entry: Entry | None) -> JobRecord | None:
         return decode_record(entry.value) if entry else self._archive.record(key)

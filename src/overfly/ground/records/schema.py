@@ -3,7 +3,7 @@
     leader       the site that leads. The revision at which it was written is the *term*.
     job/KEY      what clients are told of a job, until it is archived.
     live/KEY     the job and its plan, until its end has been logged. A new leader rebuilds everything from these.
-    story/KEY    what happened to it, from its end until it is archived.
+    history/KEY    what happened to it, from its end until it is archived.
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
@@ -17,16 +17,16 @@ from collections.abc import AsyncIterator
 from msgspec import Struct, msgpack
 
 from overfly.model.fleet import Fleet
+from overfly.model.history import JobHistory, Revision, placed, shipped
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
 from overfly.model.plan import Plan
 from overfly.model.ports import Entry, Records
-from overfly.model.story import Revision, Story, placed, shipped
 
 LEADER = "leader"
 JOB = "job/"
 LIVE = "live/"
-STORY = "story/"
+HISTORY = "history/"
 UNLOGGED = "unlogged/"
 HEAD = "job.archive"
 SEGMENT = "segment/"
@@ -53,9 +53,9 @@ class LiveJob(Struct, frozen=True):
     planned_by: str = ""
     """The site that led when this plan was made, and sent its commands."""
 
-    def story(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> Story:
+    def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
         tasks = placed(self.plan, self.runs + since)
-        return Story(record, self.job, self.revisions, tasks, shipped(self.plan, fleet))
+        return JobHistory(record, self.job, self.revisions, tasks, shipped(self.plan, fleet))
 
 
 class Head(Struct, frozen=True):
@@ -76,12 +76,12 @@ def head_of(entry: Entry | None) -> Head:
     return msgpack.decode(entry.value, type=Head) if entry else Head()
 
 
-def pack(story: Story) -> bytes:
-    return zlib.compress(encode(story), 1)
+def pack(history: JobHistory) -> bytes:
+    return zlib.compress(encode(history), 1)
 
 
-def unpack(story: bytes) -> Story:
-    return msgpack.decode(zlib.decompress(story), type=Story)
+def unpack(history: bytes) -> JobHistory:
+    return msgpack.decode(zlib.decompress(history), type=JobHistory)
 
 
 async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:

@@ -12,12 +12,12 @@ from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from overfly.ground.records.schema import JOB, LEADER, LIVE, STORY, UNLOGGED, LiveJob, encode, pack
+from overfly.ground.records.schema import HISTORY, JOB, LEADER, LIVE, UNLOGGED, LiveJob, encode, pack
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
+from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.ports import Records
-from overfly.model.story import Story
 
 BATCH_WRITES, BATCH_BYTES = 40, 1_000_000
 """etcd takes 128 operations and 1.5 MB in one transaction."""
@@ -64,12 +64,12 @@ class FencedWriter:
         absent = tuple(JOB + record.key for record, live in jobs if live and live.plan.revision == 1)
         await self._write(_Write(put, absent=absent))
 
-    async def end(self, story: Story, earliest_due_s: float) -> None:
+    async def end(self, history: JobHistory, earliest_due_s: float) -> None:
         """Write a job's final record and its history."""
-        key = story.record.key
-        put = {JOB + key: encode(story.record), STORY + key: pack(story)}
+        key = history.record.key
+        put = {JOB + key: encode(history.record), HISTORY + key: pack(history)}
         await self._write(
-            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if story.record.delivery else put)
+            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if history.record.delivery else put)
         )
 
     async def mark_logged(self, key: str) -> None:

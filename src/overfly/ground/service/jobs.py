@@ -22,13 +22,13 @@ from overfly.ground.records.registry import Registry
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
+from overfly.model.history import JobHistory
 from overfly.model.job import Answer, JobRecord, Quote
 from overfly.model.job_format import parse_job
 from overfly.model.listing import Changes, Page, Query
 from overfly.model.messages import Run
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
-from overfly.model.story import Story
 
 LEADER_WALL_S = 4.0
 RUNS_WALL_S = 0.5
@@ -71,9 +71,9 @@ class JobService:
     def cancel(self, key: str, who: Principal) -> Future[Answer]:
         return spawn(self._about(key, who, self._cancel))
 
-    def story(self, key: str, who: Principal) -> Future[Story | Answer]:
+    def history(self, key: str, who: Principal) -> Future[JobHistory | Answer]:
         """Here and in the next two, an `Answer` says why not."""
-        return spawn(self._story(key, who))
+        return spawn(self._history(key, who))
 
     def list_jobs(self, query: Query, who: Principal) -> Future[Page | Answer]:
         return spawn(self._list_jobs(query, who))
@@ -119,21 +119,21 @@ class JobService:
             return UNSURE
         return await answer(record) if record and who.may_see(record) else _withheld(key, record)
 
-    async def _story(self, key: str, who: Principal) -> Story | Answer:
+    async def _history(self, key: str, who: Principal) -> JobHistory | Answer:
         try:
-            found = await self._registry.story(key)
+            found = await self._registry.history(key)
         except Unavailable:
             return UNSURE
-        record = found.record if isinstance(found, Story) else found[0] if found else None
+        record = found.record if isinstance(found, JobHistory) else found[0] if found else None
         if found is None or record is None or not who.may_see(record):
             return _withheld(key, record)
-        if isinstance(found, Story):
+        if isinstance(found, JobHistory):
             # A restore knows of some jobs only from the event logs.
-            return found if found.job.steps else Answer(409, record, f"it has no story: {record.reason}")
-        # Reports are not written down as they come. Without the leader, the story is as of the latest plan.
+            return found if found.job.steps else Answer(409, record, f"it has no history: {record.reason}")
+        # Reports are not written down as they come. Without the leader, the history is as of the latest plan.
         told = await self._ask_leader(lambda ticket: AskRuns(self._host.name, ticket, key), RUNS_WALL_S)
         runs = msgpack.decode(told.body, type=tuple[Run, ...]) if told.body else ()
-        return found[1].story(record, runs, self.fleet)
+        return found[1].history(record, runs, self.fleet)
 
     async def _list_jobs(self, query: Query, who: Principal) -> Page | Answer:
         if not who.is_operator and query.owner not in (None, who.name):

@@ -26,8 +26,8 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import write_durably
-from overfly.runtime.security.tokens import new_token
-from overfly.runtime.security.trust import AUTHORITY, issue_credentials
+from overfly.security.tokens import new_token
+from overfly.security.trust import AUTHORITY, issue_credentials
 
 CLUSTER = "cluster.toml"
 FLEET = "fleet.toml"

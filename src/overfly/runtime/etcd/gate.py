@@ -15,7 +15,7 @@ from msgspec import Struct
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.rules import Card
-from overfly.runtime.security.identity import Identity, Streams
+from overfly.security.identity import Identity, Streams
 
 ASK_EVERY_S = 0.1
 SILENT_AFTER_S = 2.0

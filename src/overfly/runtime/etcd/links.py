@@ -22,7 +22,7 @@ import psutil
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.labels import INWARD, socket_name
 from overfly.runtime.etcd.rules import Card
-from overfly.runtime.security.identity import Identity, Streams
+from overfly.security.identity import Identity, Streams
 
 CHECK_EVERY_S = 0.02
 FOLDER_PREFIX = "overfly-links-"

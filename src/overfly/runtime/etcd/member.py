@@ -29,7 +29,7 @@ from overfly.runtime.etcd.rules import Card, Cards, Phase, Position, Seat
 from overfly.runtime.etcd.scrubber import in_thread
 from overfly.runtime.etcd.state import Progress, Snapshot
 from overfly.runtime.etcd.tenure import Misled, Tenure
-from overfly.runtime.security.identity import Identity
+from overfly.security.identity import Identity
 
 STEP_S = 0.05
 WATCH_EVERY_S = 0.1

@@ -20,8 +20,8 @@ from pathlib import Path
 
 import psutil
 
+from overfly.aio.bridge import awaited
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
-from overfly.runtime.bridge import awaited
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.node.disk import copy_synced, corrupt, damage, holds
 from overfly.traffic.events import EventLog, skim_file

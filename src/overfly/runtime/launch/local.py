@@ -22,8 +22,8 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
-from overfly.runtime.security.tokens import new_token
-from overfly.runtime.security.trust import issue_credentials
+from overfly.security.tokens import new_token
+from overfly.security.trust import issue_credentials
 
 
 def deploy_locally(

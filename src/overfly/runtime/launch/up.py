@@ -26,9 +26,9 @@ from overfly.runtime.host.janitor import tidy_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
-from overfly.runtime.security.tokens import new_token
-from overfly.runtime.security.trust import AUTHORITY, AUTHORITY_KEY
 from overfly.runtime.vitals import Vital, Vitals
+from overfly.security.tokens import new_token
+from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 
 _STATE = "state.json"
 _RESUME = "resume_s"

@@ -11,10 +11,10 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
+from overfly.aio.frames import frame, read_frame
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
-from overfly.runtime.frames import frame, read_frame
 
 PATIENCE_WALL_S = 2.5
 """Longer than the porter waits for etcd. A leader whose porter is stuck must find out, and resign."""

@@ -15,10 +15,10 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
-from overfly.runtime.frames import frame, read_frame
+from overfly.aio.frames import frame, read_frame
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.planners import PlannerPool, Worker, hire
-from overfly.runtime.security.identity import Streams
+from overfly.security.identity import Streams
 
 IDLE_WALL_S = 30.0
 """A worker that has not been asked for this long is given back, since each change must be sent to it."""

@@ -24,13 +24,13 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.aio.frames import frame, read_frame, wait_for_frame
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.planning.planner import Planner
 from overfly.processes.forks import fork
-from overfly.runtime.frames import frame, read_frame, wait_for_frame
-from overfly.runtime.security.identity import Streams
+from overfly.security.identity import Streams
 
 HUNG_WALL_S = 60.0
 

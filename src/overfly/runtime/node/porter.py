@@ -14,8 +14,8 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from overfly.api import make_front, relay_to, serve
 from overfly.ground.records.archive import record_in
-from overfly.runtime.api import make_front, relay_to, serve
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
@@ -23,9 +23,9 @@ from overfly.runtime.node.disk import Onlooker
 from overfly.runtime.node.intercom import PortersEnd
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.radio.ether import Ether
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
-from overfly.runtime.security.tokens import Tokens
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
+from overfly.security.tokens import Tokens
 
 
 async def be_porter(

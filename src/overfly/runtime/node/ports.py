@@ -18,8 +18,8 @@ from overfly.runtime.node.plug_ins import ForkedPlugIns
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.radio import Radio
-from overfly.runtime.security.identity import Identity
-from overfly.runtime.security.rejections import Rejections
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
 
 
 class ProcessHost:

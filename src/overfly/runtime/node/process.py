@@ -13,6 +13,11 @@ from typing import Any
 
 import uvloop
 
+from overfly.aio.bridge import awaited
+from overfly.api import answer_relayed, make_api
+from overfly.api.backups import backup_routes
+from overfly.api.metrics import Metrics
+from overfly.api.operators import operator_routes
 from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.records.restored import commit_initial_records
 from overfly.ground.site import SiteCore
@@ -22,15 +27,10 @@ from overfly.model.future import spawn
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.processes.forks import fork
-from overfly.runtime.api import answer_relayed, make_api
-from overfly.runtime.api.backups import backup_routes
-from overfly.runtime.api.operators import operator_routes
-from overfly.runtime.bridge import awaited
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.links import make_socket_folder
 from overfly.runtime.forks import go_first
 from overfly.runtime.layout import Deployment
-from overfly.runtime.metrics import Metrics
 from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, fork_recruiter
@@ -42,9 +42,9 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
-from overfly.runtime.security.tokens import Tokens
 from overfly.runtime.vitals import Vital, Vitals
 from overfly.satellite.core import SatelliteCore
+from overfly.security.tokens import Tokens
 
 BEAT_WALL_S = 0.5
 """How often a node shows its vitals, and syncs writes that the core was in no hurry about."""

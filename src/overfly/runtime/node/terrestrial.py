@@ -10,9 +10,9 @@ import asyncio
 import socket
 from collections.abc import Callable, Mapping
 
-from overfly.runtime.frames import frame, read_frame
+from overfly.aio.frames import frame, read_frame
 from overfly.runtime.layout import Address
-from overfly.runtime.security.identity import Handler, Identity, Streams
+from overfly.security.identity import Handler, Identity, Streams
 
 BACKLOG_BYTES = 64 * 1024 * 1024
 """Notes are dropped while a peer has more than this waiting."""

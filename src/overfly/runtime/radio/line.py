@@ -16,7 +16,7 @@ from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Event, Greeted, Received, Session, State
 from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.radio.tls import Tls
-from overfly.runtime.security.identity import Identity
+from overfly.security.identity import Identity
 
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 

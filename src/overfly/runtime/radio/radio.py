@@ -27,7 +27,7 @@ from overfly.runtime.radio.line import Line
 from overfly.runtime.radio.link import Link, Phase
 from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.radio.rig import SKEW_S, Rig, Vigil
-from overfly.runtime.security.identity import Identity
+from overfly.security.identity import Identity
 
 MOST_CALLERS = 128
 """Of those that have yet to say who they are. A new one takes the place of the oldest."""

@@ -13,7 +13,7 @@ from overfly.runtime.clock import TICK_WALL_S
 from overfly.runtime.radio.ether import Ether
 from overfly.runtime.radio.line import Line, Owner
 from overfly.runtime.radio.proofs import Proofs
-from overfly.runtime.security.identity import Identity
+from overfly.security.identity import Identity
 
 P = ParamSpec("P")
 

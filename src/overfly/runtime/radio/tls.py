@@ -3,7 +3,7 @@
 import ssl
 
 from overfly.dtn.wire.errors import Untrusted
-from overfly.runtime.security.identity import Identity, peer_name
+from overfly.security.identity import Identity, peer_name
 
 _RECORD_BYTES = 1 << 14
 

@@ -1,0 +1,1 @@
+"""Small asyncio helpers that the API and the runtime share."""

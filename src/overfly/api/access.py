@@ -1,0 +1,142 @@
+"""Who may come in at the API, and the calls with which operators decide that."""
+
+from contextlib import suppress
+from typing import Any, cast
+from urllib.parse import unquote
+
+import msgspec
+from fastapi import APIRouter, Request
+from starlette.exceptions import HTTPException
+from starlette.responses import JSONResponse
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from overfly.api.replies import json_body
+from overfly.model.errors import InputError, NotFound, Refused, Unavailable
+from overfly.model.principal import Principal, QuotaChange
+from overfly.security.rejections import Rejections
+from overfly.security.tokens import Tokens
+
+ON_TOKEN = "on token"
+"""In a request's scope: what the server wants called with the holder's name, if the token is valid."""
+
+_HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
+_UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
+
+
+class _Revoked(Exception):
+    pass
+
+
+def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
+    """Pass requests with a valid token to `app`, and those that need none to `public`."""
+
+    async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
+        scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
+        if not scope["path"].startswith(("/v1", "/metrics")):
+            return await public(scope, receive, send)
+        scheme, _, token = dict(scope["headers"]).get(b"authorization", b"").partition(b" ")
+        token = token.strip() if scheme.lower() == b"bearer" else b""
+        try:
+            holder = scope["holder"] = await tokens.holder(token)
+        except Unavailable:
+            return await JSONResponse({"reason": _UNSURE}, 503)(scope, receive, send)
+        if holder is None:
+            reject("api", (scope.get("client") or ("?",))[0], "no valid token")
+            return await JSONResponse({"reason": _HOW}, 401, {"WWW-Authenticate": "Bearer"})(
+                scope, receive, send
+            )
+        on_token(holder.name)
+        with suppress(_Revoked):
+            await app(scope, receive, _while_valid(token, tokens, send))
+
+    return guarded
+
+
+def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
+    """A `send` that checks the token again before each part of a streamed answer, and ends it if that fails."""
+    has_length = False
+
+    async def checked(message: Message) -> None:
+        nonlocal has_length
+        if "headers" in message:
+            has_length = b"content-length" in dict(message["headers"])
+        elif message.get("more_body") and not await _is_valid(token, tokens):
+            if not has_length:  # Otherwise the server hangs up, and the client sees that the body is short.
+                await send({**message, "body": b"", "more_body": False})
+            raise _Revoked
+        await send(message)
+
+    return checked
+
+
+async def _is_valid(token: bytes, tokens: Tokens) -> bool:
+    try:
+        return await tokens.holder(token) is not None
+    except Unavailable:
+        return False
+
+
+def holder_of(request: Request) -> Principal:
+    return cast(Principal, request.scope["holder"])
+
+
+def require_operator(request: Request) -> None:
+    if not holder_of(request).is_operator:
+        raise HTTPException(403, "only an operator's token may do this")
+
+
+def token_routes(tokens: Tokens) -> APIRouter:
+    routes = APIRouter(prefix="/v1/tokens", tags=["operators"])
+
+    @routes.post("", status_code=201)
+    async def add(request: Request) -> dict[str, str]:
+        """Make a token. It is shown only this once."""
+        require_operator(request)
+        try:
+            holder = msgspec.json.decode(await request.body(), type=Principal)
+            return {"name": holder.name, "role": holder.role, "token": await tokens.add(holder)}
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
+            raise HTTPException(422, str(error)) from None
+        except Refused as error:
+            raise HTTPException(409, str(error)) from None
+        except Unavailable:
+            raise HTTPException(503, _UNSURE) from None
+
+    @routes.get("")
+    async def holders(request: Request) -> list[dict[str, Any]]:
+        """Who has a token, and with what quota."""
+        require_operator(request)
+        try:
+            return [msgspec.to_builtins(holder) for holder in await tokens.holders()]
+        except Unavailable:
+            raise HTTPException(503, _UNSURE) from None
+
+    @routes.patch("/{name}/quota")
+    async def change_quota(request: Request, name: str) -> JSONResponse:
+        """Change an analyst's quota. A limit that is left out stays as it is."""
+        require_operator(request)
+        try:
+            change = msgspec.convert(await json_body(request), QuotaChange)
+            return JSONResponse(msgspec.to_builtins(await tokens.change_quota(unquote(name), change)))
+        except msgspec.ValidationError as error:
+            raise HTTPException(422, str(error)) from None
+        except NotFound as error:
+            raise HTTPException(404, str(error)) from None
+        except Refused as error:
+            raise HTTPException(409, str(error)) from None
+        except Unavailable:
+            raise HTTPException(503, _UNSURE) from None
+
+    @routes.delete("/{name}")
+    async def revoke(request: Request, name: str) -> dict[str, str]:
+        """Revoke a token. Its jobs go on."""
+        require_operator(request)
+        try:
+            await tokens.revoke(unquote(name))
+        except NotFound as error:
+            raise HTTPException(404, str(error)) from None
+        except Unavailable:
+            raise HTTPException(503, _UNSURE) from None
+        return {"name": unquote(name)}
+
+    return routes

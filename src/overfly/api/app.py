@@ -1,0 +1,67 @@
+"""Puts the API together: the guard, the limits and the statuses in a site's porter, and the routers in the site.
+
+- Everything under /v1 needs a bearer token. `holder_of` gives a route the principal that it stands for.
+- An error is JSON with a `reason`. Whatever a client sends gets a 4xx.
+- Routes match the path as it was sent, before percent-decoding, so a key may hold any character.
+"""
+
+from collections.abc import Callable
+
+from fastapi import APIRouter, Request, Response
+from fastapi.exceptions import RequestValidationError
+from starlette.exceptions import HTTPException
+from starlette.types import ASGIApp
+
+from overfly.api.access import guard, token_routes
+from overfly.api.changes import change_routes
+from overfly.api.cursors import Cursors
+from overfly.api.description import described_app
+from overfly.api.jobs import job_routes
+from overfly.api.limits import with_limits
+from overfly.api.lists import list_routes
+from overfly.api.products import product_routes
+from overfly.api.public import public_pages
+from overfly.api.replies import as_json
+from overfly.api.stapi import with_stapi
+from overfly.api.statuses import with_statuses
+from overfly.ground.service.jobs import JobService
+from overfly.model.job import JobRecord
+from overfly.model.ports import Records
+from overfly.security.rejections import Rejections
+from overfly.security.tokens import Tokens
+
+
+def make_front(
+    site: ASGIApp,
+    records: Records,
+    archived: Callable[[str], JobRecord | None],
+    tokens: Tokens,
+    reject: Rejections,
+) -> ASGIApp:
+    """What the porter serves. `site` leads to `make_api`'s."""
+    return guard(with_statuses(with_limits(site), records, archived), public_pages(site), tokens, reject)
+
+
+def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
+    """`more` is for the areas that need something besides the desk."""
+    app, cursors = described_app(), Cursors(tokens.derived_key("cursors"))
+    for routes in (
+        job_routes(service),
+        product_routes(service),
+        list_routes(service, cursors),
+        change_routes(service, cursors),
+        token_routes(tokens),
+        *more,
+    ):
+        app.include_router(routes)
+
+    @app.exception_handler(HTTPException)
+    async def explain(_: Request, error: HTTPException) -> Response:
+        return as_json(error.status_code, {"reason": error.detail}, error.headers)
+
+    @app.exception_handler(RequestValidationError)
+    async def explain_invalid(_: Request, error: RequestValidationError) -> Response:
+        faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors()[:10])
+        return as_json(422, {"reason": "; ".join(faults)})
+
+    return with_stapi(app, service)

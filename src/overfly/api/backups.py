@@ -1,0 +1,71 @@
+"""What `overfly backup` reads besides histories and products. Any site answers, and the leader is not asked."""
+
+from collections.abc import Awaitable
+
+from fastapi import APIRouter, Request, Response
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import require_operator
+from overfly.api.replies import as_json, respond
+from overfly.ground.estimation.outages import read_outages
+from overfly.ground.network.calls import UNSURE
+from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of, unpack
+from overfly.ground.site import SiteCore
+from overfly.model.backup import SavedJob, Snapshot, TokenHash
+from overfly.model.errors import Unavailable
+from overfly.model.future import spawn
+from overfly.model.job import Answer
+from overfly.model.listing import Change
+from overfly.security.tokens import Tokens
+
+
+def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
+    routes = APIRouter(prefix="/v1/backup", tags=["operators"])
+
+    @routes.get("")
+    async def snapshot(request: Request) -> Response:
+        """The job records at one moment, with the planned outages and the hashes of the tokens."""
+        require_operator(request)
+        try:
+            hashes = await tokens.hashes()
+        except Unavailable:
+            return respond(UNSURE)
+        return await awaited(spawn(_answer(_snapshot(site, hashes))))
+
+    @routes.get("/segments/{number}")
+    async def segment(request: Request, number: int) -> Response:
+        """The jobs in one segment of the archive, counted from 1."""
+        require_operator(request)
+        return await awaited(spawn(_answer(_segment(site, number))))
+
+    return routes
+
+
+async def _answer(reading: Awaitable[object]) -> Response:
+    try:
+        found = await reading
+    except Unavailable as error:
+        return respond(Answer(503, reason=str(error)))
+    return respond(found) if isinstance(found, Answer) else as_json(200, found)
+
+
+async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
+    """One read takes the jobs together with the archive's head, so a job that is being archived is in just one."""
+    outages = tuple(await read_outages(site.host.records))
+    entries = await site.host.records.changed(JOBS_AND_HEAD, 0)
+    head = head_of(next((entry for entry in entries if entry.key == HEAD), None))
+    jobs = tuple(
+        Change(head.cursor(entry.revision), decode_record(entry.value))
+        for entry in sorted(entries, key=lambda entry: entry.revision)
+        if entry.key != HEAD
+    )
+    return Snapshot(site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens)
+
+
+async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:
+    count = head_of(await site.host.records.get(HEAD)).count
+    if not 1 <= number <= count:
+        return Answer(404, reason=f"there is no segment {number}; the archive has {count}")
+    await site.archive.catch_up(number)
+    segment = await site.archive.segment(number)
+    return [SavedJob(filed.revision, unpack(filed.history)) for filed in segment.jobs]

@@ -1,0 +1,126 @@
+"""The stream of changes, as server-sent events.
+
+    id: 4711
+    event: job
+    data: {"key": "port-17", "status": "processing", ...}
+
+- An id is a cursor. With it, as `after` or `Last-Event-ID`, a watcher goes on at any site, and misses no job's
+  latest state. An id with no event only moves the cursor, and shows that the stream is alive.
+- However many watch, the site reads and encodes each change once. One who falls behind reads for themselves, so
+  nothing is queued for them.
+- A stream ends when the site cannot be sure, and after a few minutes. The guard ends it if its token is revoked.
+"""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator
+from typing import Annotated, NamedTuple
+
+import msgspec
+from fastapi import APIRouter, Header, Query, Request, Response
+from starlette.responses import StreamingResponse
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.cursors import Cursors
+from overfly.api.replies import respond
+from overfly.ground.service.jobs import JobService
+from overfly.model.job import Answer
+from overfly.model.listing import Change, Changes
+from overfly.model.principal import FOUNDER, Principal
+
+POLL_WALL_S = 0.25
+KEEP_ALIVE_WALL_S = 3.0
+LONGEST_WALL_S = 300.0
+_MOST_CATCHING_UP = 4
+"""Watchers that read for themselves at one time. Each read can take the loop for some milliseconds."""
+
+
+class _Stretch(NamedTuple):
+    """All that changed after one cursor, up to another."""
+
+    after: int
+    cursor: int
+    more: bool
+    events: list[tuple[Change, bytes]]
+
+    @classmethod
+    def of(cls, after: int | None, changes: Changes) -> "_Stretch":
+        events = [(change, msgspec.json.encode(change.job)) for change in changes.changes]
+        return cls(changes.cursor if after is None else after, changes.cursor, changes.more, events)
+
+
+class _Feed:
+    """Polls the desk for as long as anyone is waiting."""
+
+    def __init__(self, service: JobService, cursors: Cursors) -> None:
+        self._service, self._cursors = service, cursors
+        self._catching_up = asyncio.Semaphore(_MOST_CATCHING_UP)
+        self._next: asyncio.Future[_Stretch | None] | None = None
+        self._polling: asyncio.Task[None] | None = None
+
+    async def watch(self, first: _Stretch, who: Principal, key: str | None) -> AsyncIterator[bytes]:
+        def id_of(revision: int) -> bytes:
+            return f"id: {self._cursors.write(revision, who)}\n".encode()
+
+        stretch: _Stretch | None = first
+        cursor, began_s, said_s = first.after, time.monotonic(), -KEEP_ALIVE_WALL_S
+        while stretch is not None and (now_s := time.monotonic()) < began_s + LONGEST_WALL_S:
+            events = b"".join(
+                id_of(change.cursor) + b"event: job\ndata: %b\n\n" % job
+                for change, job in stretch.events
+                if change.cursor > cursor and who.may_see(change.job) and key in (None, change.job.key)
+            )
+            cursor = max(cursor, stretch.cursor)
+            if events or now_s > said_s + KEEP_ALIVE_WALL_S:
+                said_s = now_s
+                yield events or id_of(cursor) + b"\n"
+            stretch = None if stretch.more else await self._next_poll()
+            if stretch is None or stretch.after > cursor:
+                async with self._catching_up:
+                    stretch = await self._read(cursor, who)
+
+    async def _read(self, after: int | None, who: Principal) -> _Stretch | None:
+        changes = await awaited(self._service.changes(after, who))
+        if isinstance(changes, Answer):
+            return None
+        return _Stretch.of(after, changes)
+
+    async def _next_poll(self) -> _Stretch | None:
+        self._next = self._next or asyncio.get_running_loop().create_future()
+        if self._polling is None or self._polling.done():
+            self._polling = asyncio.create_task(self._poll())
+        return await asyncio.shield(self._next)
+
+    async def _poll(self) -> None:
+        cursor = None
+        while self._next is not None:
+            stretch = await self._read(cursor, FOUNDER)
+            cursor = stretch.cursor if stretch else None
+            waiting, self._next = self._next, None
+            waiting.set_result(stretch)
+            await asyncio.sleep(POLL_WALL_S)
+
+
+def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
+    routes, feed = APIRouter(tags=["jobs"]), _Feed(service, cursors)
+
+    @routes.get("/v1/changes", response_class=StreamingResponse)
+    async def changes(
+        request: Request,
+        after: Annotated[str | None, Query(description="A cursor; 0 for every job. Default: now.")] = None,
+        key: Annotated[str | None, Query(description="Only this job.")] = None,
+        last_event_id: Annotated[str | None, Header()] = None,
+    ) -> Response:
+        """Each job's record whenever it changes, as server-sent events; for an analyst, only their own."""
+        cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
+        revision = None if cursor is None else cursors.read(cursor, who)
+        first = await awaited(service.changes(revision, who))
+        if isinstance(first, Answer):
+            return respond(first)
+        events = feed.watch(_Stretch.of(revision, first), who, key)
+        return StreamingResponse(
+            events, headers={"Cache-Control": "no-store"}, media_type="text/event-stream"
+        )
+
+    return routes

@@ -1,0 +1,148 @@
+"""The API's OpenAPI description, and the page that shows it with nothing loaded from outside.
+
+Routes read and write msgspec types, which FastAPI cannot see. So FastAPI gives the paths and parameters, and the
+table below adds the bodies and answers, with schemas made from the very types that are sent.
+"""
+
+import re
+from importlib.metadata import version
+from typing import Any, NamedTuple
+
+import msgspec
+from fastapi import FastAPI
+from fastapi_offline import FastAPIOffline
+
+from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.history import JobHistory
+from overfly.model.job import Complaint, Job, JobRecord, Quote
+from overfly.model.listing import Page
+from overfly.model.outage import PlannedOutage, PlannedOutages
+from overfly.model.overview import Overview
+from overfly.model.principal import Principal, QuotaChange
+
+Schema = dict[str, Any]
+
+
+class _Call(NamedTuple):
+    answer: object
+    """A type that is sent as JSON, or a media type."""
+    codes: tuple[int, ...]
+    """Besides 401 and 503, which any call can get."""
+    body: object = None
+
+
+_ABOUT_A_PRODUCT = (200, 403, 404, 409)
+_CALLS = {
+    "post /v1/jobs": _Call(JobRecord, (200, 201, 409, 413, 422), Job),
+    "post /v1/quotes": _Call(Quote, (200, 409, 413, 422), Job),
+    "get /v1/jobs": _Call(Page, (200, 403, 422)),
+    "get /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404)),
+    "delete /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404, 409)),
+    "get /v1/jobs/{key}/history": _Call(JobHistory, (200, 403, 404, 409)),
+    "get /v1/jobs/{key}/product": _Call("image/tiff", (*_ABOUT_A_PRODUCT, 206, 416)),
+    "get /v1/jobs/{key}/stac": _Call("application/geo+json", _ABOUT_A_PRODUCT),
+    "get /v1/jobs/{key}/quicklook": _Call("image/png", _ABOUT_A_PRODUCT),
+    "get /v1/changes": _Call("text/event-stream", (200, 422)),
+    "post /v1/tokens": _Call(dict[str, str], (201, 403, 409, 422), Principal),
+    "get /v1/tokens": _Call(list[Principal], (200, 403)),
+    "patch /v1/tokens/{name}/quota": _Call(Principal, (200, 403, 404, 409, 413, 422), QuotaChange),
+    "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
+    "get /v1/outages": _Call(PlannedOutages, (200, 403)),
+    "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
+    "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),
+    "get /v1/backup": _Call(Snapshot, (200, 403)),
+    "get /v1/backup/segments/{number}": _Call(list[SavedJob], (200, 403, 404, 422)),
+    "get /v1/fleet": _Call("application/json", (200,)),
+    "get /v1/fleet/clock": _Call(dict[str, float], (200,)),
+    "get /v1/fleet/overview": _Call(Overview, (200, 403)),
+    "get /v1/fleet/sky/{number}": _Call("application/json", (200, 403, 404, 422)),
+}
+MEANINGS = {
+    200: "Done.",
+    201: "Made, and durable.",
+    206: "The range that was asked for.",
+    400: "The request is garbled.",
+    401: "The token is missing or not valid.",
+    403: "This token may not do that.",
+    404: "There is no such thing.",
+    409: "Refused: it does not fit, it is over quota, the name is taken, or the job's status rules it out.",
+    413: "The body is too large.",
+    416: "The range lies beyond the end.",
+    422: "Not valid. The reason names the field and the fix.",
+    503: "This site cannot be sure. Ask again, here or at another site.",
+}
+_EXAMPLE_JOB = {
+    "key": "rotterdam",
+    "deadline_s": 21600,
+    "steps": [
+        {"id": "cap", "op": "capture", "lat": 51.95, "lon": 4.14, "size_mb": 3000},
+        {"id": "ortho", "op": "orthorectify", "inputs": ["cap"]},
+        {"id": "out", "op": "downlink", "inputs": ["ortho"]},
+    ],
+}
+_INTRODUCTION = """Any control site answers any call. Times are mission seconds since the fleet's epoch.
+To try a call, press *Authorize* and paste the token from `endpoints.json`.
+
+The same jobs can be ordered through the [Sensor Tasking API](/docs/stapi)."""
+
+
+def described_app() -> FastAPI:
+    """With no routes yet but `/docs` and `/openapi.json`."""
+    app = offline_app("Overfly", _INTRODUCTION, "/docs", "/openapi.json")
+    outline = app.openapi
+
+    def describe() -> Schema:
+        return app.openapi_schema or with_token(_typed(outline()))
+
+    app.openapi = describe  # type: ignore[method-assign]
+    return app
+
+
+def offline_app(title: str, description: str, docs_url: str, openapi_url: str) -> FastAPI:
+    return FastAPIOffline(
+        title=title,
+        description=description,
+        version=version("overfly"),
+        docs_url=docs_url,
+        openapi_url=openapi_url,
+        static_url=f"{docs_url}/assets",
+        redoc_url=None,  # its page fetches a logo from outside
+        redirect_slashes=False,
+        swagger_ui_parameters={"validatorUrl": None},
+    )
+
+
+def with_token(description: Schema) -> Schema:
+    description["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
+    for path, operations in description["paths"].items():
+        for operation in operations.values() if path.startswith("/v1") else ():
+            operation["security"] = [{"token": []}]
+    return description
+
+
+def _typed(description: Schema) -> Schema:
+    sent = [kind for call in _CALLS.values() for kind in (call.answer, call.body)]
+    kinds = [Complaint, *(kind for kind in sent if kind and not isinstance(kind, str))]
+    schemas, named = msgspec.json.schema_components(kinds, ref_template="#/components/schemas/{name}")
+    schema_of = dict(zip(kinds, schemas, strict=True))
+    named["Job"]["examples"] = [_EXAMPLE_JOB]
+    description.setdefault("components", {}).setdefault("schemas", {}).update(named)
+
+    def content(kind: object) -> Schema:
+        return {kind: {}} if isinstance(kind, str) else {"application/json": {"schema": schema_of[kind]}}
+
+    for path, operations in description["paths"].items():
+        for method, operation in operations.items():
+            # FastAPI's summary is the function's name. The first sentence of its docstring says more.
+            operation["summary"] = re.split(r"[.:]\s", operation.get("description", ""))[0].removesuffix(".")
+            if call := _CALLS.get(f"{method} {path}"):
+                operation["responses"] = {
+                    str(code): {
+                        "description": MEANINGS[code],
+                        "content": content(call.answer if code < 300 else Complaint),
+                    }
+                    for code in sorted({*call.codes, 401, 503})
+                }
+                if call.body:
+                    operation["requestBody"] = {"required": True, "content": content(call.body)}
+    return description

@@ -1,0 +1,82 @@
+"""The fleet as a whole: what it consists of, where it is, and what the leader knows of it."""
+
+import asyncio
+from functools import cache, lru_cache
+
+import msgspec
+import numpy as np
+from fastapi import APIRouter, Request, Response
+from starlette.exceptions import HTTPException
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of, require_operator
+from overfly.api.replies import as_json, respond
+from overfly.ground.site import SiteCore
+from overfly.orbits.contacts import ContactPlan, ContactTable
+from overfly.orbits.ephemeris import KNOT_S, Propagator
+
+STRETCH_S = 600
+
+
+def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
+    routes, fleet, host = APIRouter(prefix="/v1/fleet", tags=["operators"]), site.fleet, site.host
+    propagator = cache(lambda: Propagator(fleet, fleet.satellites))
+
+    def clock() -> dict[str, float]:
+        return {"now_s": host.now(), "speed": round(host.speed, 1)}
+
+    @lru_cache(maxsize=4)
+    def stretch(number: int) -> asyncio.Task[bytes]:
+        from_s = number * STRETCH_S
+        table = contacts.near(from_s).table
+        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
+
+    @routes.get("")
+    async def describe(request: Request) -> Response:
+        """The fleet's nodes, in the order by which the other calls number them. For any token."""
+        satellites = [satellite.name for satellite in fleet.satellites]
+        nodes = {
+            "name": fleet.name,
+            "epoch": fleet.epoch,
+            "satellites": satellites,
+            "stations": fleet.stations,
+        }
+        here = {"site": host.name, "role": holder_of(request).role, "clock": clock(), "stretch_s": STRETCH_S}
+        return as_json(200, nodes | here)
+
+    @routes.get("/clock")
+    async def tell_time() -> Response:
+        """Mission time and the speed of the clock. For any token."""
+        return as_json(200, clock())
+
+    @routes.get("/overview")
+    async def overview(request: Request) -> Response:
+        """Nodes believed down, the age of each one's last word, the fullest resources and the failure log."""
+        require_operator(request)
+        answer = await awaited(site.operators.overview())
+        return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
+
+    @routes.get("/sky/{number}")
+    async def sky(request: Request, number: int) -> Response:
+        """Positions and contacts in one stretch of time: the present one, or one next to it."""
+        require_operator(request)
+        if number < 0 or abs(number - int(host.now() // STRETCH_S)) > 2:
+            raise HTTPException(
+                404, f"that stretch is not near: the present one is {host.now() // STRETCH_S:.0f}"
+            )
+        return Response(await asyncio.shield(stretch(number)), media_type="application/json")
+
+    return routes
+
+
+def encode_sky(propagator: Propagator, table: ContactTable, from_s: float) -> bytes:
+    """`km` is Earth-fixed, by time, three numbers a satellite. A contact is two nodes, its start and its end."""
+    times_s = from_s + np.arange(0.0, STRETCH_S + 1, KNOT_S)
+    km = propagator.positions_km(times_s).round().reshape(len(times_s), -1)
+    rows = np.flatnonzero((table.end_s > from_s) & (table.start_s < from_s + STRETCH_S))
+    sender = np.searchsorted(table.first, rows, "right") - 1
+    columns = np.stack([sender, table.peer[rows], table.start_s[rows], table.end_s[rows]], axis=1)
+    contacts = columns[sender < table.peer[rows]].astype(np.int64)
+    return msgspec.json.encode(
+        {"from_s": from_s, "step_s": KNOT_S, "km": km.tolist(), "contacts": contacts.tolist()}
+    )

@@ -1,0 +1,60 @@
+"""The contract's four calls, a dry run, and a job's history."""
+
+from fastapi import APIRouter, Request, Response
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.downloads import send_parts, send_whole
+from overfly.api.replies import json_body, key_in, respond
+from overfly.ground.service.jobs import JobService
+from overfly.model.errors import Unavailable
+from overfly.model.future import spawn
+
+
+def job_routes(service: JobService) -> APIRouter:
+    routes = APIRouter(tags=["jobs"])
+
+    @routes.post("/v1/jobs")
+    async def submit(request: Request) -> Response:
+        """Submit a job. Sending the same job again is safe."""
+        return respond(await awaited(service.submit(await json_body(request), holder_of(request))))
+
+    @routes.post("/v1/quotes")
+    async def dry_run(request: Request) -> Response:
+        """Whether a job fits, and when its product would arrive. Nothing is booked."""
+        return respond(await awaited(service.quote(await json_body(request), holder_of(request))))
+
+    @routes.get("/v1/jobs/{key}")
+    async def status(request: Request, key: str) -> Response:
+        """A job's record. Its status never moves backward, whichever site is asked."""
+        return respond(await awaited(service.status(key_in(key), holder_of(request))))
+
+    @routes.get("/v1/jobs/{key}/product")
+    async def product(request: Request, key: str) -> Response:
+        """The product of a delivered job, or the one `Range` of it that is asked for."""
+        answer = await awaited(service.product(key_in(key), holder_of(request)))
+        if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
+            return respond(answer)
+        if delivery.parts is None:
+            return send_whole(answer.body or b"", delivery, request.headers)
+        try:
+            return await send_parts(
+                lambda index: awaited(spawn(service.part(record, index))),
+                delivery,
+                delivery.parts,
+                request.headers,
+            )
+        except Unavailable:
+            return respond(await awaited(spawn(service.why_no_product(record))))
+
+    @routes.get("/v1/jobs/{key}/history")
+    async def history(request: Request, key: str) -> Response:
+        """The job as submitted, its latest plan, when each step really ended, and why the plan changed."""
+        return respond(await awaited(service.history(key_in(key), holder_of(request))))
+
+    @routes.delete("/v1/jobs/{key}")
+    async def cancel(request: Request, key: str) -> Response:
+        """Cancel a job that has not ended."""
+        return respond(await awaited(service.cancel(key_in(key), holder_of(request))))
+
+    return routes

@@ -1,0 +1,52 @@
+"""The list of jobs, a page at a time."""
+
+import math
+from typing import Annotated, Literal
+
+from fastapi import APIRouter, Request, Response
+from fastapi import Query as Parameter
+from msgspec.structs import replace
+from starlette.exceptions import HTTPException
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.cursors import Cursors
+from overfly.api.replies import respond
+from overfly.ground.service.jobs import JobService
+from overfly.model.fields import suggestion
+from overfly.model.job import Status
+from overfly.model.listing import MOST_PER_PAGE, Page, Query
+
+_Time = Annotated[
+    float | None, Parameter(allow_inf_nan=False, description="Of submission, in mission seconds.")
+]
+_NEXT = "^([0-9]{16}|$)"
+_PARAMETERS = ("status", "priority", "owner", "since_s", "until_s", "after", "limit")
+
+
+def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
+    routes = APIRouter(tags=["jobs"])
+
+    @routes.get("/v1/jobs")
+    async def list_jobs(
+        request: Request,
+        status: Annotated[tuple[Status, ...], Parameter(description="Repeat it for any of several.")] = (),
+        priority: Literal["routine", "urgent"] | None = None,
+        owner: str | None = None,
+        since_s: _Time = None,
+        until_s: _Time = None,
+        after: Annotated[str, Parameter(pattern=_NEXT, description="The `next` of the page before.")] = "",
+        limit: Annotated[int, Parameter(ge=1, le=MOST_PER_PAGE)] = 100,
+    ) -> Response:
+        """Jobs, newest first; for an analyst, only their own. Go on until `next` is null."""
+        # Ignored, a misspelt filter would pass every job.
+        if name := next((name for name in request.query_params if name not in _PARAMETERS), None):
+            raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, _PARAMETERS)}")
+        since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s
+        query = Query(frozenset(status), priority, owner, since_s, until_s, after, limit)
+        page = await awaited(service.list_jobs(query, who := holder_of(request)))
+        if isinstance(page, Page):
+            page = replace(page, cursor=cursors.write(int(page.cursor), who))
+        return respond(page)
+
+    return routes

@@ -1,0 +1,33 @@
+"""What a supervisor, a load balancer and Prometheus ask of a site. The two checks need no token."""
+
+from fastapi import APIRouter, Request, Response
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+
+from overfly.api.access import require_operator
+from overfly.api.metrics import Metrics
+from overfly.api.replies import as_json
+from overfly.ground.site import SiteCore
+
+
+def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
+    routes = APIRouter(tags=["operators"])
+
+    @routes.get("/healthz")
+    async def alive() -> Response:
+        """200 whenever the site's loop turns."""
+        return as_json(200, {"status": "alive"})
+
+    @routes.get("/readyz")
+    async def ready() -> Response:
+        """200 while the site hears a leader. One that loses its majority resigns, and then this is 503."""
+        if site.serving:
+            return as_json(200, {"status": "ready"})
+        return as_json(503, {"reason": "this site hears no leader; ask another"})
+
+    @routes.get("/metrics", response_class=Response)
+    async def scrape(request: Request) -> Response:
+        """Prometheus metrics. For an operator's token."""
+        require_operator(request)
+        return Response(metrics.text(), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+    return routes

@@ -1,0 +1,16 @@
+"""All that a site serves to those who run the fleet."""
+
+from fastapi import APIRouter
+
+from overfly.api.console import console_routes
+from overfly.api.fleet import fleet_routes
+from overfly.api.metrics import Metrics
+from overfly.api.monitoring import monitoring_routes
+from overfly.api.outages import outage_routes
+from overfly.ground.site import SiteCore
+from overfly.orbits.contacts import ContactPlan
+
+
+def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> list[APIRouter]:
+    fleet, outages = fleet_routes(site, contacts), outage_routes(site.operators)
+    return [fleet, outages, monitoring_routes(site, metrics), console_routes()]

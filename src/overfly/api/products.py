@@ -1,0 +1,58 @@
+"""What goes with a product: its STAC item and a quick look. Both are made when asked for, off the event loop."""
+
+import asyncio
+
+from fastapi import APIRouter, Request, Response
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.replies import as_json, key_in, respond
+from overfly.ground.service.jobs import JobService
+from overfly.imaging.product import HEAD_BYTES, quicklook
+from overfly.model.future import spawn
+from overfly.model.job import Answer, JobRecord
+
+
+def product_routes(service: JobService) -> APIRouter:
+    routes = APIRouter(prefix="/v1/jobs/{key}", tags=["jobs"])
+
+    async def head_of(request: Request, key: str) -> Answer:
+        """As for a product, but a bulky one's `product` is only its first parts."""
+        answer = await awaited(service.product(key_in(key), holder_of(request)))
+        record = answer.record
+        if answer.code != 200 or record is None or record.delivery is None or record.delivery.parts is None:
+            return answer
+        head = b""
+        for index in range(record.delivery.parts.count):
+            if (part := await awaited(spawn(service.part(record, index)))) is None:
+                return await awaited(spawn(service.why_no_product(record)))
+            head += part
+            if len(head) >= HEAD_BYTES:
+                break
+        return Answer(200, record, body=head)
+
+    # Satellites are forked from the process that loads this module, so it leaves GEOS until later.
+    def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
+        from overfly.products.stac import stac_item
+
+        return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook")
+
+    @routes.get("/stac")
+    async def stac(request: Request, key: str) -> Response:
+        """The product's STAC item: satellites, capture times, view angles, checksum and accepted attempts."""
+        answer = await head_of(request, key)
+        if answer.body is None or answer.record is None:
+            return respond(answer)
+        job_url = f"{request.base_url}v1/jobs/{key}"
+        item = await asyncio.to_thread(item_of, answer.record, answer.body, job_url)
+        return as_json(200, item, {"Content-Type": "application/geo+json"})
+
+    @routes.get("/quicklook")
+    async def picture(request: Request, key: str) -> Response:
+        """The product as a PNG, transparent where clouds were cut out."""
+        answer = await head_of(request, key)
+        if answer.body is None:
+            return respond(answer)
+        return Response(await asyncio.to_thread(quicklook, answer.body), media_type="image/png")
+
+    return routes

@@ -1,0 +1,82 @@
+"""What is served without a token: the health checks, the console's files and the API's description.
+
+Anyone can ask for these without end, so the porter answers, and asks the site only at a pace of its own choosing.
+
+- All who ask for a health check at about the same time share one answer of the site's.
+- Any other page is fetched once and kept, since it never changes. Those that do not exist take turns.
+- The site is told only the path. Nothing else that a stranger sent reaches it.
+"""
+
+import asyncio
+import re
+
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from overfly.api.replies import as_json
+
+PAUSE_WALL_S = 0.02
+"""Between two questions to the site about one health check, or about other pages."""
+
+_CHECKS = ("/healthz", "/readyz")
+_PAGE = re.compile(r"(/[\w-][\w.-]{0,63}){0,4}/?", re.ASCII)
+"""It leaves a file one spelling and, with a final slash, one more. So there are only so many pages to keep."""
+_MOST_WAITING = 64
+
+
+def public_pages(site: ASGIApp) -> ASGIApp:
+    kept: dict[str, list[Message]] = {}
+    fetches: dict[str, asyncio.Task[list[Message]]] = {}
+    turn, turn_of_check = asyncio.Lock(), {path: asyncio.Lock() for path in _CHECKS}
+
+    async def fetch(path: str) -> list[Message]:
+        lock = turn_of_check.get(path, turn)
+        await lock.acquire()
+        try:
+            answer = await _get(site, path)
+        finally:
+            del fetches[path]
+            asyncio.get_running_loop().call_later(PAUSE_WALL_S, lock.release)
+        if answer and answer[0]["status"] < 400 and path not in _CHECKS and _is_whole(answer):
+            kept[path] = answer
+        return answer
+
+    async def serve(scope: Scope, receive: Receive, send: Send) -> None:
+        path = scope["path"]
+        if not _PAGE.fullmatch(path):
+            return await as_json(404, {"reason": "there is no such page"})(scope, receive, send)
+        if scope["method"] not in ("GET", "HEAD"):
+            reason = "outside /v1 there are only pages to GET"
+            return await as_json(405, {"reason": reason}, {"Allow": "GET, HEAD"})(scope, receive, send)
+        if path not in kept and path not in fetches:
+            if len(fetches) >= _MOST_WAITING and path not in _CHECKS:
+                reason = "too many pages are being asked for without a token; ask again"
+                return await as_json(503, {"reason": reason}, {"Retry-After": "1"})(scope, receive, send)
+            fetches[path] = asyncio.create_task(fetch(path))
+        for message in kept.get(path) or await asyncio.shield(fetches[path]):
+            await send(message)
+
+    return serve
+
+
+async def _get(site: ASGIApp, path: str) -> list[Message]:
+    answer: list[Message] = []
+    request: asyncio.Queue[Message] = asyncio.Queue()
+    request.put_nowait({"type": "http.request", "body": b""})
+
+    async def note(message: Message) -> None:
+        answer.append(message)
+
+    scope = {
+        "type": "http",
+        "method": "GET",
+        "path": path,
+        "root_path": "",
+        "query_string": b"",
+        "headers": [(b"host", b"site")],
+    }
+    await site(scope, request.get, note)
+    return answer
+
+
+def _is_whole(answer: list[Message]) -> bool:
+    return len(answer) > 1 and not answer[-1].get("more_body")

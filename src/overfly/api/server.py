@@ -1,0 +1,210 @@
+"""Speaks HTTP on the running loop, and bounds what one connection can hold: bytes, time, and a place at the port.
+
+uvicorn parses and answers, but it has no limit on a request's head, on the time that a request takes to arrive, on
+pipelined requests, or on a client that does not read. So its protocol is subclassed here to add them.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from email.utils import formatdate
+from functools import partial
+from http import HTTPStatus
+
+import msgspec
+import uvicorn
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+from uvicorn._types import ASGI3Application
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
+from uvicorn.server import ServerState
+
+from overfly.api.access import ON_TOKEN
+from overfly.api.replies import BODY_BYTES, TOO_LARGE
+from overfly.security.crowd import Crowd, accept_for_ever
+from overfly.security.identity import HANDSHAKE_WALL_S, Identity
+
+HEAD_BYTES = 32 * 1024
+"""The request line and the headers together."""
+MOST_HEADERS = 100
+MOST_PIPELINED = 32
+ARRIVAL_WALL_S = 15.0
+"""For the whole of a request, from its first byte. For a connection's first request, from when it was opened."""
+UNREAD_WALL_S = 30.0
+"""How long a client may read nothing of an answer that is waiting for it."""
+IDLE_WALL_S = 120
+MOST_STRANGERS = 1024
+"""Connections that have not shown a valid token yet."""
+MOST_WITH_TOKENS = 8192
+
+_SLICE_BYTES = 4096
+_WRITE_BYTES = 1 << 16
+_ROUND_WALL_S = 0.5
+
+
+async def serve(
+    api: ASGIApp, door: socket.socket, on_bug: Callable[[Exception], None], identity: Identity | None = None
+) -> None:
+    """Until cancelled. With an identity, in TLS."""
+    loop, state = asyncio.get_running_loop(), ServerState()
+    strangers, holders = Crowd(MOST_STRANGERS), Crowd(MOST_WITH_TOKENS)
+    tls = identity.for_clients() if identity else None
+    config = uvicorn.Config(
+        api,
+        interface="asgi3",
+        ws="none",
+        lifespan="off",
+        log_config=None,
+        log_level="error",
+        access_log=False,
+        proxy_headers=False,
+        timeout_keep_alive=IDLE_WALL_S,
+    )
+
+    async def attend(line: socket.socket, _: str) -> None:
+        def on_token(name: str) -> None:
+            if not connection.closed.is_set():
+                strangers.discard(line)
+                holders.add(line, name)
+
+        async def answer(scope: Scope, receive: Receive, send: Send) -> None:
+            try:
+                await api({**scope, ON_TOKEN: on_token}, receive, partial(connection.send_in_parts, send))
+            except Exception as error:
+                on_bug(error)
+
+        connection = _Connection(config, state, answer)
+        try:
+            line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            await loop.connect_accepted_socket(
+                lambda: connection, line, ssl=tls, ssl_handshake_timeout=HANDSHAKE_WALL_S if tls else None
+            )
+            await connection.closed.wait()
+        except OSError:
+            line.close()
+        finally:
+            holders.discard(line)
+
+    async def keep_time() -> None:
+        """Time is counted in rounds, so that a site that was frozen does not hold that against its clients."""
+        while True:
+            state.default_headers = [(b"date", formatdate(usegmt=True).encode())]
+            for connection in list(state.connections):
+                assert isinstance(connection, _Connection)
+                connection.count_time(_ROUND_WALL_S)
+            await asyncio.sleep(_ROUND_WALL_S)
+
+    await asyncio.gather(keep_time(), accept_for_ever(door, strangers, attend))
+
+
+class _Connection(HttpToolsProtocol):
+    def __init__(self, config: uvicorn.Config, state: ServerState, app: ASGIApp) -> None:
+        super().__init__(config, state, {})
+        self.app = app
+        self.closed = asyncio.Event()
+        self._answering: RequestResponseCycle | None = None
+        """The request that is being answered. uvicorn's `cycle` is the one that came last."""
+        self._arriving_s: float | None = 0.0
+        """For how long a request has been arriving. None between requests."""
+        self._room_bytes = HEAD_BYTES
+        """How much more of that request may come."""
+        self._in_body = False
+        self._unread = (0, 0.0)
+        """The size of the write buffer, and for how long it has had that size."""
+
+    async def send_in_parts(self, send: Send, message: Message) -> None:
+        """`send` waits while the socket is full, so little more than one part is buffered for a slow reader."""
+        body, more = message.get("body", b""), message.get("more_body", False)
+        for start in range(0, len(body) or 1, _WRITE_BYTES):
+            if self.transport.is_closing():  # A write would raise.
+                return self._abandon_answer()
+            end = start + _WRITE_BYTES
+            part = (
+                {**message, "body": body[start:end], "more_body": more or end < len(body)}
+                if body
+                else message
+            )
+            await send(part)
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        self._arriving_s = self._arriving_s or 0.0
+        # In slices, so that the parser never gets far beyond a limit.
+        for start in range(0, len(data), _SLICE_BYTES):
+            if self.transport.is_closing():
+                return
+            part = data[start : start + _SLICE_BYTES]
+            self._room_bytes -= len(part)
+            if self._room_bytes < 0 and self._in_body:
+                self._turn_away(413, TOO_LARGE)
+            elif self._room_bytes < 0:
+                self._turn_away(431, f"the URL and the headers may take {HEAD_BYTES} bytes at most")
+            elif len(self.pipeline) > MOST_PIPELINED:
+                self.transport.abort()
+            else:
+                super().data_received(part)
+
+    def on_message_begin(self) -> None:
+        self._arriving_s = self._arriving_s or 0.0
+        super().on_message_begin()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if len(self.headers) >= MOST_HEADERS:
+            self._turn_away(431, f"a request may have {MOST_HEADERS} headers at most")
+            raise ValueError("too many headers")  # This stops the parser.
+        if not self._in_body:  # A trailer must not pass for a header.
+            super().on_header(name, value)
+
+    def on_headers_complete(self) -> None:
+        # The exact limit on a body is in `limits.py`. This one also covers a body that nobody reads, and framing.
+        self._in_body, self._room_bytes = True, 8 * BODY_BYTES
+        super().on_headers_complete()
+
+    def on_message_complete(self) -> None:
+        self._in_body, self._room_bytes, self._arriving_s = False, HEAD_BYTES, None
+        super().on_message_complete()
+
+    def send_400_response(self, msg: str) -> None:
+        self._turn_away(400, "this is not a valid HTTP/1.1 request")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._unset_keepalive_if_required()
+        self._abandon_answer()
+        self.closed.set()
+
+    def resume_writing(self) -> None:
+        self._unread = (0, 0.0)
+        super().resume_writing()
+
+    def count_time(self, passed_s: float) -> None:
+        """End the connection if its client has been too slow to send or to read."""
+        size_bytes, unread_s = self.transport.get_write_buffer_size(), self._unread[1] + passed_s
+        self._unread = size_bytes, unread_s if 0 < size_bytes == self._unread[0] else 0.0
+        if self._unread[1] > UNREAD_WALL_S:
+            self.transport.abort()
+        elif self._arriving_s is not None:
+            self._arriving_s += passed_s
+            if self._arriving_s > ARRIVAL_WALL_S:
+                self._turn_away(408, f"a request must arrive whole within {ARRIVAL_WALL_S:.0f} s")
+
+    def _start_asgi_task(self, cycle: RequestResponseCycle, app: ASGI3Application) -> None:
+        self._answering = cycle
+        super()._start_asgi_task(cycle, app)
+
+    def _abandon_answer(self) -> None:
+        if self._answering is not None and not self._answering.response_complete:
+            self._answering.disconnected = True
+            self._answering.message_event.set()
+
+    def _turn_away(self, code: int, reason: str) -> None:
+        """Close the connection, with an answer unless one to this request or an earlier one is under way."""
+        if self.transport.is_closing():
+            return
+        cycle = self.cycle
+        if cycle is None or (not cycle.response_started if self._in_body else cycle.response_complete):
+            body = msgspec.json.encode({"reason": reason})
+            head = f"HTTP/1.1 {code} {HTTPStatus(code).phrase}\r\ncontent-length: {len(body)}\r\n"
+            head += "content-type: application/json\r\nconnection: close\r\n\r\n"
+            if not self.pipeline:
+                self.transport.write(head.encode() + body)
+        self._abandon_answer()
+        self.transport.close()

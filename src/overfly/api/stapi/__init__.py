@@ -1,0 +1,37 @@
+"""The Sensor Tasking API, at /v1/stapi. It keeps nothing of its own: an order is a job, and its id the job's key.
+
+- It is loaded by the first request for it, in a thread. Until then it costs no process any time or memory.
+- A bug in the native API ends the site. A bug here is a 500 and a line in the site's log: this code writes
+  nothing but through the desk, and most of it is a library's.
+"""
+
+import asyncio
+import traceback
+
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.ground.service.jobs import JobService
+
+PREFIX = "/v1/stapi"
+DOCS = "/docs/stapi"
+
+
+def with_stapi(native: ASGIApp, service: JobService) -> ASGIApp:
+    loading: asyncio.Task[ASGIApp] | None = None
+
+    def load() -> ASGIApp:
+        from overfly.api.stapi.app import make_stapi
+
+        return make_stapi(service, PREFIX, DOCS)
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        nonlocal loading
+        if not scope["path"].startswith((PREFIX, DOCS)):
+            return await native(scope, receive, send)
+        loading = loading or asyncio.create_task(asyncio.to_thread(load))
+        try:
+            await (await asyncio.shield(loading))(scope, receive, send)
+        except Exception:
+            traceback.print_exc()
+
+    return route

@@ -1,0 +1,123 @@
+"""Puts `stapi-fastapi` together with a product for each recipe, and vets what the library would trip over."""
+
+import logging
+import warnings
+
+import msgspec
+from fastapi import Request, Response
+from fastapi.exceptions import RequestValidationError
+from pydantic import AnyHttpUrl
+from stapi_fastapi.conformance import PRODUCT
+from stapi_fastapi.models.product import Product
+from stapi_fastapi.routers.root_router import RootRouter
+from starlette.exceptions import HTTPException
+from starlette.responses import RedirectResponse
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.api.description import MEANINGS, offline_app, with_token
+from overfly.api.limits import replaying
+from overfly.api.replies import as_json, json_body
+from overfly.api.stapi.geometry import GeometryWorker
+from overfly.api.stapi.opportunities import Opportunities, Outlook
+from overfly.api.stapi.orders import Orders
+from overfly.api.stapi.requests import FILTER, Constraints, Parameters
+from overfly.ground.service.jobs import JobService
+from overfly.products.recipes import RECIPES
+
+MOST_POSITIONS = 2000
+"""In a request's geometry. The library checks them, and writes them back, on the site's loop."""
+
+_INTRODUCTION = """An order's `datetime` is the time in which it is to be both captured and delivered, on the fleet's
+clock. Its geometry, in answers, is that of the tiles that cover what was asked for.
+
+Orders are also jobs in the [native API](/docs)."""
+_GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]
+_ERRORS = (400, 401, 404, 409, 413, 503)
+"""Those that the library's description leaves out."""
+
+
+def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
+    # The library logs a traceback for each bad page token that a client sends, and warns of odd boxes.
+    logging.getLogger("stapi_fastapi").setLevel(logging.CRITICAL)
+    warnings.filterwarnings("ignore", module="geojson_pydantic")
+    geometry = GeometryWorker()
+    orders, opportunities = Orders(service, geometry), Opportunities(service, geometry)
+    root = RootRouter(orders.page, orders.find, orders.statuses, docs_endpoint_name="custom_swagger_ui_html")
+    for name, recipe in RECIPES.items():
+        if recipe.ops <= service.fleet.ops.keys():
+            product = Product(
+                id=name,
+                title=f"{service.fleet.name} {name}",
+                description=recipe.description,
+                license="other",
+                conformsTo=_GEOMETRIES,
+                # Not bound methods: the library deep-copies a product, and would copy the whole site with it.
+                create_order=lambda *asked: orders.create(*asked),
+                search_opportunities=lambda *asked: opportunities.search(*asked),
+                queryables=Constraints,
+                opportunity_properties=Outlook,
+                order_parameters=Parameters,
+            )
+            root.add_product(product)
+    app = offline_app("Overfly: Sensor Tasking API", _INTRODUCTION, docs_url, f"{docs_url}/openapi.json")
+    app.include_router(root, prefix=prefix)
+    app.add_route(prefix, lambda _: RedirectResponse(f"{prefix}/"), include_in_schema=False)
+    for path, operations in with_token(app.openapi())["paths"].items():
+        for operation in operations.values() if path.startswith(prefix) else ():
+            for code in _ERRORS:
+                operation["responses"].setdefault(str(code), {"description": MEANINGS[code]})
+
+    @app.exception_handler(RequestValidationError)
+    async def explain_invalid(_: Request, error: RequestValidationError) -> Response:
+        faults = [{field: fault[field] for field in ("loc", "msg", "type")} for fault in error.errors()[:10]]
+        return as_json(422, {"detail": faults})
+
+    @app.exception_handler(HTTPException)
+    async def explain(_: Request, error: HTTPException) -> Response:
+        return _explained(error)
+
+    async def vetted(scope: Scope, receive: Receive, send: Send) -> None:
+        try:
+            body = await _vet(Request(scope, receive))
+        except HTTPException as error:
+            return await _explained(error)(scope, receive, send)
+        await app(scope, replaying(body, receive), send)
+
+    return vetted
+
+
+def _explained(error: HTTPException) -> Response:
+    """In the form that the library's description gives, which for a 422 is a list."""
+    faults = [{"loc": ["body"], "msg": error.detail, "type": "value_error"}]
+    return as_json(
+        error.status_code, {"detail": faults if error.status_code == 422 else error.detail}, error.headers
+    )
+
+
+async def _vet(request: Request) -> bytes:
+    """The body, bounded and in strict JSON. Its filter goes round the library, whose check would stall the loop."""
+    try:
+        AnyHttpUrl(str(request.base_url))
+    except ValueError:
+        raise HTTPException(400, "the Host header must be a host name, to make links from") from None
+    if request.method != "POST":
+        return b""
+    body = await json_body(request)
+    if isinstance(body, dict):
+        request.scope[FILTER] = body.pop("filter", None)
+        if (count := _positions_in(body.get("geometry"))) > MOST_POSITIONS:
+            raise HTTPException(
+                422,
+                f"geometry: has {count:,} positions when the most is {MOST_POSITIONS:,}; simplify it, "
+                "or give the polygon that encloses it",
+            )
+    return msgspec.json.encode(body)
+
+
+def _positions_in(value: object) -> int:
+    """Counts the innermost lists, whatever they hold, and whatever stands in the place of one."""
+    if isinstance(value, dict):
+        return max(1, _positions_in(value.get("coordinates", value.get("geometries"))))
+    if isinstance(value, list) and (len(value) > 3 or any(isinstance(item, list | dict) for item in value)):
+        return sum(map(_positions_in, value))
+    return 1

@@ -1,0 +1,88 @@
+"""Opportunity search. An opportunity is a whole plan that fits the ledger now, and not merely a look.
+
+Each is a quote, asked for from a little after the captures of the one before. None is booked, so another order
+may take it first.
+"""
+
+import math
+from typing import Any
+
+from fastapi import HTTPException, Request
+from pydantic import AwareDatetime
+from returns.maybe import Maybe, Nothing, Some
+from returns.result import ResultE, Success
+from stapi_fastapi.routers.product_router import ProductRouter
+from stapi_pydantic import Link, Opportunity, OpportunityPayload, OpportunityProperties
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.stapi.geometry import GeometryWorker
+from overfly.api.stapi.requests import Parameters, date_of, failure, job_for, seconds_of, timed
+from overfly.ground.service.jobs import JobService
+from overfly.model.job import Answer, Quote
+from overfly.model.job_format import job_to_json
+
+MOST_PER_PAGE = 10
+_PAGE_BYTES = 32_000
+"""Each opportunity repeats the geometry, so a page holds fewer of them if that is large."""
+_OVERFLIGHT_S = 600
+"""Longer than a satellite in low orbit has a target in view."""
+
+
+class Outlook(OpportunityProperties):
+    satellites: list[str]
+    first_capture: AwareDatetime
+    expected_delivery: AwareDatetime
+
+
+class Opportunities:
+    def __init__(self, service: JobService, geometry: GeometryWorker) -> None:
+        self._service, self._geometry = service, geometry
+
+    async def search(
+        self,
+        router: ProductRouter,
+        asked: OpportunityPayload,
+        after: str | None,
+        limit: int,
+        request: Request,
+    ) -> ResultE[tuple[list[Opportunity[Any, Any]], Maybe[str]]]:
+        job = await job_for(router.product.id, asked, Parameters(key=None), request, self._geometry)
+        from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
+        if after is not None:
+            if not (after.isascii() and after.isdigit() and len(after) < 12):
+                raise HTTPException(422, "`next` must be as the page before gave it")
+            from_s = max(from_s, int(after))
+        found: list[Opportunity[Any, Any]] = []
+        room = _PAGE_BYTES // len(asked.geometry.model_dump_json())
+        while len(found) < max(1, min(limit, room, MOST_PER_PAGE)):
+            raw = job_to_json(timed(job, self._service, from_s, until_s))
+            quote = await awaited(self._service.quote(raw, holder_of(request)))
+            if isinstance(quote, Answer):
+                if quote.code == 409 and quote.limit is None:
+                    return Success((found, Nothing))
+                if found:
+                    break
+                raise failure(quote)
+            found.append(self._opportunity(router, asked, quote, request))
+            from_s = quote.first_capture_s + _OVERFLIGHT_S
+            if from_s >= until_s:
+                return Success((found, Nothing))
+        return Success((found, Some(str(math.ceil(from_s)))))
+
+    def _opportunity(
+        self, router: ProductRouter, asked: OpportunityPayload, quote: Quote, request: Request
+    ) -> Opportunity[Any, Any]:
+        """Its `datetime` is one that admission would take, so it can be ordered as it stands."""
+        until_s = min(quote.start_s + quote.earliest_deadline_s, quote.due_s)
+        span = date_of(self._service, quote.start_s), date_of(self._service, until_s)
+        outlook = Outlook(
+            datetime=span,
+            product_id=router.product.id,
+            satellites=list(quote.satellites),
+            first_capture=date_of(self._service, quote.first_capture_s),
+            expected_delivery=date_of(self._service, quote.expected_s),
+        )
+        order: Link = router.order_link(request, asked.model_copy(update={"datetime": span}))
+        order.body["order_parameters"] = {}
+        return Opportunity(geometry=asked.geometry, properties=outlook, links=[order])

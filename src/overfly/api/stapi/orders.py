@@ -1,0 +1,149 @@
+"""Orders and their statuses, read from jobs' histories. Every job that ends in a mosaic or a change is an order."""
+
+from typing import Any
+from urllib.parse import quote
+
+from fastapi import HTTPException, Request
+from returns.maybe import Maybe, Nothing, Some
+from returns.result import ResultE, Success
+from stapi_fastapi.routers.product_router import ProductRouter
+from stapi_pydantic import Link, Order, OrderPayload, OrderStatus
+from stapi_pydantic import OrderStatusCode as Code
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.replies import key_in
+from overfly.api.stapi.geometry import GeometryWorker
+from overfly.api.stapi.requests import (
+    Parameters,
+    as_http_errors,
+    date_of,
+    failure,
+    job_for,
+    seconds_of,
+    sun_filter,
+    timed,
+)
+from overfly.ground.service.jobs import JobService
+from overfly.model.history import JobHistory
+from overfly.model.job import CAPTURE, UNDER_WAY, Answer
+from overfly.model.job_format import job_to_json
+from overfly.model.listing import Query, place_of
+from overfly.products.areas import Tile
+from overfly.products.recipes import recipe_of
+from overfly.products.stac import COG_TYPE
+
+MOST_PER_PAGE = 50
+_PAGE_STEPS = 1000
+"""A page ends early once its jobs have this many steps, since the work of writing it grows with them."""
+
+_ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
+_ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "image/png"}
+
+
+class Orders:
+    def __init__(self, service: JobService, geometry: GeometryWorker) -> None:
+        self._service, self._geometry = service, geometry
+
+    async def create(
+        self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
+    ) -> ResultE[Order[Any]]:
+        job = await job_for(router.product.id, asked, asked.order_parameters, request, self._geometry)
+        # The same order, sent later, makes a job with other times. So a repeat is known by its steps.
+        history = await self._history(job.key, request) if asked.order_parameters.key else None
+        if history is None or (history.job.steps, history.job.priority) != (job.steps, job.priority):
+            job = timed(job, self._service, *(seconds_of(self._service, date) for date in asked.datetime))
+            answer = await awaited(self._service.submit(job_to_json(job), holder_of(request)))
+            if answer.code == 503:
+                raise HTTPException(503, f"it may have been admitted; send it again with the key {job.key!r}")
+            if answer.record is None or answer.code >= 300:
+                raise failure(answer)
+            history = JobHistory(answer.record, job, revisions=(), tasks=(), transfers=())
+        return Success(await self._order(history, request))
+
+    async def page(
+        self, after: str | None, limit: int, request: Request
+    ) -> ResultE[tuple[list[Order[OrderStatus]], Maybe[str], Maybe[int]]]:
+        query = Query(after=after or "", limit=min(max(limit, 1), MOST_PER_PAGE))
+        page = await awaited(self._service.list_jobs(query, holder_of(request)))
+        if isinstance(page, Answer):
+            raise failure(page)
+        orders, steps = [], 0
+        for job in page.jobs:
+            if history := await self._history(job.key, request):
+                orders.append(await self._order(history, request))
+                steps += len(history.job.steps)
+            if steps >= _PAGE_STEPS and job is not page.jobs[-1]:
+                return Success((orders, Some(place_of(job)), Nothing))
+        return Success((orders, Maybe.from_optional(page.next), Nothing))
+
+    async def find(self, order_id: str, request: Request) -> ResultE[Maybe[Order[OrderStatus]]]:
+        history = await self._history(key_in(order_id), request)
+        return Success(Some(await self._order(history, request)) if history else Nothing)
+
+    async def statuses(
+        self, order_id: str, after: str | None, limit: int, request: Request
+    ) -> ResultE[Maybe[tuple[list[OrderStatus], Maybe[str]]]]:
+        """Newest first. There are few, so they all come on one page."""
+        history = await self._history(key_in(order_id), request)
+        return Success(Some((self._statuses(history)[::-1], Nothing)) if history else Nothing)
+
+    async def _history(self, key: str, request: Request) -> JobHistory | None:
+        history = await awaited(self._service.history(key, holder_of(request)))
+        if isinstance(history, JobHistory):
+            return history if recipe_of(history.job) else None
+        if history.code == 503:
+            raise failure(history)
+        return None
+
+    async def _order(self, history: JobHistory, request: Request) -> Order[OrderStatus]:
+        record, captures = history.record, [step for step in history.job.steps if step.op == CAPTURE]
+        # The library puts ids into links as they are, and URL parsers would tidy "." and ".." away.
+        order_id = quote(record.key, safe="").replace(".", "%2E")
+        job_url = f"{request.base_url}v1/jobs/{order_id}"
+        links = [Link(job_url, rel="alternate", type="application/json", title="The job in the native API")]
+        if record.delivery:
+            links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in _ASSETS.items()]
+        with as_http_errors():
+            geometry = await self._geometry.footprint([Tile(step.lat, step.lon) for step in captures])
+        properties = {
+            "product_id": recipe_of(history.job),
+            "created": date_of(self._service, record.submitted_s),
+            "status": self._statuses(history)[-1],
+            "search_parameters": {
+                "datetime": (date_of(self._service, record.start_s), date_of(self._service, record.due_s)),
+                "geometry": geometry,
+            },
+            "opportunity_properties": {"expected_delivery": date_of(self._service, record.expected_s)},
+            "order_parameters": {"key": record.key, "priority": record.priority},
+        }
+        order = Order[OrderStatus].model_validate(
+            {"id": order_id, "geometry": geometry, "properties": properties, "links": links}
+        )
+        if (least_sun_deg := captures[0].min_sun_elevation_deg) is not None:
+            order.properties.search_parameters.filter = sun_filter(least_sun_deg)
+        return order
+
+    def _statuses(self, history: JobHistory) -> list[OrderStatus]:
+        """The records keep no time for a status on the way, so those are the latest plan's."""
+        record, captures = history.record, [task for task in history.tasks if task.op == CAPTURE]
+        entries: list[tuple[float, Code]] = [(record.submitted_s, Code.received)]
+        entries += [(history.revisions[0].at_s if history.revisions else record.submitted_s, Code.scheduled)]
+        if record.ended:
+            reported = [task.reported_end_s is not None or bool(record.delivery) for task in captures]
+            tasked, captured = any(reported), all(reported)
+        else:
+            tasked, captured = (UNDER_WAY.index(record.status) >= stage for stage in (1, 2))
+        if captures and tasked:
+            entries += [(min(task.start_s for task in captures), Code.tasked)]
+        if captures and captured:
+            entries += [(max(task.end_s for task in captures), Code.processing)]
+        latest_s = self._service.now() if record.ended_s is None else record.ended_s
+        statuses = [
+            OrderStatus(timestamp=date_of(self._service, min(time_s, latest_s)), status_code=code)
+            for time_s, code in entries
+        ]
+        if record.ended:
+            ending, when = _ENDINGS[record.status], date_of(self._service, latest_s)
+            statuses.append(OrderStatus(timestamp=when, status_code=ending, reason_text=record.reason))
+        return statuses

@@ -1,0 +1,96 @@
+"""Most requests ask for a status, so a site's porter answers those itself.
+
+It gives only two answers: the record, after a linearizable read that began once the request had come, or 503 if
+that read fails. Whatever it does not find goes on to the site, which alone can tell that its archive is whole, and
+so alone says 404. An old archive does no harm here: it may lack a job, but what it has never changes.
+A delivery that no leader has logged yet goes on to the site too, which knows whether it may be shown.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from starlette.exceptions import HTTPException
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.aio.bridge import awaited
+from overfly.api.replies import as_json, key_in, respond
+from overfly.ground.network.calls import UNSURE
+from overfly.ground.records.registry import MOST_PER_READ
+from overfly.ground.records.schema import JOB, UNLOGGED, decode_record
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.job import JobRecord
+from overfly.model.ports import Entry, Records
+
+GATHER_WALL_S = 0.01
+"""The least time between two shared reads. Each is a round of heartbeats among all the sites."""
+MOST_REMEMBERED = 50_000
+
+
+def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], JobRecord | None]) -> ASGIApp:
+    reads = _SharedReads(records)
+
+    logged: set[str] = set()
+    """Deliveries that are known to be in the log, so that asking again takes only one read."""
+
+    async def find(key: str) -> JobRecord | None:
+        entry = await reads.get(JOB + key)
+        if entry is None:
+            return archived(key)
+        record = decode_record(entry.value)
+        if record.delivery and key not in logged:
+            if await reads.get(UNLOGGED + key):
+                return None
+            if len(logged) >= MOST_REMEMBERED:
+                logged.clear()
+            logged.add(key)
+        return record
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        answer = site
+        if (key := _key_asked_for(scope)) is not None:
+            try:
+                record = await find(key)
+            except Unavailable:
+                answer = respond(UNSURE)
+            else:
+                if record is not None and scope["holder"].may_see(record):
+                    answer = as_json(200, record)
+        await answer(scope, receive, send)
+
+    return route
+
+
+def _key_asked_for(scope: Scope) -> str | None:
+    folder, _, segment = scope["path"].rpartition("/")
+    try:
+        return key_in(segment) if scope["method"] == "GET" and folder == "/v1/jobs" and segment else None
+    except HTTPException:
+        return None
+
+
+class _SharedReads:
+    """Callers share a round trip. It starts after the last of them has asked, so it is as fresh as their own."""
+
+    def __init__(self, records: Records) -> None:
+        self._records = records
+        self._keys: list[str] = []
+        self._entries: Future[Future[list[Entry | None]]] = Future()
+        """The next read, once it has started."""
+        self._next_wall_s = 0.0
+
+    async def get(self, key: str) -> Entry | None:
+        place, entries = len(self._keys), self._entries
+        self._keys.append(key)
+        if place == 0:
+            self._timer = asyncio.get_running_loop().call_at(self._next_wall_s, self._read)
+        elif place + 1 == MOST_PER_READ:
+            self._timer.cancel()
+            self._read()
+        return (await awaited(await awaited(entries)))[place]
+
+    def _read(self) -> None:
+        keys, entries = self._keys, self._entries
+        self._keys, self._entries = [], Future()
+        self._next_wall_s = asyncio.get_running_loop().time() + GATHER_WALL_S
+        entries.resolve(self._records.get_many(keys))

@@ -1,0 +1,163 @@
+"""All that the record says of one key: its workload lines, the clients' calls and the nodes' events."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple, TypeVar
+
+from overfly.audit.events import Call, Captured, Computed, Delivered, Failed, JobEvent, Output
+from overfly.audit.record import Record
+from overfly.audit.tolerance import SKEW_S
+from overfly.model.errors import InputError
+from overfly.model.job import Job
+from overfly.model.job_format import parse_job
+
+E = TypeVar("E", bound=JobEvent)
+
+ENDINGS = ("delivered", "failed", "cancelled")
+ANSWERED = (200, 201, 409, 422)
+"""The codes after which a client does not submit again."""
+
+
+class Line(NamedTuple):
+    number: int
+    at_s: float
+    job: Job | None
+    """None if it is invalid."""
+
+
+def status_shown(call: Call) -> str | None:
+    """What an answer tells the client of the job's status, in words or by its code."""
+    if call.code == 200 and call.call == "product":
+        return "delivered"
+    if call.code == 200 and call.call == "cancel":
+        return "cancelled"
+    return call.status if call.code in (200, 201) else None
+
+
+@dataclass
+class JobLog:
+    key: str
+    lines: list[Line] = field(default_factory=list)
+    calls: list[Call] = field(default_factory=list)
+    events: list[JobEvent] = field(default_factory=list)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return self._by_kind.get(kind, [])  # type: ignore[return-value]
+
+    @cached_property
+    def _by_kind(self) -> dict[type[JobEvent], list[JobEvent]]:
+        by_kind = defaultdict(list)
+        for event in self.events:
+            by_kind[type(event)].append(event)
+        return by_kind
+
+    @cached_property
+    def submits(self) -> list[Call]:
+        return [call for call in self.calls if call.call == "submit"]
+
+    @cached_property
+    def admission(self) -> Call | None:
+        """The first answer by which a client knew that the job was admitted."""
+        knowing = (call for call in self.calls if call.code in (200, 201))
+        return min(knowing, key=lambda call: call.returned, default=None)
+
+    def carried(self, submit: Call) -> list[Line]:
+        """The lines that a submission may carry."""
+        if submit.line is not None:
+            return [line for line in self.lines if line.number == submit.line]
+        return [line for line in self.lines if line.at_s <= submit.sent + SKEW_S]
+
+    @cached_property
+    def line(self) -> Line | None:
+        """The first valid line that was admitted, or else the first valid one.
+
+        Where calls do not say which line they carry, each refusal before the admission used one up.
+        """
+        valid = [line for line in self.lines if line.job]
+        accepted = [call for call in self.submits if call.code in (200, 201)]
+        if accepted and accepted[0].line is None:
+            refusals = sum(call.code == 409 and call.returned <= accepted[0].sent for call in self.submits)
+            valid = valid[refusals:] or valid
+        else:
+            valid = [line for line in valid if any(call.line == line.number for call in accepted)] or valid
+        return valid[0] if valid else None
+
+    @property
+    def job(self) -> Job | None:
+        return self.line.job if self.line else None
+
+    @cached_property
+    def submitted_s(self) -> float:
+        sent_s = (call.sent for call in self.submits if self.line in self.carried(call))
+        return next(sent_s, self.line.at_s if self.line else 0.0)
+
+    @property
+    def start_s(self) -> float:
+        return self.submitted_s + (self.job.not_before_s if self.job else 0)
+
+    @property
+    def due_s(self) -> float:
+        return self.start_s + (self.job.deadline_s if self.job else math.inf)
+
+    @cached_property
+    def made(self) -> dict[Output, Captured | Computed]:
+        """The first event that claims each output."""
+        executions = [event for event in self.events if isinstance(event, Captured | Computed)]
+        return {event.output: event for event in reversed(executions)}
+
+    @cached_property
+    def endings(self) -> dict[str, float]:
+        """Each way in which the job is said to have ended, and the earliest sign of it."""
+        signs = [("delivered", event.t) for event in self.all(Delivered)]
+        signs += [("failed", event.t) for event in self.all(Failed)]
+        signs += [(shown, call.returned) for call in self.calls if (shown := status_shown(call)) in ENDINGS]
+        if any(ending == "cancelled" for ending, _ in signs):
+            # No event marks a cancellation, and a request that was never answered may have been the one.
+            asked = (call for call in self.calls if call.call == "cancel" and call.code not in (404, 409))
+            signs += [("cancelled", call.sent) for call in asked]
+        endings: dict[str, float] = {}
+        for ending, time_s in sorted(signs, key=lambda sign: sign[1]):
+            endings.setdefault(str(ending), time_s)
+        return endings
+
+    @property
+    def ending(self) -> str | None:
+        return next(iter(self.endings), None)
+
+    @property
+    def ended_s(self) -> float:
+        return next(iter(self.endings.values()), math.inf)
+
+    @property
+    def wait_s(self) -> float:
+        return self.ended_s - self.start_s if self.ending == "delivered" else math.inf
+
+    @property
+    def refused(self) -> bool:
+        return not self.admission and any(call.code == 409 for call in self.submits)
+
+    def late(self, by_s: float = 0.0) -> bool:
+        return self.ending == "delivered" and self.ended_s > self.due_s + by_s
+
+
+def gather_job_logs(record: Record) -> list[JobLog]:
+    logs: dict[str, JobLog] = {}
+
+    def log(key: str) -> JobLog:
+        return logs.get(key) or logs.setdefault(key, JobLog(key))
+
+    for number, line in enumerate(record.workload):
+        key = line.job.get("key") if isinstance(line.job, dict) else None
+        if isinstance(key, str):
+            try:
+                job = parse_job(line.job, record.fleet)
+            except InputError:
+                job = None
+            log(key).lines.append(Line(number, line.at_s, job))
+    for call in record.calls:
+        log(call.key or "").calls.append(call)
+    for key, events in record.job_events.items():
+        log(key).events = events
+    return list(logs.values())

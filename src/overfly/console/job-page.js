@@ -1,0 +1,130 @@
+// One job's page.
+
+import { call, get, jobPath } from "./api.js";
+import { drawDag } from "./dag.js";
+import { $, figure, html, show } from "./dom.js";
+import { STATUS_TONE, hasEnded, isLate, waitOf } from "./jobs.js";
+import { clock, count, moment, span, timeOfDay } from "./time.js";
+import { drawTimeline } from "./timeline.js";
+
+const CAUSES = {
+  admitted: "Admitted",
+  plan_broken: "Repaired after a failure",
+  copy_lost: "A lost copy is made again",
+  improved: "A sooner plan was found",
+  outage: "Moved before a planned outage",
+};
+const BESIDE_PX = 412;
+/** A larger graph would push the timeline off the screen, so it goes below. */
+const MOST_STEPS_ON_TOP = 24;
+
+const card = (title, note, ...content) =>
+  html("section", { class: "card" }, html("h2", {}, title, html("small", {}, note)), ...content);
+const back = () => html("a", { href: "#" }, "← All jobs");
+const key = (look, words) => html("li", {}, html("i", { class: look }), words);
+
+export class JobPage {
+  #key = null;
+  #history = null;
+  #picture = null;
+
+  constructor(fleet) {
+    this.stations = new Set(fleet.stations.map((station) => station.name));
+  }
+
+  open(key) {
+    if (this.#picture) URL.revokeObjectURL(this.#picture);
+    [this.#key, this.#history, this.#picture] = [key, null, null];
+    show($("#job"), []);
+  }
+
+  async refresh(targetS) {
+    const key = this.#key;
+    if (key === null) return;
+    try {
+      if (!this.#history || !hasEnded(this.#history.record)) {
+        const history = await get(`${jobPath(key)}/history`);
+        if (key !== this.#key) return;
+        this.#history = history;
+      }
+    } catch (error) {
+      if (key === this.#key && !this.#history) show($("#job"), [card(key, "", html("p", { class: "bad" }, error.message), back())]);
+      throw error;
+    }
+    this.#draw(targetS);
+    if (this.#history.record.delivery && !this.#picture) {
+      const picture = await (await call(`${jobPath(key)}/quicklook`)).blob();
+      if (key !== this.#key) return;
+      this.#picture = URL.createObjectURL(picture);
+      this.#draw(targetS);
+    }
+  }
+
+  #draw(targetS) {
+    const history = this.#history;
+    const { record, job, tasks, transfers, revisions } = history;
+    const nowS = clock.now();
+    const width = Math.max(640, $("#job").clientWidth - (innerWidth > 1100 ? BESIDE_PX : 62));
+    const waitS = waitOf(record, nowS);
+    const slipS = (record.ended_s ?? record.expected_s) - revisions[0].expected_s;
+    const relays = new Set(transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)));
+    const movedMb = transfers.reduce((sum, transfer) => sum + transfer.size_mb, 0);
+    const steps = card("Steps", "green once it is known to have ended",
+      html("div", { class: "scroll" }, drawDag(job.steps, width, (step) => this.#describe(step, nowS))));
+    const timeline = card("Timeline", "the latest plan, against what has been reported",
+      html("div", { class: "scroll" }, drawTimeline(history, this.stations, nowS, width)),
+      html("ul", { class: "legend" },
+        key("box compute", "planned"), key("box full compute", "processed"), key("box full capture", "captured"),
+        key("line link", "planned way to a satellite"), key("line pass", "planned way down")));
+    show($("#job"), [
+      html("div", { class: "title" },
+        back(),
+        html("h1", {}, record.key),
+        html("span", { class: `pill ${STATUS_TONE[record.status] ?? "busy"}` }, record.status, isLate(record) && " late"),
+        html("span", { class: "dim" }, record.priority, record.owner && ` · ${record.owner}`),
+        html("span", { class: "bad" }, record.reason)),
+      html("div", { class: "facts" },
+        figure(hasEnded(record) ? "Wait" : "Expected wait", span(waitS), `target ${span(targetS)}`, waitS > targetS ? "warn" : "good"),
+        figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
+        figure("First expected", moment(revisions[0].expected_s, timeOfDay),
+          waitS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
+        figure("Satellites at work", new Set(tasks.map((task) => task.node)).size, `and ${relays.size} relaying`),
+        figure("Data shipped", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
+      html("div", { class: "stack" }, job.steps.length > MOST_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
+      html("div", { class: "stack" },
+        card("Product", "", ...this.#product(record)),
+        card("Plans", "", html("ol", { class: "revisions" }, revisions.map(({ revision, at_s, expected_s, cause, about }) =>
+          html("li", {}, `${revision}. ${CAUSES[cause] ?? cause}`,
+            about.length > 0 && html("small", {}, `because of ${about.join(", ")}`),
+            html("small", {}, `at ${timeOfDay(at_s)}, for delivery at ${timeOfDay(expected_s)}`)))))),
+    ]);
+  }
+
+  #describe(step, nowS) {
+    const { record, tasks } = this.#history;
+    const task = tasks.find((placed) => placed.step === step.id);
+    if (!task) return { words: step.op, tone: record.delivery ? "good" : "dim" };
+    const words = `${task.node} · ${step.op}${task.attempt > 1 ? ` #${task.attempt}` : ""}`;
+    if (record.delivery || (task.reported_end_s ?? Infinity) <= nowS) return { words, tone: "good" };
+    return { words, tone: !hasEnded(record) && task.start_s <= nowS ? "busy" : "dim" };
+  }
+
+  #product(record) {
+    const { delivery } = record;
+    if (!delivery) {
+      return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${timeOfDay(record.expected_s)}.`)];
+    }
+    const facts = { "Delivered": timeOfDay(record.ended_s), "Modelled size": `${count(Math.round(delivery.size_mb))} MB`, "SHA-256": delivery.sha256 };
+    return [
+      this.#picture && html("img", { src: this.#picture, alt: "A quick look at the product" }),
+      html("dl", {}, Object.entries(facts).flatMap(([name, value]) => [html("dt", {}, name), html("dd", { title: value }, value)])),
+      html("button", { onclick: () => download(record.key) }, "Download the GeoTIFF"),
+    ];
+  }
+}
+
+async function download(key) {
+  const href = URL.createObjectURL(await (await call(`${jobPath(key)}/product`, 600)).blob());
+  html("a", { href, download: `${key}.tif` }).click();
+  URL.revokeObjectURL(href);
+}

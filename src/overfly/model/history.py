@@ -1,0 +1,93 @@
+"""What happened to one job, in a form that can be kept for good and shown as JSON."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from overfly.model.fleet import Fleet
+from overfly.model.job import Job, JobRecord
+from overfly.model.messages import Run
+from overfly.model.plan import Plan
+
+Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage"]
+"""Why a plan was made. It is `improved` when good news, such as a satellite's return, allowed a sooner one,
+and `outage` when the old one needed a node during its planned outage."""
+
+
+class Revision(Struct, frozen=True):
+    """One revision of the plan."""
+
+    revision: int
+    at_s: float
+    expected_s: float
+    """When it would have the product on the ground."""
+    cause: Cause
+    about: tuple[str, ...] = ()
+    """The nodes that were blamed."""
+
+
+class Placed(Struct, frozen=True):
+    """A step, where and when the plan has it."""
+
+    step: str
+    attempt: int
+    op: str
+    node: str
+    start_s: float
+    end_s: float
+    size_mb: float
+    """Of its output."""
+    reported_end_s: float | None
+    """When its satellite said that it ended, or, once begun, that it would. None if no word has come."""
+
+
+class Leg(Struct, frozen=True):
+    to: str
+    start_s: float
+    end_s: float
+
+
+class PlannedTransfer(Struct, frozen=True):
+    """Some pieces of a step's output, and their planned route."""
+
+    step: str
+    attempt: int
+    pieces: tuple[int, ...]
+    size_mb: float
+    source: str
+    route: tuple[Leg, ...]
+
+
+class JobHistory(Struct, frozen=True):
+    record: JobRecord
+    job: Job
+    revisions: tuple[Revision, ...]
+    tasks: tuple[Placed, ...]
+    """Of the latest plan, like the transfers."""
+    transfers: tuple[PlannedTransfer, ...]
+
+
+def placed(plan: Plan, runs: tuple[Run, ...]) -> tuple[Placed, ...]:
+    ends_s = {run.output: run.end_s for run in runs}
+    return tuple(
+        Placed(
+            t.output.step, t.output.attempt, t.op, t.node, t.start_s, t.end_s, t.size_mb, ends_s.get(t.output)
+        )
+        for t in plan.tasks
+    )
+
+
+def shipped(plan: Plan, fleet: Fleet) -> tuple[PlannedTransfer, ...]:
+    artifacts = {task.output: fleet.artifact(task.size_mb) for task in plan.tasks}
+    return tuple(
+        PlannedTransfer(
+            s.output.step,
+            s.output.attempt,
+            s.pieces,
+            artifacts[s.output].size_of(len(s.pieces)),
+            s.source,
+            tuple(Leg(hop.to, hop.start_s, hop.end_s) for hop in s.route),
+        )
+        for s in plan.transfers
+        if s.output in artifacts
+    )

@@ -1,0 +1,191 @@
+"""What a report shows of one run, worked out from its record. It trusts the record: judging it is the audit's."""
+
+import gc
+import math
+from array import array
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
+from overfly.audit.events import Computed, PieceEvent, Released, Replanned, Stored
+from overfly.audit.job_log import JobLog, gather_job_logs
+from overfly.audit.outages import STRIKES, Outages
+from overfly.audit.record import Record, Summary, read_record
+from overfly.audit.tolerance import SIZE_MB
+from overfly.model.fleet import Fleet
+from overfly.model.job import CAPTURE
+
+Floats = NDArray[np.float64]
+
+_STEPS_S = (300, 600, 900, 1800, 3600, 7200, 14400, 43200, 86400)
+_MOST_STEPS = 64
+
+
+class Jobs(NamedTuple):
+    """A row for each valid job."""
+
+    keys: list[str]
+    start_s: Floats
+    wait_s: Floats
+    """Infinite unless it was delivered."""
+    captures: Floats
+    replanned: NDArray[np.bool_]
+    spent_s: Floats
+    """A column for each part of the critical path; zeros unless it was delivered."""
+
+
+class Use(NamedTuple):
+    """Shares of what the fleet has, from 0 to 1, in each step of time."""
+
+    crosslinks: Floats
+    passes: Floats
+    processors: Floats
+    mean_store: Floats
+    fullest_store: Floats
+
+
+class Measures(NamedTuple):
+    name: str
+    fleet: Fleet
+    summary: Summary
+    jobs: Jobs
+    edges_s: Floats
+    """Of the steps of time."""
+    use: Use
+    nodes_down: Floats
+    new_plans_per_hour: Floats
+    faults: Counter[str]
+    failures: Counter[str]
+    refusals: Counter[str]
+
+
+def measure(folder: Path, name: str) -> Measures:
+    collecting = gc.isenabled()
+    gc.disable()  # Millions of objects, and no cycles among them.
+    try:
+        return _measure(read_record(folder), name)
+    finally:
+        if collecting:
+            gc.enable()
+
+
+def _measure(record: Record, name: str) -> Measures:
+    logs, outages = [log for log in gather_job_logs(record) if log.job], Outages(record)
+    step_s = next((s for s in _STEPS_S if record.end_s <= s * _MOST_STEPS), _STEPS_S[-1])
+    edges_s = np.arange(0, max(1, record.end_s) + step_s, step_s, dtype=np.float64)
+    down = [(o.begin_s, o.end_s, len(o.nodes)) for o in outages.all if o.kind not in STRIKES]
+    replans_s = [event.t for log in logs for event in log.all(Replanned)]
+    refusals = (call for log in logs if log.refused for call in log.submits[-1:])
+    return Measures(
+        name,
+        record.fleet,
+        record.summary,
+        _jobs(logs, record.fleet),
+        edges_s,
+        Use(
+            *_link_use(record, logs, edges_s),
+            _processor_use(record.fleet, logs, edges_s),
+            *_store_use(record, logs, outages, edges_s),
+        ),
+        _mean_level(down, edges_s),
+        np.histogram(replans_s, edges_s)[0] * 3600 / step_s,
+        Counter(outage.kind for outage in outages.all),
+        Counter(failure.kind for failure in record.failures),
+        Counter((call.reason or "no reason given").removeprefix("refused: ") for call in refusals),
+    )
+
+
+def _jobs(logs: Sequence[JobLog], fleet: Fleet) -> Jobs:
+    spent_s = [list(time_spent_s(critical_path(log, fleet)).values()) for log in logs]
+    return Jobs(
+        [log.key for log in logs],
+        np.array([log.start_s for log in logs]),
+        np.array([log.wait_s for log in logs]),
+        np.array([sum(step.op == CAPTURE for step in log.job.steps) for log in logs if log.job]),
+        np.array([bool(log.all(Replanned)) for log in logs], bool),
+        np.array(spent_s).reshape(-1, len(PARTS)),
+    )
+
+
+def _link_use(record: Record, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
+    """Job data against what contacts could carry: crosslinks both ways, and passes down."""
+    stations = {station.name for station in record.fleet.stations}
+    pieces = [p for log in logs for p in log.all(Stored) if p.source and p.source not in stations]
+    shares = []
+    for down, ways in ((False, 2), (True, 1)):
+        crossed = [piece for piece in pieces if (piece.node in stations) == down]
+        moved_mb = np.histogram([p.t for p in crossed], edges_s, weights=[p.size_mb for p in crossed])[0]
+        rates = [
+            (c.start_s, c.end_s, ways * c.mbps / 8) for c in record.contacts if (c.b in stations) == down
+        ]
+        room_mb = _mean_level(rates, edges_s) * np.diff(edges_s)
+        shares.append(np.divide(moved_mb, room_mb, out=np.zeros(len(room_mb)), where=room_mb > 1))
+    return shares[0], shares[1]
+
+
+def _processor_use(fleet: Fleet, logs: Sequence[JobLog], edges_s: Floats) -> Floats:
+    busy = [(step.start, step.t, 1) for log in logs for step in log.all(Computed)]
+    return _mean_level(busy, edges_s) / len(fleet.satellites)
+
+
+def _store_use(
+    record: Record, logs: Sequence[JobLog], outages: Outages, edges_s: Floats
+) -> tuple[Floats, Floats]:
+    """A piece is held until it is released or its satellite next starts, when `kept` takes it up again."""
+    fleet = record.fleet
+    ends_s: dict[str, list[float]] = {satellite.name: [] for satellite in fleet.satellites}
+    erasures = [(outage.nodes[0], outage.begin_s) for outage in outages.all if outage.kind == "dropout"]
+    for node, time_s in sorted([*erasures, *((start.node, start.t) for start in record.starts)]):
+        ends_s.get(node, []).append(time_s)
+    spans: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
+
+    def hold(node: str, from_s: float, until_s: float, size_mb: float) -> None:
+        ends = ends_s[node]
+        if (after := bisect_right(ends, from_s)) < len(ends):
+            until_s = min(until_s, ends[after])
+        spans[node].extend((from_s, until_s, size_mb))
+
+    for log in logs:
+        held: dict[tuple[str, str, int], list[tuple[float, float, float]]] = {}
+        for event in log.events:
+            if isinstance(event, PieceEvent) and event.node in ends_s:
+                # One event may cover several earlier pieces, or a part of one.
+                place = (event.node, event.step, event.attempt)
+                low, high = event.offset_mb, event.offset_mb + event.size_mb
+                left = [] if isinstance(event, Released) else [(low, high, event.t)]
+                for first, last, since_s in held.get(place, ()):
+                    if first < high - SIZE_MB and last > low + SIZE_MB:
+                        hold(event.node, since_s, event.t, min(last, high) - max(first, low))
+                    if first < low - SIZE_MB:
+                        left.append((first, min(last, low), since_s))
+                    if last > high + SIZE_MB:
+                        left.append((max(first, high), last, since_s))
+                held[place] = left
+        for (node, _, _), pieces in held.items():
+            for first, last, since_s in pieces:
+                hold(node, since_s, record.end_s, last - first)
+    levels = [np.zeros(len(edges_s) - 1), *(_mean_level(held_mb, edges_s) for held_mb in spans.values())]
+    shares = np.array(levels) / fleet.satellite.storage_mb
+    return shares.sum(axis=0) / len(fleet.satellites), shares.max(axis=0)
+
+
+def _mean_level(spans: Sequence[Sequence[float]] | Sequence[float], edges_s: Floats) -> Floats:
+    """Each span is a start, an end and a height. Gives the mean of their sum in each step of time."""
+    start_s, end_s, height = np.array(spans, np.float64).reshape(-1, 3).T
+    time_s = np.concatenate([edges_s[:1], start_s, end_s, edges_s[-1:]]).clip(edges_s[0], edges_s[-1])
+    order = np.argsort(time_s, kind="stable")
+    level = np.cumsum(np.concatenate([[0], height, -height, [0]])[order])
+    area = np.concatenate([[0], np.cumsum(level[:-1] * np.diff(time_s[order]))])
+    means: Floats = np.diff(np.interp(edges_s, time_s[order], area)) / np.diff(edges_s)
+    return means
+
+
+def rank(values: Floats, percent: float) -> float:
+    """By nearest rank, as the contract counts. Not a number if there are no values."""
+    return float(np.sort(values)[math.ceil(percent * len(values) / 100) - 1]) if len(values) else math.nan

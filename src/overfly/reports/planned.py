@@ -1,0 +1,93 @@
+"""A job's account from what ground control keeps: its latest plan, and what satellites reported of it.
+
+The ground does not keep detours, nor when an order arrived. So routes are the planned ones, and the order's
+way up counts as waiting for a look.
+"""
+
+from overfly.audit.critical_path import PARTS, Part
+from overfly.model.history import Cause, JobHistory, Placed, Revision
+from overfly.reports.account import Account, Execution, Journey, Setback, merged
+
+_CAUSES: dict[Cause, str] = {
+    "plan_broken": "the plan could no longer be kept",
+    "copy_lost": "a copy of its data was lost",
+    "improved": "a sooner plan became possible",
+    "outage": "a node that it needed had a planned outage",
+}
+
+
+def account_of_plan(history: JobHistory) -> Account:
+    record = history.record
+    delivered = record.status == "delivered"
+    executions = (
+        Execution(
+            *(task.step, task.attempt, task.op, task.node, *_span_s(task)),
+            note="" if delivered or task.reported_end_s is not None else "planned",
+        )
+        for task in history.tasks
+    )
+    journeys = (
+        Journey(s.step, s.attempt, (s.source, *(leg.to for leg in s.route)), s.size_mb, s.route[-1].end_s)
+        for s in history.transfers
+        if s.route
+    )
+    arrival_s = record.expected_s if record.ended_s is None else record.ended_s
+    arrives = delivered or not record.ended
+    return Account(
+        record.key,
+        record.status,
+        "plan",
+        record.start_s,
+        record.due_s,
+        record.ended_s,
+        expected_s=None if record.ended else record.expected_s,
+        late=arrives and arrival_s > record.due_s,
+        reason=record.reason or record.setback,
+        executions=tuple(sorted(executions, key=lambda execution: execution.start_s)),
+        journeys=merged(journeys),
+        spent_s=_time_spent_s(history, arrival_s) if arrives else {},
+        setbacks=tuple(_setback(c, record.start_s) for c in history.revisions if c.cause != "admitted"),
+    )
+
+
+def _span_s(task: Placed) -> tuple[float, float]:
+    end_s = task.end_s if task.reported_end_s is None else task.reported_end_s
+    return end_s - (task.end_s - task.start_s), end_s
+
+
+def _setback(chapter: Revision, start_s: float) -> Setback:
+    blamed = f" ({', '.join(chapter.about)})" if chapter.about else ""
+    wait = f"a wait of {(chapter.expected_s - start_s) / 60:.1f} min"
+    return Setback(chapter.at_s, f"{_CAUSES[chapter.cause]}{blamed}, so it was planned again, for {wait}")
+
+
+def _time_spent_s(history: JobHistory, arrival_s: float) -> dict[Part, float]:
+    """Walks back from the arrival, each time to the input that was there last."""
+    spent_s, now_s = dict.fromkeys(PARTS, 0.0), arrival_s
+    tasks = {task.step: task for task in history.tasks}
+
+    def back(part: Part, to_s: float) -> None:
+        nonlocal now_s
+        to_s = min(now_s, max(to_s, history.record.start_s))
+        spent_s[part] += now_s - to_s
+        now_s = to_s
+
+    def there_s(step: str, node: str) -> float:
+        routes = (s.route for s in history.transfers if s.step == step and s.route)
+        arrivals_s = [route[-1].end_s for route in routes if route[-1].to == node != tasks[step].node]
+        return max([_span_s(tasks[step])[1], *arrivals_s])
+
+    task = tasks[history.job.product]
+    back("downlink", _span_s(task)[1])
+    while inputs := history.job.step[task.step].inputs:
+        back("work", _span_s(task)[0])
+        ready_s, last = max((there_s(step, task.node), step) for step in inputs)
+        back("queue", ready_s)
+        task = tasks[last]
+        back("gathering", _span_s(task)[1])
+    planned_s = {chapter.revision: chapter.at_s for chapter in history.revisions}
+    admitted_s = min(planned_s.values(), default=history.record.start_s)
+    back("look", planned_s.get(task.attempt, admitted_s))
+    back("repair", admitted_s)
+    back("order", history.record.start_s)
+    return spent_s

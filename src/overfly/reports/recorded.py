@@ -1,0 +1,149 @@
+"""A job's account from a run's record: what really happened, the injected faults included."""
+
+import difflib
+from collections.abc import Iterator
+from pathlib import Path
+
+from overfly.audit.critical_path import critical_path, time_spent_s
+from overfly.audit.events import Delivered, Failed, Failure, Replanned, Stored
+from overfly.audit.job_log import JobLog, gather_job_logs, status_shown
+from overfly.audit.outages import Outages
+from overfly.audit.record import Record, read_record
+from overfly.audit.tolerance import SKEW_S
+from overfly.model.errors import NotFound
+from overfly.model.job import UNDER_WAY
+from overfly.reports.account import Account, Execution, Journey, Setback, merged
+from overfly.traffic.workload import Submission
+
+_PLANNING_S = 60
+"""A new plan this soon after a failure is told in one sentence with it."""
+_FAILURES = {
+    "missed_contact": "{node} found that a contact carried nothing ({about})",
+    "overrun": "{node} fell behind the clock, because its host was too slow",
+    "missed_look": "{node} could not start a capture while its target was in view",
+    "spoiled_capture": "{node} could not finish a capture while its target was in view",
+    "paused_sender": "{node} was frozen while it had data to send",
+    "operation_failed": "{node} could not run a step",
+    "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
+    "plan_broken": "{node} saw that the plan could no longer be kept ({about})",
+    "copy_lost": "{node} saw that a copy of its data was lost ({about})",
+    "product_lost": "{node} found that no site has a copy of the product any more",
+    "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} silent)",
+    "plan_slipped": "{node} saw that it would be a little later than planned ({about})",
+    "step_suspended": "{node} was frozen in the middle of a step",
+    "admission_held_up": "{node} admitted it after trouble on the ground, which may have cost it time ({about})",
+    "delivery_held_up": "{node} saw that its product was kept waiting on the ground ({about})",
+    "corrupt": "{node} found a piece corrupt",
+}
+
+
+def account_of_record(folder: Path, key: str) -> Account:
+    record = read_record(folder, only=key)
+    keys = [line.job.get("key") if isinstance(line.job, dict) else None for line in record.workload]
+    if key not in keys:
+        near = difflib.get_close_matches(key, [other for other in keys if isinstance(other, str)])
+        hint = f"; did you mean {' or '.join(near)}?" if near else ""
+        raise NotFound(f"the workload in {folder} has no job {key!r}{hint}")
+    # Other jobs are not worth parsing, but their lines stay, since calls name a line by its number.
+    record.workload = [
+        line if other == key else Submission(line.at_s, None)
+        for line, other in zip(record.workload, keys, strict=True)
+    ]
+    log = next(log for log in gather_job_logs(record) if log.key == key)
+    if log.job is None or not (log.admission or log.events):
+        return _turned_away(log)
+    shown = [status for status in UNDER_WAY if any(status_shown(call) == status for call in log.calls)]
+    reasons = [event.reason for event in log.all(Failed)] + [call.reason for call in log.calls[::-1]]
+    legs = critical_path(log, record.fleet)
+    return Account(
+        key,
+        log.ending or (shown or UNDER_WAY[:1])[-1],  # type: ignore[arg-type]
+        "record",
+        log.start_s,
+        log.due_s,
+        log.ended_s if log.ending else None,
+        late=log.late(),
+        reason=next(filter(None, reasons), None) if log.ending == "failed" else None,
+        executions=tuple(sorted(_executions(log), key=lambda execution: execution.start_s)),
+        journeys=merged(_journeys(log, record)),
+        spent_s=time_spent_s(legs) if legs else {},
+        setbacks=tuple(sorted(_setbacks(log, record), key=lambda setback: (setback.at_s, setback.what))),
+    )
+
+
+def _turned_away(log: JobLog) -> Account:
+    answer = next((call for call in reversed(log.submits) if call.code in (409, 422)), None)
+    if answer is None:
+        return Account(log.key, "unanswered", "record", log.start_s)
+    return Account(
+        log.key,
+        "refused" if answer.code == 409 else "invalid",
+        "record",
+        log.start_s,
+        ended_s=answer.returned,
+        reason=answer.reason and answer.reason.removeprefix("refused: "),
+    )
+
+
+def _executions(log: JobLog) -> Iterator[Execution]:
+    assert log.job
+    accepted = next((delivery.attempts for delivery in log.all(Delivered)), {})
+    for (step, attempt), made in log.made.items():
+        op, used = log.job.step[step].op, accepted.get(step, attempt) == attempt
+        yield Execution(step, attempt, op, made.node, made.start, made.t, "" if used else "not used")
+
+
+def _journeys(log: JobLog, record: Record) -> Iterator[Journey]:
+    """Each piece's ways from where it was made to where it came to rest, or first reached the ground."""
+    ways: dict[tuple[str, int, float, str], Journey] = {}
+    passed_on = set()
+    for piece in log.all(Stored):
+        name = (piece.step, piece.attempt, piece.offset_mb)
+        if piece.source is None or record.fleet.is_station(piece.source):
+            continue
+        before = ways.get((*name, piece.source))
+        passed_on.add((*name, piece.source))
+        path = (*(before.path if before else (piece.source,)), piece.node)
+        ways.setdefault((*name, piece.node), Journey(piece.step, piece.attempt, path, piece.size_mb, piece.t))
+    return (journey for end, journey in ways.items() if end not in passed_on)
+
+
+def _setbacks(log: JobLog, record: Record) -> Iterator[Setback]:
+    failures = [failure for failure in record.failures if log.key in failure.jobs]
+    changes = list(log.all(Replanned))
+    yield from _faults_behind([*failures, *changes], Outages(record), log.submitted_s)
+    for failure in failures:
+        answer = next((c for c in changes if _answers(c, failure)), None)
+        if answer:
+            changes.remove(answer)
+        yield Setback(failure.t, _noticed(failure) + (", and planned it again" if answer else ""))
+    for change in changes:
+        about = f", on news of {', '.join(change.about)}" if change.about else ""
+        yield Setback(change.t, f"{change.node} planned it again{about}")
+
+
+def _answers(change: Replanned, failure: Failure) -> bool:
+    same = (change.node, change.about) == (failure.node, failure.about)
+    return same and 0 <= change.t - failure.t < _PLANNING_S
+
+
+def _faults_behind(blames: list[Failure | Replanned], outages: Outages, since_s: float) -> set[Setback]:
+    """For each node that was blamed, its latest fault by then, unless that was over before the job came."""
+    setbacks = set()
+    for blame in blames:
+        for node in blame.about:
+            outage = next((o for o in reversed(outages.of(node)) if o.begin_s <= blame.t + SKEW_S), None)
+            if outage and outage.end_s > since_s:
+                lasted = ", for good" if outage.for_good else ""
+                if outage.for_s:
+                    lasted = f" for {outage.for_s / 60:.0f} min"
+                what = f"fault: {outage.kind} of {', '.join(outage.nodes)}{lasted}"
+                setbacks.add(Setback(outage.begin_s, what))
+    return setbacks
+
+
+def _noticed(failure: Failure) -> str:
+    words = _FAILURES.get(failure.kind, "{node} logged a failure: {kind} ({about})")
+    about = ", ".join(failure.about) or "no known node"
+    told = words.format(node=failure.node, kind=failure.kind.replace("_", " "), about=about)
+    return f"{told}: {failure.detail}" if failure.detail else told

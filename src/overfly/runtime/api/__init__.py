@@ -1,7 +1,0 @@
-"""A control site's HTTP API: one module, with one router, for each area."""
-
-from overfly.runtime.api.app import make_api, make_front
-from overfly.runtime.api.relay import answer_relayed, relay_to
-from overfly.runtime.api.server import serve
-
-__all__ = ["answer_relayed", "make_api", "make_front", "relay_to", "serve"]

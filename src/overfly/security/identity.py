@@ -1,0 +1,133 @@
+"""One node's credentials, loaded: how it proves its name in TLS 1.3, and learns the name of its peer.
+
+Every node's certificate comes from the one authority, so a handshake shows only that the peer is in the fleet.
+Each service then decides by the name in the certificate, and never by one that the peer merely states.
+"""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Collection
+from functools import cached_property, partial
+from pathlib import Path
+from urllib.parse import unquote
+
+from overfly.model.errors import InputError
+from overfly.security.crowd import Crowd, accept_for_ever
+from overfly.security.rejections import Rejections
+from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bundle_key
+
+HANDSHAKE_WALL_S = 5.0
+_STREAM_BYTES = 2**20
+MOST_HANDSHAKES = 128
+"""At one port at a time."""
+
+Address = tuple[str, int]
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+Handler = Callable[[str, asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
+
+
+class Identity:
+    def __init__(self, folder: Path, name: str, reject: Rejections) -> None:
+        self.reject = reject
+        self._folder, self._name = folder, name
+        try:
+            self.signing_key = read_control_bundle_key(folder / f"{name}.key")
+        except (OSError, ValueError) as error:
+            raise self._unusable(error) from None
+
+    # A satellite on loopback never needs these two, and they take memory.
+
+    @cached_property
+    def calling(self) -> ssl.SSLContext:
+        return self._context(ssl.PROTOCOL_TLS_CLIENT)
+
+    @cached_property
+    def answering(self) -> ssl.SSLContext:
+        return self._context(ssl.PROTOCOL_TLS_SERVER)
+
+    def for_clients(self) -> ssl.SSLContext:
+        """Clients have tokens in place of certificates."""
+        context = self._context(ssl.PROTOCOL_TLS_SERVER)
+        context.verify_mode = ssl.CERT_NONE
+        return context
+
+    async def call(self, door: str, peer: str, address: Address) -> Streams:
+        """Raises OSError unless it is `peer` that answers."""
+        try:
+            reader, writer = await asyncio.open_connection(
+                *address, ssl=self.calling, ssl_handshake_timeout=HANDSHAKE_WALL_S, limit=_STREAM_BYTES
+            )
+        except ssl.SSLCertVerificationError as error:
+            self.reject(door, address[0], f"answered for {peer}: {error.verify_message}")
+            raise
+        if (name := peer_name(writer.get_extra_info("ssl_object"))) != peer:
+            writer.transport.abort()
+            self.reject(door, address[0], f"{name} answered for {peer}")
+            raise ConnectionRefusedError(f"{name} answered for {peer}")
+        return reader, writer
+
+    async def answer(
+        self, door: str, listener: socket.socket, welcome: Collection[str], handle: Handler
+    ) -> None:
+        """Until cancelled, hand each connection from a node in `welcome` to `handle`."""
+        strangers = Crowd(MOST_HANDSHAKES)
+        await accept_for_ever(listener, strangers, partial(self._admit, door, welcome, handle, strangers))
+
+    async def _admit(
+        self,
+        door: str,
+        welcome: Collection[str],
+        handle: Handler,
+        strangers: Crowd,
+        line: socket.socket,
+        caller: str,
+    ) -> None:
+        loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(_STREAM_BYTES)
+        protocol = asyncio.StreamReaderProtocol(reader)
+        try:
+            line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            transport, _ = await loop.connect_accepted_socket(
+                lambda: protocol,
+                line,
+                ssl=self.answering,
+                ssl_handshake_timeout=HANDSHAKE_WALL_S,
+            )
+        except OSError as error:
+            line.close()
+            self.reject(door, caller, f"TLS: {error or 'it hung up'}")
+            return
+        strangers.discard(line)
+        try:
+            if (name := peer_name(transport.get_extra_info("ssl_object"))) in welcome:
+                await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+            else:
+                self.reject(door, caller, f"{name} has no business here")
+        finally:
+            transport.abort()
+
+    def _context(self, side: ssl._SSLMethod) -> ssl.SSLContext:
+        context = ssl.SSLContext(side)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+        context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
+        if side == ssl.PROTOCOL_TLS_SERVER:
+            context.num_tickets = 0
+        try:
+            context.load_cert_chain(self._folder / f"{self._name}.pem", self._folder / f"{self._name}.key")
+            context.load_verify_locations(self._folder / AUTHORITY)
+        except OSError as error:
+            raise self._unusable(error) from None
+        return context
+
+    def _unusable(self, error: Exception) -> InputError:
+        return InputError(
+            f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
+        )
+
+
+def peer_name(tls: ssl.SSLObject | None) -> str:
+    """After the handshake. Empty if the connection is gone already."""
+    certificate = tls.getpeercert(binary_form=True) if tls else None
+    node_id = certified_node_id(certificate) if certificate else None
+    return unquote((node_id or "").removeprefix("dtn://").removesuffix("/"))

@@ -1,0 +1,143 @@
+"""Bearer tokens, each with a name and a role.
+
+- The records hold only a hash of each. A token is 192 random bits, so a fast hash is enough.
+- They are all under one key, so a site keeps up with one read a second however many clients it has.
+- A new token works everywhere at once: a site looks again before it turns anyone away. A revoked one stops
+  working within `FRESH_WALL_S`. A site that cannot read the records lets in only the founder.
+"""
+
+import asyncio
+import hashlib
+import hmac
+import math
+import re
+import secrets
+import time
+from collections.abc import Callable, Iterable
+
+from msgspec import msgpack
+
+from overfly.aio.bridge import awaited
+from overfly.model.backup import TokenHash
+from overfly.model.errors import InputError, NotFound, Refused, Unavailable
+from overfly.model.ports import Records
+from overfly.model.principal import FOUNDER, Principal, QuotaChange
+
+KEY = "tokens"
+FRESH_WALL_S = 1.0
+_NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
+
+_Table = dict[bytes, Principal]
+_decode = msgpack.Decoder(_Table).decode
+
+
+def new_token() -> str:
+    return secrets.token_hex(24)
+
+
+def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
+    """The records with which a restored fleet knows these tokens."""
+    return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
+
+
+class Tokens:
+    """Any call may fail with `Unavailable`."""
+
+    def __init__(self, records: Records, founders: str, wall: Callable[[], float] = time.monotonic) -> None:
+        self._records, self._wall = records, wall
+        self._founders = founders.encode()
+        self._table: _Table = {}
+        self._revision = 0
+        self._read_wall_s = self._failed_wall_s = -math.inf
+        self._reading = asyncio.Lock()
+
+    async def holder(self, token: bytes) -> Principal | None:
+        if hmac.compare_digest(token, self._founders):
+            return FOUNDER
+        if not token:
+            return None
+        digest = hashlib.sha256(token).digest()
+        await self._read(FRESH_WALL_S if digest in self._table else 0.0)
+        return self._table.get(digest)
+
+    def derived_key(self, purpose: str) -> bytes:
+        """A key that is the same at every site and across restarts, and that no analyst can know."""
+        return hmac.digest(self._founders, purpose.encode(), "sha256")
+
+    async def holders(self) -> list[Principal]:
+        await self._read()
+        return sorted(self._table.values(), key=lambda holder: holder.name)
+
+    async def hashes(self) -> tuple[TokenHash, ...]:
+        """For a backup."""
+        await self._read()
+        return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
+
+    async def add(self, holder: Principal) -> str:
+        """The new token, which cannot be had again."""
+        if not _NAME.fullmatch(holder.name):
+            raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
+        token = new_token()
+
+        def added(table: _Table) -> _Table:
+            if any(other.name == holder.name for other in table.values()):
+                raise Refused(f"{holder.name!r} has a token already; revoke it first")
+            return table | {hashlib.sha256(token.encode()).digest(): holder}
+
+        await self._change(added)
+        return token
+
+    async def change_quota(self, name: str, change: QuotaChange) -> Principal:
+        """Return the holder with the new quota. Jobs that are under way go on, even if they now exceed it."""
+        changed: dict[bytes, Principal] = {}
+
+        def with_quota(table: _Table) -> _Table:
+            changed.clear()
+            for digest, holder in table.items():
+                if holder.name == name:
+                    if holder.quota is None:
+                        raise Refused(f"{name!r} is an operator, whose token has no quota")
+                    changed[digest] = Principal(name, holder.role, change.applied_to(holder.quota))
+                    return table | changed
+            raise NotFound(f"nobody called {name!r} has a token")
+
+        await self._change(with_quota)
+        return changed.popitem()[1]
+
+    async def revoke(self, name: str) -> None:
+        """The jobs stay that name's, so revoking and adding replaces a lost token."""
+
+        def revoked(table: _Table) -> _Table:
+            others = {digest: holder for digest, holder in table.items() if holder.name != name}
+            if len(others) == len(table):
+                raise NotFound(f"nobody called {name!r} has a token")
+            return others
+
+        await self._change(revoked)
+
+    async def _change(self, change: Callable[[_Table], _Table]) -> None:
+        while True:
+            await self._read()
+            put = {KEY: msgpack.encode(change(self._table))}
+            if await awaited(self._records.commit({KEY: self._revision}, put)) is not None:
+                self._read_wall_s = -math.inf
+                return
+
+    async def _read(self, max_age_wall_s: float = 0.0) -> None:
+        """One read at a time serves all who waited for it, so a flood of strangers cannot flood etcd."""
+        asked_wall_s = self._wall()
+        if self._read_wall_s > asked_wall_s - max_age_wall_s:
+            return
+        async with self._reading:
+            if self._read_wall_s > asked_wall_s - max_age_wall_s:
+                return
+            if self._failed_wall_s > asked_wall_s:
+                raise Unavailable("the tokens cannot be read")
+            began_wall_s = self._wall()
+            try:
+                entry = await awaited(self._records.get(KEY))
+            except Unavailable:
+                self._failed_wall_s = self._wall()
+                raise
+            self._table, self._revision = (_decode(entry.value), entry.revision) if entry else ({}, 0)
+            self._read_wall_s = began_wall_s

@@ -1,0 +1,119 @@
+"""The API on a real socket and through the relay, in front of a desk that only says what it was asked."""
+
+import asyncio
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import aiohttp
+import uvloop
+
+from overfly.aio.bridge import awaited
+from overfly.api import answer_relayed, make_api, make_front, relay_to, serve
+from overfly.api.replies import BODY_BYTES
+from overfly.model.future import Future
+from overfly.model.job import Answer, JobRecord
+from overfly.runtime.launch.clients import HttpTransport
+from overfly.runtime.layout import LOOPBACK
+from overfly.security.rejections import Rejections
+from overfly.security.tokens import Tokens
+from overfly.traffic.calls import Call
+from tests.runtime.memory_records import MemoryRecords
+
+RECORD = JobRecord("k", "delivered", "f", "routine", 0, 10800, 3000)
+
+
+class EchoDesk:
+    def __init__(self) -> None:
+        self.asked: list[tuple[str, object]] = []
+        self.answer = Answer(200, RECORD)
+
+    def __getattr__(self, kind: str) -> Callable[[object, object], Future[Answer]]:
+        def call(what: object, who: object) -> Future[Answer]:
+            self.asked.append((kind, what))
+            answer: Future[Answer] = Future()
+            asyncio.get_running_loop().call_soon(answer.resolve, self.answer)
+            return answer
+
+        return call
+
+
+def with_api(scenario: Callable[[EchoDesk, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
+    async def main(held: ExitStack) -> None:
+        service, bugs, records = EchoDesk(), [], MemoryRecords()
+        tokens, path = Tokens(records, "secret"), Path(held.enter_context(TemporaryDirectory())) / "relay"
+        relay = socket.create_server(str(path), family=socket.AF_UNIX)
+        site = await answer_relayed(make_api(service, tokens), relay, bugs.append)
+        front = make_front(relay_to(path), records, {}.get, tokens, Rejections(lambda *_, **__: None))
+        door = socket.create_server((LOOPBACK, 0))
+        porter = asyncio.create_task(serve(front, door, bugs.append))
+        async with aiohttp.ClientSession(headers={"Authorization": "Bearer secret"}) as session:
+            await scenario(service, session, f"http://{LOOPBACK}:{door.getsockname()[1]}")
+        porter.cancel()
+        site.close()
+        assert bugs == []
+
+    with ExitStack() as held:
+        uvloop.run(main(held))
+
+
+def test_any_key_reaches_the_desk_as_it_is() -> None:
+    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            call = HttpTransport(session, {"site": url}, tasks)
+            for key in ("a/product", "a%2Fb", "..", ".", "a b?c#d", "größe 🛰", "/", "a\nb"):
+                for kind in ("status", "product", "cancel"):
+                    await awaited(call("site", Call(kind, key)))
+                    assert service.asked.pop() == (kind, key)
+
+    with_api(scenario)
+
+
+def test_each_kind_of_answer_reaches_the_client_whole() -> None:
+    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            call = HttpTransport(session, {"site": url}, tasks)
+            for service.answer in (
+                Answer(201, RECORD),
+                Answer(200, body=b"II*\0"),
+                Answer(409, reason="refused: no camera is free", earliest_deadline_s=12000),
+                Answer(409, RECORD, "it has already ended"),
+                Answer(503, reason="ask again"),
+            ):
+                assert await awaited(call("site", Call("submit", "k", {"key": "k"}))) == service.answer
+
+    with_api(scenario)
+
+
+def test_a_bad_request_is_explained_and_never_reaches_the_desk() -> None:
+    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+        for code, method, path, body, token in (
+            (401, "GET", "/v1/jobs/k", None, "Bearer secre"),
+            (401, "POST", "/v1/jobs", b"{}", "Basic secret"),
+            (401, "DELETE", "/v1/jobs/k", None, "Bearer é"),
+            (404, "GET", "/v1/jobs/%ff", None, None),
+            (404, "GET", "/v1/jobs/", None, None),
+            (422, "GET", "/v1/jobs?status=done", None, None),
+            (422, "GET", "/v1/jobs?limit=0", None, None),
+            (422, "GET", "/v1/jobs?staus=failed", None, None),
+            (422, "GET", "/v1/jobs?after=port-17", None, None),
+            (422, "GET", "/v1/jobs?since_s=nan", None, None),
+            (422, "GET", "/v1/changes?after=-1", None, None),
+            (405, "PUT", "/v1/jobs/k", b"{}", None),
+            (413, "POST", "/v1/jobs", b" " * (BODY_BYTES + 1), None),
+            (422, "POST", "/v1/jobs", b"", None),
+            (422, "POST", "/v1/jobs", b'{"key": "\xff"}', None),
+            (422, "POST", "/v1/jobs", b'{"key": "\\ud800"}', None),
+            (422, "POST", "/v1/jobs", b'{"deadline_s": NaN}', None),
+            (422, "POST", "/v1/jobs", b'{"deadline_s": 1e999}', None),
+            (422, "POST", "/v1/jobs", b"[" * 500_000, None),
+        ):
+            headers = {"Authorization": token} if token else {}
+            async with session.request(method, url + path, data=body, headers=headers) as response:
+                assert response.status == code
+                assert (await response.json())["reason"]
+        assert service.asked == []
+
+    with_api(scenario)

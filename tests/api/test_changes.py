@@ -1,0 +1,69 @@
+"""The stream of changes, in front of a desk that has a list of them."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+
+import pytest
+
+from overfly.api import changes
+from overfly.api.changes import _Feed, _Stretch
+from overfly.api.cursors import Cursors
+from overfly.ground.network.calls import UNSURE
+from overfly.model.future import Future
+from overfly.model.job import Answer, JobRecord
+from overfly.model.listing import Change, Changes
+from overfly.model.principal import FOUNDER, Principal
+
+
+class Desk:
+    def __init__(self) -> None:
+        self.log: list[Change] = []
+        self.reads = 0
+        self.is_sure = True
+
+    def write(self, owner: str) -> None:
+        cursor = len(self.log) + 1
+        self.log.append(
+            Change(cursor, JobRecord(f"j{cursor}", "accepted", "f", "routine", 0, 1, 1, owner=owner))
+        )
+
+    def changes(self, after: int | None, _: Principal) -> Future[Changes | Answer]:
+        self.reads += 1
+        found = Changes(() if after is None else tuple(self.log[after:]), len(self.log), more=False)
+        answer: Future[Changes | Answer] = Future()
+        asyncio.get_running_loop().call_soon(answer.resolve, found if self.is_sure else UNSURE)
+        return answer
+
+
+async def cursors_in(stream: AsyncIterator[bytes], count: int) -> list[int]:
+    cursors: list[int] = []
+    while len(cursors) < count:
+        events = (await anext(stream)).split(b"\n\n")
+        cursors += [int(json.loads(event.split()[-1])["key"][1:]) for event in events if b"data:" in event]
+    return cursors
+
+
+def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(changes, "POLL_WALL_S", 0.001)
+
+    async def scenario() -> None:
+        service = Desk()
+        feed, start = _Feed(service, Cursors(bytes(32))), _Stretch(0, 0, False, [])
+        slow, ada = (feed.watch(start, who, None) for who in (FOUNDER, Principal("ada", "analyst")))
+        crowd = [asyncio.create_task(cursors_in(feed.watch(start, FOUNDER, None), 6)) for _ in range(200)]
+        hers = asyncio.create_task(cursors_in(ada, 2))
+        await anext(slow)
+        for owner in ("ada", "bob", "") * 2:
+            reads = service.reads
+            while service.reads < reads + 2:
+                await asyncio.sleep(0)
+            service.write(owner)
+        assert await asyncio.gather(*crowd) == [[1, 2, 3, 4, 5, 6]] * 200
+        assert await hers == [1, 4]
+        assert service.reads < 200
+        assert await cursors_in(slow, 6) == [1, 2, 3, 4, 5, 6]
+        service.is_sure = False
+        assert not any([b"data:" in frame async for frame in slow])
+
+    asyncio.run(scenario())

@@ -1,0 +1,45 @@
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from overfly.model.job import Answer, Delivery, JobRecord, Parts
+from tests.api.test_api import RECORD, EchoDesk, with_api
+
+PRODUCT = bytes(range(100))
+
+
+@pytest.mark.parametrize("parts", [None, Parts(7, len(PRODUCT))], ids=["whole", "bulky"])
+def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
+    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+        lost: set[int] = set()
+
+        async def part(_: JobRecord, index: int) -> bytes | None:
+            assert parts is not None
+            return None if index in lost else PRODUCT[parts.start_byte(index) : parts.start_byte(index + 1)]
+
+        async def why_no_product(_: JobRecord) -> Answer:
+            return Answer(503, reason="it is lost")
+
+        async def get(asked: str, **more: str) -> tuple[int, str | None, bytes]:
+            async with session.get(f"{url}/v1/jobs/k/product", headers={"Range": asked, **more}) as response:
+                return response.status, response.headers.get("Content-Range"), await response.read()
+
+        record = replace(RECORD, delivery=Delivery("cap", {}, "abc", 1, parts))
+        service.answer, service.part = Answer(200, record, body=None if parts else PRODUCT), part
+        assert await get("bytes=13-57") == (206, "bytes 13-57/100", PRODUCT[13:58])
+        assert await get("bytes=14-14") == (206, "bytes 14-14/100", PRODUCT[14:15])
+        assert await get("bytes=90-", **{"If-Range": '"abc"'}) == (206, "bytes 90-99/100", PRODUCT[90:])
+        assert await get("bytes=-5") == await get("bytes=95-999") == (206, "bytes 95-99/100", PRODUCT[95:])
+        assert (await get("bytes=100-"))[:2] == (416, "bytes */100")
+        for ignored in ("", "bytes=9-2", "bytes=-", "bytes=0-1,5-6", "lines=1-2"):
+            assert await get(ignored) == (200, None, PRODUCT)
+        assert await get("bytes=90-", **{"If-Range": '"other"'}) == (200, None, PRODUCT)
+        if parts:
+            lost.add(3)
+            service.why_no_product = why_no_product
+            code, _, body = await get("bytes=45-")
+            assert code == 503 and b"it is lost" in body
+            with pytest.raises(aiohttp.ClientPayloadError):
+                await get("")
+
+    with_api(scenario)

@@ -1,0 +1,49 @@
+"""The process in which STAPI's areas are worked out."""
+
+import math
+from contextlib import suppress
+
+import psutil
+import pytest
+import uvloop
+
+from overfly.api.stapi.geometry import LIMITS, GeometryWorker, Limits
+from overfly.model.errors import InputError, Unavailable
+from overfly.products.areas import footprint, tiles_of
+
+POINT = {"type": "Point", "coordinates": [4.14, 51.95]}
+
+
+def star(spikes: int) -> dict[str, object]:
+    """A valid polygon whose every edge lies near very many others, which makes it slow to check."""
+    turns = [(math.pi * n / spikes, 0.001 if n % 2 else 0.1) for n in range(2 * spikes)]
+    ring = [[radius * math.cos(angle), radius * math.sin(angle)] for angle, radius in turns]
+    return {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}
+
+
+@pytest.mark.parametrize(
+    "limits", [LIMITS._replace(cpu_s=0.3), Limits(cpu_s=3600, memory_mb=12)], ids=["time", "memory"]
+)
+def test_an_area_beyond_the_limits_is_explained_and_the_next_is_served(limits: Limits) -> None:
+    async def scenario() -> None:
+        worker = GeometryWorker(limits)
+        with pytest.raises(InputError, match=r"geometry: is too intricate.*simplify it"):
+            await worker.tiles_of(star(50_000))
+        assert await worker.tiles_of(POINT) == tiles_of(POINT)
+
+    uvloop.run(scenario())
+
+
+def test_it_answers_as_the_library_does_and_outlasts_its_worker() -> None:
+    async def scenario() -> None:
+        worker, others = GeometryWorker(), psutil.Process().children()
+        assert await worker.footprint(tiles_of(POINT)) == footprint(tiles_of(POINT))
+        with pytest.raises(InputError, match="not on Earth"):
+            await worker.tiles_of({"type": "Point", "coordinates": [0, 100]})
+        [process] = (child for child in psutil.Process().children() if child not in others)
+        process.kill()
+        with suppress(Unavailable):  # If it is asked before its death is seen.
+            await worker.tiles_of(POINT)
+        assert await worker.tiles_of(POINT) == tiles_of(POINT)
+
+    uvloop.run(scenario())

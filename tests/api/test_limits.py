@@ -1,0 +1,190 @@
+"""The porter's limits, each in front of a site that only notes what reaches it."""
+
+import asyncio
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+import aiohttp
+import pytest
+import uvloop
+from starlette.responses import Response, StreamingResponse
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.api import limits, make_front, serve, server
+from overfly.api.limits import ALLOWANCES
+from overfly.model.principal import Principal
+from overfly.runtime.layout import LOOPBACK
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
+from overfly.security.tokens import Tokens
+from tests.credentials import identity_of
+from tests.runtime.memory_records import MemoryRecords
+
+
+class Site:
+    def __init__(self) -> None:
+        self.asked: list[Scope] = []
+        self.answered = 0
+        self.may_answer = asyncio.Event()
+        self.may_answer.set()
+        self.respond: ASGIApp = Response(b"{}", media_type="application/json")
+        self.tokens = Tokens(MemoryRecords(), "secret")
+        self.door = socket.create_server((LOOPBACK, 0))
+        self.address = self.door.getsockname()
+        self.url = f"http://{LOOPBACK}:{self.address[1]}"
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        self.asked.append(scope)
+        await self.may_answer.wait()
+        await self.respond(scope, receive, send)
+        self.answered += 1
+
+    async def analyst(self, name: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {await self.tokens.add(Principal(name, 'analyst'))}"}
+
+
+def with_site(
+    scenario: Callable[[Site, aiohttp.ClientSession], Awaitable[None]], tls: Identity | None = None
+) -> None:
+    async def main() -> None:
+        site, bugs = Site(), []
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: bugs.append(context))
+        front = make_front(site, MemoryRecords(), {}.get, site.tokens, Rejections(lambda *_, **__: None))
+        porter = asyncio.create_task(serve(front, site.door, bugs.append, tls))
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=False)) as session:
+            await asyncio.wait_for(scenario(site, session), 120)
+        assert bugs == [] and not porter.done()
+        porter.cancel()
+
+    uvloop.run(main())
+
+
+async def until(condition: Callable[[], object]) -> None:
+    while not condition():
+        await asyncio.sleep(0.01)
+
+
+async def code_of(session: aiohttp.ClientSession, url: str, headers: dict[str, str] | None = None) -> int:
+    async with session.get(url, headers=headers) as response:
+        await response.read()
+        return response.status
+
+
+def test_an_analysts_requests_take_turns_at_the_site_and_keep_no_other_waiting() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        greedy, modest = await site.analyst("greedy"), await site.analyst("modest")
+        in_progress, at_site, *_ = ALLOWANCES["analyst"]
+        site.may_answer.clear()
+        url = f"{site.url}/v1/jobs"
+        flood = [asyncio.create_task(code_of(session, url, greedy)) for _ in range(in_progress + 1)]
+        await asyncio.wait(flood, return_when=asyncio.FIRST_COMPLETED)
+        other = asyncio.create_task(code_of(session, url, modest))
+        await until(lambda: site.asked[-1]["holder"].name == "modest")
+        assert len(site.asked) == at_site + 1
+        site.may_answer.set()
+        codes = await asyncio.gather(*flood)
+        assert await other == 200 and set(codes) == {200, 503} and codes.count(200) == len(site.asked) - 1
+
+    with_site(scenario)
+
+
+@pytest.mark.parametrize(
+    ("rate", "method"),
+    [("body_bytes_per_s", "POST"), ("json_bytes_per_s", "POST"), ("reading_s_per_s", "GET")],
+)
+def test_costly_requests_use_up_an_analysts_share_but_not_an_operators(
+    monkeypatch: pytest.MonkeyPatch, rate: str, method: str
+) -> None:
+    monkeypatch.setitem(ALLOWANCES, "analyst", ALLOWANCES["analyst"]._replace(**{rate: 1e-9}))
+    monkeypatch.setattr(limits, "TURN_WALL_S", 0.1)
+
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        for who, codes in (
+            (await site.analyst("ada"), [200, 503]),
+            ({"Authorization": "Bearer secret"}, [200, 200]),
+        ):
+            for code in codes:
+                async with session.request(
+                    method, f"{site.url}/v1/jobs", data=b"{}", headers=who
+                ) as response:
+                    assert response.status == code
+
+    with_site(scenario)
+
+
+def test_the_site_hears_of_a_request_only_once_it_is_whole() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        reader, writer = await asyncio.open_connection(*site.address)
+        writer.write(b"POST /v1/jobs HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer secret\r\n")
+        writer.write(b"Transfer-Encoding: chunked\r\n\r\n1\r\n{\r\n")
+        assert await code_of(session, f"{site.url}/healthz") == 200
+        writer.write(b"100000\r\n" + bytes(0x100000) + b"\r\n")
+        assert (await reader.readline()).startswith(b"HTTP/1.1 413")
+        writer.close()
+        assert [scope["path"] for scope in site.asked] == ["/healthz"]
+
+    with_site(scenario)
+
+
+def test_strangers_share_the_sites_answers() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        for _ in range(3):
+            pages = [code_of(session, f"{site.url}/console/main.js?{n}") for n in range(50)]
+            assert await asyncio.gather(*pages) == [200] * 50
+        assert len(site.asked) == 1
+        assert (
+            await asyncio.gather(*(code_of(session, f"{site.url}/readyz") for _ in range(300))) == [200] * 300
+        )
+        shared = len(site.asked)
+        assert shared < 300
+        await code_of(session, f"{site.url}/readyz")
+        assert len(site.asked) == shared + 1, "a health check must never be answered from memory"
+
+    with_site(scenario)
+
+
+@pytest.mark.parametrize("tls", [False, True], ids=["plain", "tls"])
+def test_a_client_that_does_not_read_is_dropped(monkeypatch: pytest.MonkeyPatch, tls: bool) -> None:
+    monkeypatch.setattr(server, "UNREAD_WALL_S", 0.6)
+
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        site.respond, url = Response(bytes(64_000_000)), site.url.replace("http", "https" if tls else "http")
+        async with session.get(f"{url}/v1/jobs/k/product", headers=await site.analyst("idle")) as response:
+            await until(lambda: site.answered)
+            with pytest.raises(aiohttp.ClientError):
+                await response.read()
+
+    with_site(scenario, identity_of("oregon") if tls else None)
+
+
+def test_a_download_ends_when_its_token_is_revoked() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        async def parts() -> AsyncIterator[bytes]:
+            yield b"first"
+            await site.tokens.revoke("ada")
+            yield b"later"
+
+        site.respond = StreamingResponse(parts(), headers={"Content-Length": "10"})
+        reader, writer = await asyncio.open_connection(*site.address)
+        token = (await site.analyst("ada"))["Authorization"]
+        writer.write(f"GET /v1/jobs/k/product HTTP/1.1\r\nHost: h\r\nAuthorization: {token}\r\n\r\n".encode())
+        assert (await reader.read()).endswith(b"\r\n\r\nfirst")
+        writer.close()
+
+    with_site(scenario)
+
+
+def test_silent_strangers_in_tls_give_way_to_new_callers(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(server, "MOST_STRANGERS", 10)
+    monkeypatch.setattr(server, "HANDSHAKE_WALL_S", 600)
+
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        from_afar = await asyncio.open_connection(*site.address, local_addr=("127.0.0.2", 0))
+        silent = [await asyncio.open_connection(*site.address) for _ in range(30)]
+        assert await code_of(session, f"{site.url.replace('http', 'https')}/healthz") == 200
+        assert [await reader.read() for reader, _ in silent[:22]] == [b""] * 22
+        assert not any(reader.at_eof() for reader, _ in (from_afar, *silent[22:]))
+        for _, writer in (from_afar, *silent):
+            writer.close()
+
+    with_site(scenario, identity_of("oregon"))

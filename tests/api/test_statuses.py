@@ -1,0 +1,98 @@
+"""The porter's own answers, in front of a site that says 418 to whatever reaches it."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import uvloop
+from msgspec.structs import replace
+from starlette.responses import Response
+
+from overfly.api.statuses import with_statuses
+from overfly.ground.records.registry import MOST_PER_READ
+from overfly.ground.records.schema import JOB, UNLOGGED, encode
+from overfly.model.future import Future
+from overfly.model.job import Delivery, JobRecord
+from overfly.model.ports import Entry
+from overfly.model.principal import FOUNDER, Principal
+from tests.runtime.memory_records import MemoryRecords
+
+RECORD = JobRecord("k", "accepted", "f", "routine", 0, 10800, 3000, owner="ada")
+ARCHIVED = replace(RECORD, key="old", status="delivered")
+
+
+class Porter:
+    def __init__(self, records: MemoryRecords) -> None:
+        self.records = records
+        self._app = with_statuses(Response(b"{}", 418), records, {"old": ARCHIVED}.get)
+        self.write(RECORD)
+
+    def write(self, record: JobRecord) -> None:
+        self.records.entries[JOB + record.key] = Entry(JOB + record.key, encode(record), 1)
+
+    async def ask(self, key: str, who: Principal = FOUNDER) -> tuple[int, Any]:
+        sent: asyncio.Queue[Any] = asyncio.Queue()
+        scope = {"type": "http", "method": "GET", "path": f"/v1/jobs/{key}", "holder": who}
+        await self._app(scope, asyncio.Queue().get, sent.put)
+        return sent.get_nowait()["status"], msgspec.json.decode(sent.get_nowait()["body"]).get("status")
+
+
+def test_it_answers_for_what_it_finds_and_leaves_every_refusal_to_the_site() -> None:
+    async def scenario() -> None:
+        porter = Porter(MemoryRecords())
+        assert (
+            await porter.ask("k") == await porter.ask("k", Principal("ada", "analyst")) == (200, "accepted")
+        )
+        assert await porter.ask("old") == (200, "delivered")
+        for key in ("k", "old"):
+            assert await porter.ask(key, Principal("bob", "analyst")) == (418, None)
+        assert await porter.ask("unknown") == await porter.ask("k/history") == (418, None)
+        porter.records.down = True
+        assert await porter.ask("k") == await porter.ask("old") == (503, None)
+
+    uvloop.run(scenario())
+
+
+def test_a_delivery_that_no_leader_has_logged_is_left_to_the_site() -> None:
+    async def scenario() -> None:
+        porter = Porter(MemoryRecords())
+        porter.write(replace(RECORD, status="delivered", delivery=Delivery("ortho", {}, "", 1)))
+        porter.records.entries[UNLOGGED + "k"] = Entry(UNLOGGED + "k", encode(10800.0), 1)
+        assert await porter.ask("k") == (418, None)
+        del porter.records.entries[UNLOGGED + "k"]
+        assert await porter.ask("k") == (200, "delivered")
+
+    uvloop.run(scenario())
+
+
+def test_a_crowd_shares_reads_and_each_gets_their_own_job() -> None:
+    async def scenario() -> None:
+        porter = Porter(MemoryRecords())
+        answers = await asyncio.gather(*map(porter.ask, ["k", "old"] * (MOST_PER_READ // 2 + 1)))
+        assert answers == [(200, "accepted"), (200, "delivered")] * (MOST_PER_READ // 2 + 1)
+        assert porter.records.reads == 2
+
+    uvloop.run(scenario())
+
+
+def test_nobody_shares_a_read_that_began_before_they_asked() -> None:
+    class FirstIsSlow(MemoryRecords):
+        def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+            read = super().get_many(keys)
+            return slow if self.reads == 1 else read
+
+    async def scenario() -> None:
+        porter = Porter(FirstIsSlow())
+        before = list(porter.records.entries.values())
+        early = asyncio.create_task(porter.ask("k"))
+        while not porter.records.reads:
+            await asyncio.sleep(0)
+        porter.write(replace(RECORD, status="capturing"))
+        late = asyncio.create_task(porter.ask("k"))
+        await asyncio.sleep(0)
+        slow.resolve([*before])
+        assert (await early, await late) == ((200, "accepted"), (200, "capturing"))
+
+    slow: Future[list[Entry | None]] = Future()
+    uvloop.run(scenario())

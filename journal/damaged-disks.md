@@ -23,6 +23,10 @@ The sum over all ranges is stored with each commit, and a start reads every row 
 one that ends early, and so goes back to an earlier commit without a word. That is safe, as a rollback is, but the operator
 should hear of it. So commits are counted again in a small file, which is written after the sync and never synced.
 
+The checksums were not enough. The damage campaign found two kinds of damage that stayed in use for good: a flipped key in the
+table's cell, which SQLite never reads when the index has that column, and two blobs that shared a page. So `integrity_check`
+runs as well, at a start and on a thread while the node runs.
+
 ## Why damage restarts the node
 
 Carrying on would need every caller to cope with a row that vanishes between two calls. A restart needs two things only. The

@@ -4,6 +4,8 @@ import os
 import random
 import shutil
 import sqlite3
+import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -136,6 +138,43 @@ def test_a_running_disk_does_not_call_a_vanished_key_absent(tmp_path: Path, chan
         disk.label("jobs", "key-0100")
     with pytest.raises(Damaged):
         list(disk.labels("jobs", after="key-0099"))
+
+
+def flip_the_tables_copy_of_a_key(data: bytes) -> tuple[int, bytes]:
+    return data.index(b"key-0100label"), b"j"
+
+
+def give_a_page_two_owners(data: bytes) -> tuple[int, bytes]:
+    """Return a write that makes one overflow page of a blob link to the successor of another."""
+    pages = [at for at in range(0, len(data), 1024) if data[at + 4 : at + 1024] == b"d" * 1020]
+    first, second = [at for at in pages if any(data[at : at + 4])][:2]
+    return first, data[second : second + 4]
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("spoil", [flip_the_tables_copy_of_a_key, give_a_page_two_owners])
+def test_damage_that_no_read_by_the_index_meets_is_found_and_mended(
+    tmp_path: Path, spoil: Callable[[bytes], tuple[int, bytes]], is_running: bool
+) -> None:
+    disk = SqliteDisk(tmp_path)
+    for key in KEYS:
+        disk.put("jobs", key, b"label", b"d" * 3000)
+    disk.scrub()
+    if not is_running:
+        disk.close()
+    offset, wrong = spoil((tmp_path / "disk.sqlite").read_bytes())
+    with (tmp_path / "disk.sqlite").open("r+b") as file:
+        os.pwrite(file.fileno(), wrong, offset)
+    if is_running:
+        with closing(disk), pytest.raises(Damaged):
+            for _ in range(1000):
+                disk.scrub()
+                time.sleep(0.01)
+    with closing(SqliteDisk(tmp_path)) as disk:
+        assert disk.label(DAMAGE, DAMAGE)
+        assert len(list(disk.labels("jobs"))) >= len(KEYS) - 1
+    with closing(sqlite3.connect(tmp_path / "disk.sqlite")) as db:
+        assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
 def test_an_onlooker_does_not_believe_a_changed_label(tmp_path: Path) -> None:

@@ -6,6 +6,8 @@
 - No row is believed without its checksum, and no absence without the rows around it (`model/inventory.py`). A disk
   that finds damage while it is open gives no answer at all: its node stops. Opening a damaged disk salvages it.
   So damage comes down to a restart with some rows gone, and nodes are built to catch up after that.
+- SQLite's own structure has no checksums: its links between pages, and the table's copy of each key, which a
+  read by the index never sees. `PRAGMA integrity_check` covers those, at opening and repeatedly after that.
 - The database is not locked exclusively, so it can be looked at, and damaged, from outside while its node
   runs. `Onlooker`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
@@ -18,6 +20,7 @@ import shutil
 import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
@@ -60,6 +63,8 @@ _FILES_AT_ONCE = 16
 """More are removed on a thread: freeing a gigabyte can take the file system over a second."""
 _SCRUB_RANGES = 32
 """In one step of a scrub, which then takes a few milliseconds."""
+_PAGES_PER_SCRUB = 4096
+"""The structure is checked once in as many steps of a scrub as the database has multiples of this."""
 _ONE = "FROM blobs WHERE shelf = ? AND key = ?"
 _TABLE_WITHOUT_CHECKSUMS = """CREATE TABLE blobs (
     shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,
@@ -92,6 +97,7 @@ class SqliteDisk:
         self._to_scrub: Iterator[tuple[str, str]] = iter(())
         self._checkpointed = 0
         """The count of commits when the log was last emptied by a scrub."""
+        self._structure = _StructureCheck(folder)
 
     def put(self, shelf: str, key: str, label: bytes, data: bytes) -> None:
         file = None
@@ -178,9 +184,11 @@ class SqliteDisk:
                     step = list(islice(self._to_scrub, _SCRUB_RANGES))
                 for shelf, start in step:
                     self._read(db, shelf, self._inventory.range_of(shelf, start))
+            self._structure.step()
 
     def close(self) -> None:
         """What was not synced is lost, as it is when a node is killed."""
+        self._structure.close()
         self._db.close()
         os.close(self._counter)
 
@@ -252,6 +260,35 @@ class SqliteDisk:
             (self._files / file).unlink(missing_ok=True)
 
 
+class _StructureCheck:
+    """Checks the structure of an open database repeatedly. It runs on a thread, since it reads every page."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._thread = folder, ThreadPoolExecutor(1)
+        self._running: Future[int] | None = None
+        self._steps_to_wait = 0
+
+    def step(self) -> None:
+        """Raise what the latest check found, if it has ended, and begin the next one if it is due."""
+        if self._running is not None and self._running.done():
+            ended, self._running = self._running, None
+            self._steps_to_wait = ended.result() // _PAGES_PER_SCRUB
+        self._steps_to_wait -= 1
+        if self._running is None and self._steps_to_wait < 0:
+            self._running = self._thread.submit(_check_structure, self._folder)
+
+    def close(self) -> None:
+        self._thread.shutdown()
+
+
+def _check_structure(folder: Path) -> int:
+    """Return the number of pages in the database, or raise `Damaged`. `quick_check` would skip the index."""
+    with closing(visit(folder, timeout_s=30)) as db:
+        if (finding := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+            raise Damaged(f"its database is malformed ({finding.splitlines()[-1]})")
+        return int(db.execute("PRAGMA page_count").fetchone()[0])
+
+
 def _take_stock(folder: Path) -> tuple[Inventory, int, set[str]]:
     """Check every row. Gives the inventory, the count of commits, and the files that rows name."""
     if (finding := read_if_there(folder / DAMAGE_FOUND)) is not None:
@@ -264,6 +301,7 @@ def _take_stock(folder: Path) -> tuple[Inventory, int, set[str]]:
         if files or any(counter):
             raise Damaged("its database is missing")
         return Inventory((), 0), 0, set()
+    _check_structure(folder)
     named: set[str | None] = {None}
 
     def noting_file(fields: sqlite3.Row) -> Row:

@@ -1,0 +1,124 @@
+"""What ground control concludes about one job from outages and telemetry. `one_job.py` has the plan."""
+
+import math
+
+from msgspec.structs import replace
+
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.network.messages import Arrival, StationReport
+from overfly.model.fleet import GROUND
+from overfly.model.messages import Detour, Holding, Run
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, RELAY, SITE, STATION, Ground
+
+
+class Estimator(Ground):
+    def __init__(self) -> None:
+        super().__init__()
+        self.telemetry = JobTelemetry()
+
+    def hears(self, satellite: str, **report: object) -> None:
+        self.telemetry.add(*self.report(satellite, **report))
+
+    def estimate(self, leaving: dict[str, float] | None = None) -> JobEstimate:
+        return JobEstimate(self.state, PLAN, self.telemetry, leaving)
+
+    def holders(self, step: str) -> set[str]:
+        return {copy.node for copy in self.estimate().progress().copies if copy.output.step == step}
+
+
+def test_a_plan_holds_while_nothing_contradicts_it() -> None:
+    ground = Estimator()
+    ground.at(500)
+    estimate = ground.estimate()
+    assert (estimate.delivery_s, estimate.is_delayed, estimate.lacks_second_copy) == (1020, False, False)
+    assert estimate.progress().sound == {"cap", "change"} and not estimate.blamed
+    assert ground.holders("cap") == {CAMERA, MERGER} and ground.holders("change") == {MERGER, GROUND}
+
+
+def test_a_relay_that_goes_down_before_its_turn_leaves_the_next_step_waiting() -> None:
+    ground = Estimator()
+    ground.at(150)
+    ground.goes_down(RELAY)
+    estimate = ground.estimate()
+    assert estimate.delivery_s == math.inf and estimate.blamed == {RELAY}
+    assert (estimate.progress().sound, estimate.progress().waiting) == ({"cap"}, {"change"})
+    assert ground.holders("cap") == {CAMERA}
+
+
+def test_a_relay_that_goes_down_after_its_turn_changes_nothing() -> None:
+    ground = Estimator()
+    ground.at(360)
+    ground.goes_down(RELAY)
+    assert not ground.estimate().is_delayed and not ground.estimate().blamed
+
+
+def test_losing_the_camera_after_its_tile_has_left_costs_only_the_second_copy() -> None:
+    ground = Estimator()
+    ground.at(360)
+    ground.goes_down(CAMERA)
+    estimate = ground.estimate()
+    assert not estimate.is_delayed and estimate.lacks_second_copy and estimate.blamed == {CAMERA}
+    ground.at(800)  # By now the product is about to leave, so a new copy would come too late to matter.
+    assert not ground.estimate().lacks_second_copy
+
+
+def test_a_satellite_that_has_restarted_holds_only_what_it_reports_afterwards() -> None:
+    ground = Estimator()
+    ground.at(350)
+    ground.state.detector.hear(CAMERA, boot_s=340, at_s=350)
+    assert CAMERA not in ground.holders("cap")
+    ground.hears(CAMERA, holds=(Holding(CAPTURE, (0, 1)),))
+    assert CAMERA in ground.holders("cap")
+
+
+def test_a_piece_that_its_destination_does_not_report_blames_its_whole_route() -> None:
+    ground = Estimator()
+    ground.at(405)
+    ground.hears(MERGER, holds=(Holding(CAPTURE, (0,)),))
+    estimate = ground.estimate()
+    assert estimate.is_delayed and estimate.blamed == {CAMERA, RELAY, MERGER}
+
+
+def test_a_detour_counts_until_its_holder_is_lost() -> None:
+    ground = Estimator()
+    ground.at(210)
+    detours = tuple(Detour(CAPTURE, i, MERGER, 0, 205, 360, (RELAY, CAMERA), leaves_s=300) for i in (0, 1))
+    ground.hears(CAMERA, ran=(Run(CAPTURE, 115),), holds=(Holding(CAPTURE, (0, 1)),), detours=detours)
+    assert not ground.estimate().is_delayed
+    ground.at(260)
+    ground.goes_down(CAMERA)
+    assert ground.estimate().is_delayed
+
+
+def test_a_detour_that_arrives_after_the_next_slot_breaks_the_plan() -> None:
+    ground = Estimator()
+    ground.at(210)
+    late = Detour(CAPTURE, 1, MERGER, 0, 205, 700, (RELAY, CAMERA), leaves_s=300)
+    ground.hears(CAMERA, ran=(Run(CAPTURE, 115),), holds=(Holding(CAPTURE, (0, 1)),), detours=(late,))
+    assert ground.estimate().progress().waiting == {"change"}
+
+
+def test_a_product_that_no_station_reports_is_overdue() -> None:
+    ground = Estimator()
+    ground.at(1100)
+    assert ground.estimate().is_delayed
+    ground.telemetry.stations[STATION] = ground.received(STATION)
+    assert not ground.estimate().is_delayed
+
+
+def test_an_announced_outage_can_be_supposed_without_making_the_node_down() -> None:
+    ground = Estimator()
+    assert ground.estimate(leaving={MERGER: 420}).is_delayed
+    assert not ground.estimate().is_delayed and not ground.state.detector.down
+
+
+def test_a_product_may_come_down_at_several_stations() -> None:
+    ground = Estimator()
+    half = StationReport(STATION, "a", 0, (Arrival(PRODUCT, (0,), 2, None),))
+    ground.telemetry.stations[STATION] = half
+    assert not ground.telemetry.is_product_down(ground.state)
+    ground.telemetry.stations[SITE] = replace(half, station=SITE, arrivals=(Arrival(PRODUCT, (1,), 2, None),))
+    assert ground.telemetry.is_product_down(ground.state)
+    ground.at(1000)  # Stations repeat what they hold, so these two must have lost their pieces.
+    assert not ground.telemetry.is_product_down(ground.state)

@@ -1,0 +1,150 @@
+"""What makes a job be planned again, and what makes it be given up. `one_job.py` has the plan."""
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.ground.jobs.events import OutageAnnounced
+from overfly.model.messages import Holding, Run
+from overfly.model.outage import PlannedOutage
+from overfly.model.plan import Output, Refusal
+from overfly.model.policy import RepairPolicy
+from tests.ground.jobs.transcript import LIVE, Transcript, recapture
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, uplink
+
+POLICY = RepairPolicy()
+NO_ROOM = Refusal("the stores are full")
+HOLDS_CAPTURE = {"ran": (Run(CAPTURE, 115),), "holds": (Holding(CAPTURE, (0, 1)),)}
+
+
+def repaired() -> Transcript:
+    """The camera was lost with its capture, and another satellite takes it again half an hour later."""
+    job = Transcript().start()
+    job.at(150)
+    job.loses(CAMERA)
+    job.planned(recapture(2, delay_s=1800))
+    job.saved()
+    job.hears(OTHER, revision=2)
+    job.hears(MERGER, revision=2)
+    return job
+
+
+def test_a_broken_plan_is_repaired_and_no_command_leaves_before_the_repair_is_saved() -> None:
+    job = Transcript().start()
+    job.at(150)
+    assert job.loses(CAMERA) == ["failure plan_broken: camera", "plan plan_broken"]
+    request = job.controller.plan_request(job.actions[-1], from_s=155)
+    assert CAMERA in request.avoid and not request.progress.copies and not request.afresh
+    assert job.planned(recapture(2, delay_s=1800)) == ["save revision 2"]
+    # The merger is told that it has nothing left to do. The camera's command waits for its return.
+    assert job.saved() == [
+        "log replanned",
+        "log booked",
+        "command to merger",
+        "command to other",
+        "timer 350",
+    ]
+    assert job.controller.record.expected_s == 2820
+
+
+def test_the_loss_of_a_node_that_the_job_is_done_with_causes_nothing() -> None:
+    job = Transcript().start()
+    job.at(360)
+    assert job.loses(RELAY) == ["timer 1095"]
+
+
+def test_a_lost_second_copy_is_made_again_even_by_a_job_that_has_used_up_its_reruns() -> None:
+    job = Transcript(live=replace(LIVE, reruns=POLICY.max_reruns)).start()
+    job.at(360)
+    assert job.loses(CAMERA) == ["failure copy_lost: camera", "plan copy_lost"]
+
+
+def test_a_broken_plan_that_has_used_up_its_reruns_is_given_up() -> None:
+    job = Transcript(live=replace(LIVE, reruns=POLICY.max_reruns)).start()
+    job.at(150)
+    assert job.loses(CAMERA) == ["failure plan_broken: camera", "save failed"]
+    assert job.write.history.record.reason.endswith(f"ran a step again; set back by {CAMERA}")
+
+
+def test_an_overdue_product_is_noticed_without_any_telemetry() -> None:
+    job = Transcript().start()
+    job.timer_fires()  # 1095 s
+    assert job.actions[-1].cause == "plan_broken"
+
+
+def test_a_missed_capture_blames_the_way_of_its_own_command_and_not_of_a_later_one() -> None:
+    job = Transcript().start()
+    job.at(60)
+    job.loses(RELAY)
+    by_another_station = {CAMERA: replace(uplink(CAMERA, 60), station=SITE)}
+    direct = replace(PLAN.transfers[0], route=PLAN.transfers[0].route[1:], issued_s=60)
+    job.planned(
+        replace(PLAN, revision=2, transfers=(direct, PLAN.transfers[1]), command_routes=by_another_station)
+    )
+    job.saved()
+    job.at(170)
+    said = job.hears(CAMERA, on_plan=False, dropped=(CAPTURE,))
+    assert said == ["failure plan_broken: camera, leader, station", "plan plan_broken"]
+
+
+def test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_past_its_deadline() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    assert job.planned(NO_ROOM) == ["extend storage"]
+    assert job.planned(replace(PLAN, revision=2, command_routes={})) == ["save revision 2"]
+    assert job.saved() == ["log replanned", "log booked", "timer 450"]
+    assert job.timer_fires()[-1] == "plan plan_broken"
+    assert job.planned(NO_ROOM) == ["timer 750"]  # Its storage is still reserved far enough ahead.
+    job.timer = replace(job.timer, at_s=10_800 + POLICY.keep_trying_s + 1)
+    job.timer_fires()
+    assert job.planned(NO_ROOM) == ["save failed"]
+    assert "no new plan could be found (the stores are full)" in job.write.history.record.reason
+
+
+def test_planners_that_cannot_keep_up_are_asked_again_soon() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(CAMERA)
+    assert job.planned(None) == ["timer 195"]
+    assert job.timer_fires() == ["plan plan_broken"]
+
+
+def test_an_announced_outage_moves_the_job_without_a_failure_and_never_makes_it_late() -> None:
+    job = Transcript().start()
+    job.state.outages.add(PlannedOutage(MERGER, from_s=420, for_s=600))
+    assert job.on(OutageAnnounced()) == ["plan outage"]
+    assert job.actions[-1].by_s < job.controller.record.due_s
+    assert job.planned(NO_ROOM) == ["timer 350"]
+    assert job.timer_fires() == ["plan outage"]
+
+
+@pytest.mark.parametrize("is_behind", [False, True])
+def test_a_satellite_that_comes_back_is_a_reason_to_look_for_a_sooner_plan(is_behind: bool) -> None:
+    job = repaired()
+    job.planners_are_behind = is_behind
+    job.at(400)
+    assert ("plan improved" in job.regains(CAMERA)) != is_behind
+
+
+def test_a_capture_that_turns_up_again_is_tried_first() -> None:
+    job = repaired()
+    job.at(400)
+    job.state.detector.hear(CAMERA, 0, 400)
+    assert job.hears(CAMERA, **HOLDS_CAPTURE)[0] == "spare to camera"  # No plan looks after that attempt.
+    job.regains(CAMERA)
+    assert (job.actions[-1].basis.tasks[0].output, job.actions[-1].by_s) == (
+        CAPTURE,
+        2820 - POLICY.min_gain_s,
+    )
+    job.planned(NO_ROOM)
+    assert job.actions[-1].basis.tasks[0].output.attempt == 2
+    assert "plan improved" not in job.planned(NO_ROOM)
+
+
+def test_a_replaced_attempt_is_superseded_only_once_its_successor_is_saved() -> None:
+    job, successor = repaired(), Output("a", "cap", 2)
+    job.at(1920)
+    assert "log superseded" not in job.hears(OTHER, revision=2, ran=(Run(successor, 1915),))
+    job.saved()
+    job.at(2000)
+    assert "log superseded" in job.hears(OTHER, revision=2, ran=(Run(successor, 1915),), saved=(successor,))

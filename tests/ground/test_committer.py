@@ -1,0 +1,60 @@
+"""A change to the plans takes effect whole or not at all, and only on the plans that it was made for."""
+
+from msgspec.structs import replace
+
+from overfly.ground.committer import Committer
+from overfly.ground.term import Term
+from overfly.model.plan import Plan, PlanChange, Reservations
+from tests.fleets import small
+from tests.ground.one_job import PLAN
+from tests.resources.test_ledger import LINK, reserve
+
+
+class Replicas(list[list[Reservations]]):
+    reset, apply = list.clear, list.append
+
+
+def plan(job: str, revision: int, start_s: int) -> Plan:
+    return replace(
+        PLAN, job=job, revision=revision, reservations=reserve(job, (LINK, start_s, start_s + 100))
+    )
+
+
+def with_two_jobs() -> tuple[Committer, Replicas, Term]:
+    replicas, term = Replicas(), Term(None, 0)
+    committer = Committer(small(), replicas, term)
+    assert committer.commit(PlanChange((plan("a", 1, 0),))) and committer.commit(
+        PlanChange((plan("b", 1, 100),))
+    )
+    replicas.clear()
+    return committer, replicas, term
+
+
+def test_a_new_job_can_take_the_slot_of_one_that_moves_in_the_same_change() -> None:
+    committer, replicas, _ = with_two_jobs()
+    urgent, moved = plan("c", 1, 0), plan("a", 2, 200)
+    assert not committer.commit(PlanChange((urgent,)))
+    assert committer.commit(PlanChange((urgent, moved)))
+    assert replicas == [[urgent.reservations, moved.reservations]]
+
+
+def test_a_change_that_does_not_fit_changes_nothing() -> None:
+    committer, replicas, _ = with_two_jobs()
+    before = dict(committer.ledger.held)
+    assert not committer.commit(PlanChange((plan("c", 1, 0), plan("a", 2, 150))))
+    assert committer.ledger.held == before and not replicas
+
+
+def test_a_change_is_void_if_one_of_its_jobs_has_moved_on() -> None:
+    committer, *_ = with_two_jobs()
+    assert committer.commit(PlanChange((plan("a", 2, 300),)))
+    assert not committer.commit(PlanChange((plan("a", 2, 500),)))
+    committer.release("b")
+    assert not committer.commit(PlanChange((plan("b", 2, 700),)))
+
+
+def test_a_leader_that_has_resigned_leaves_the_replicas_to_its_successor() -> None:
+    committer, replicas, term = with_two_jobs()
+    term.resign()
+    committer.release("a")
+    assert not replicas

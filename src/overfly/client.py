@@ -29,7 +29,7 @@ from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.history import JobHistory
-from overfly.model.job import Complaint, JobRecord, Quote
+from overfly.model.job import ErrorBody, JobRecord, Quote
 from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
@@ -368,11 +368,11 @@ def _decoded(response: httpx.Response, kind: type[T]) -> T:
         ) from None
 
 
-def _complaint(response: httpx.Response) -> Complaint:
+def _complaint(response: httpx.Response) -> ErrorBody:
     try:
-        return msgspec.json.decode(response.content, type=Complaint)
+        return msgspec.json.decode(response.content, type=ErrorBody)
     except msgspec.DecodeError:
-        return Complaint(f"HTTP {response.status_code} {response.reason_phrase}")
+        return ErrorBody(f"HTTP {response.status_code} {response.reason_phrase}")
 
 
 def _checked(response: httpx.Response) -> httpx.Response:

@@ -13,7 +13,7 @@ from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
 from overfly.model.listing import Change, Changes
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 
 
 class Desk:
@@ -50,8 +50,10 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
     async def scenario() -> None:
         service = Desk()
         feed, start = _Feed(service, Cursors(bytes(32))), _Stretch(0, 0, False, [])
-        slow, ada = (feed.watch(start, who, None) for who in (FOUNDER, Principal("ada", "analyst")))
-        crowd = [asyncio.create_task(cursors_in(feed.watch(start, FOUNDER, None), 6)) for _ in range(200)]
+        slow, ada = (feed.watch(start, who, None) for who in (FIRST_OPERATOR, Principal("ada", "analyst")))
+        crowd = [
+            asyncio.create_task(cursors_in(feed.watch(start, FIRST_OPERATOR, None), 6)) for _ in range(200)
+        ]
         hers = asyncio.create_task(cursors_in(ada, 2))
         await anext(slow)
         for owner in ("ada", "bob", "") * 2:

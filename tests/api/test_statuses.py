@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from overfly.api.statuses import with_statuses
-from overfly.ground.records.registry import MOST_PER_READ
+from overfly.ground.records.registry import MAX_PER_READ
 from overfly.ground.records.schema import JOB, UNLOGGED, encode
 from overfly.model.future import Future
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import Entry
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from tests.runtime.memory_records import MemoryRecords
 
 RECORD = JobRecord("k", "accepted", "f", "routine", 0, 10800, 3000, owner="ada")
@@ -31,7 +31,7 @@ class Porter:
     def write(self, record: JobRecord) -> None:
         self.records.entries[JOB + record.key] = Entry(JOB + record.key, encode(record), 1)
 
-    async def ask(self, key: str, who: Principal = FOUNDER) -> tuple[int, Any]:
+    async def ask(self, key: str, who: Principal = FIRST_OPERATOR) -> tuple[int, Any]:
         sent: asyncio.Queue[Any] = asyncio.Queue()
         scope = {"type": "http", "method": "GET", "path": f"/v1/jobs/{key}", "holder": who}
         await self._app(scope, asyncio.Queue().get, sent.put)
@@ -69,8 +69,8 @@ def test_a_delivery_that_no_leader_has_logged_is_left_to_the_site() -> None:
 def test_a_crowd_shares_reads_and_each_gets_their_own_job() -> None:
     async def scenario() -> None:
         porter = Porter(MemoryRecords())
-        answers = await asyncio.gather(*map(porter.ask, ["k", "old"] * (MOST_PER_READ // 2 + 1)))
-        assert answers == [(200, "accepted"), (200, "delivered")] * (MOST_PER_READ // 2 + 1)
+        answers = await asyncio.gather(*map(porter.ask, ["k", "old"] * (MAX_PER_READ // 2 + 1)))
+        assert answers == [(200, "accepted"), (200, "delivered")] * (MAX_PER_READ // 2 + 1)
         assert porter.records.reads == 2
 
     uvloop.run(scenario())

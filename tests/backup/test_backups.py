@@ -124,7 +124,7 @@ def test_a_lost_product_stops_a_backup_unless_an_earlier_one_has_it_or_it_is_lef
     assert without.manifest.without_product == ("recent",) and products_in(without)["recent"] is None
 
 
-def test_a_restore_puts_a_bulky_product_at_two_sites_in_its_parts(tmp_path: Path) -> None:
+def test_a_restore_puts_a_large_product_at_two_sites_in_its_parts(tmp_path: Path) -> None:
     api, product = Api(), product_of("recent")
     api.deliver("recent", Parts(3, len(product)))
     restored = restore_fleet(take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), Aftermath())

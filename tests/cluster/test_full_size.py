@@ -9,7 +9,7 @@ from overfly.audit.verdict import render
 SIZE_MB = 240
 
 
-def test_a_bulky_capture_resumes_after_a_cut_and_a_kill_in_little_memory(tmp_path: Path) -> None:
+def test_a_large_capture_resumes_after_a_cut_and_a_kill_in_little_memory(tmp_path: Path) -> None:
     result = play(tmp_path, SIZE_MB, speed=10)
     verdict = check(result.record)
     assert verdict.ok, render(verdict)

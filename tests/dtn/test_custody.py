@@ -124,7 +124,7 @@ def test_a_relay_lets_go_once_it_knows_of_two_other_holders() -> None:
 def test_an_anchor_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
     b = Node()
     (held,) = b.store.add([(PIECE, DATA)])
-    b.custody.ship([(held, replace(SOURCE_ROUTE, origin=B, route=(TO_C, DOWN)))])
+    b.custody.send([(held, replace(SOURCE_ROUTE, origin=B, route=(TO_C, DOWN)))])
     assert b.did() == ["stored", f"sent to {C}"]
     assert b.is_confirmed_by(C) == ["saved"]
     assert b.store.holds(held)

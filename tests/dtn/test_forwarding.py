@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from overfly.dtn.forwarding import MOST_REROUTES, Forwarder
+from overfly.dtn.forwarding import MAX_REROUTES, Forwarder
 from overfly.dtn.links import NEVER_OPENED_S, Links
 from overfly.model.bundles import ControlBundle
 from overfly.model.contact import Contact
@@ -56,7 +56,7 @@ def test_a_control_bundle_tries_each_dead_window_once_and_then_waits_for_another
 
 
 def test_a_control_bundle_with_no_other_way_is_dropped_in_the_end() -> None:
-    assert play(None) == (MOST_REROUTES + 1, [])
+    assert play(None) == (MAX_REROUTES + 1, [])
 
 
 def test_a_control_bundle_that_goes_in_a_circle_is_dropped_before_its_repeats_flood_the_link() -> None:

@@ -5,7 +5,7 @@ import pytest
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
-from overfly.model.history import Cause, JobHistory, Leg, Placed, PlannedTransfer, Revision
+from overfly.model.history import Cause, JobHistory, Leg, PlacedStep, PlannedTransfer, Revision
 from overfly.model.job import Job, JobRecord, Step
 from overfly.reports.planned import account_of_plan
 from overfly.reports.recorded import account_of_record
@@ -103,9 +103,9 @@ def test_a_live_account_follows_the_input_that_comes_last():
         Job("j", steps),
         (Revision(1, 102, 700, "admitted"), Revision(2, 300, 1100, "plan_broken", ("s9",))),
         (
-            Placed("a", 1, "capture", "s1", 585, 600, 10, reported_end_s=600),
-            Placed("b", 2, "capture", "s2", 485, 500, 10, reported_end_s=None),
-            Placed("m", 2, "mosaic", "s1", 840, 900, 18, reported_end_s=None),
+            PlacedStep("a", 1, "capture", "s1", 585, 600, 10, reported_end_s=600),
+            PlacedStep("b", 2, "capture", "s2", 485, 500, 10, reported_end_s=None),
+            PlacedStep("m", 2, "mosaic", "s1", 840, 900, 18, reported_end_s=None),
         ),
         (
             PlannedTransfer("b", 2, (0,), 10, "s2", (Leg("s3", 510, 520), Leg("s1", 790, 800))),

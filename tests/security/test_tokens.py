@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
 from overfly.security.tokens import FRESH_WALL_S, KEY, Tokens
 from tests.runtime.memory_records import MemoryRecords
@@ -17,7 +17,7 @@ def test_a_token_works_at_once_at_every_site_until_it_is_revoked() -> None:
         here, there = (Tokens(records, "root", lambda: wall_s) for _ in range(2))
         assert await there.holder(b"guess") is None
         ada, bo = await asyncio.gather(here.add(ADA), there.add(BO))
-        assert [await there.holder(t.encode()) for t in (ada, bo, "root")] == [ADA, BO, FOUNDER]
+        assert [await there.holder(t.encode()) for t in (ada, bo, "root")] == [ADA, BO, FIRST_OPERATOR]
         assert ada.encode() not in records.entries[KEY].value
         assert bytes.fromhex(ada) not in records.entries[KEY].value
 
@@ -36,7 +36,7 @@ def test_a_token_works_at_once_at_every_site_until_it_is_revoked() -> None:
                 await mistake
 
         records.down, wall_s = True, wall_s + FRESH_WALL_S
-        assert await there.holder(b"root") == FOUNDER
+        assert await there.holder(b"root") == FIRST_OPERATOR
         with pytest.raises(Unavailable):
             await there.holder(bo.encode())
 

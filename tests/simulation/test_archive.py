@@ -5,21 +5,21 @@ from typing import Any
 
 import pytest
 
-from overfly.ground.delivery import stocktaking
-from overfly.ground.delivery.vault import Vault
-from overfly.ground.records import archivist, catalogue
+from overfly.ground.products import scrubber
+from overfly.ground.products.store import ProductStore
+from overfly.ground.records import archiver, catalogue
 from overfly.ground.records.schema import JOB, SEGMENT
 from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
 from overfly.model.ports import PRODUCTS
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.traffic.faults import Fault
 from tests.simulation.stage import STEP_S, Stage, chain
 
 ADA = Principal("ada", "analyst")
 
 
-def at_desk(stage: Stage, site: str, call: str, what: object, who: Principal = FOUNDER) -> Any:
+def at_desk(stage: Stage, site: str, call: str, what: object, who: Principal = FIRST_OPERATOR) -> Any:
     answer = getattr(stage.world.machines[site].core.service, call)(what, who)
     while not answer.done:
         stage.world.timeline.run_until(stage.now_s + STEP_S)
@@ -118,33 +118,35 @@ def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Pa
     for shelf, blobs in whole.items():
         for key, (label, data) in blobs.items():
             disk.put(shelf, key, label, data[:-1] + bytes([data[-1] ^ 1]))
-    stage.run(stocktaking.ROUND_S + 300)
+    stage.run(scrubber.ROUND_S + 300)
     assert {shelf: disk._shelves[shelf] for shelf in whole} == whole
 
 
-def test_routine_stocktaking_reads_only_so_much_of_history(tmp_path: Path, monkeypatch: Any) -> None:
-    monkeypatch.setattr(archivist, "SEGMENT_JOBS", 1)
-    monkeypatch.setattr(stocktaking, "ARCHIVED_JOBS_READ", 2)
+def test_routine_scrubbing_reads_only_so_much_of_history(tmp_path: Path, monkeypatch: Any) -> None:
+    monkeypatch.setattr(archiver, "SEGMENT_JOBS", 1)
+    monkeypatch.setattr(scrubber, "ARCHIVED_JOBS_READ", 2)
     stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100, lon=30 * i) for i in range(6)))
     until_archived(stage, 6)
-    read, original = [], Vault.read
-    monkeypatch.setattr(Vault, "read", lambda self, key, *a: read.append(key) or original(self, key, *a))
-    stage.run(stocktaking.ROUND_S + 100)
+    read, original = [], ProductStore.read
+    monkeypatch.setattr(
+        ProductStore, "read", lambda self, key, *a: read.append(key) or original(self, key, *a)
+    )
+    stage.run(scrubber.ROUND_S + 100)
     assert len(read) == 2 * 2
-    stage.run(2 * stocktaking.ROUND_S + 200)
+    stage.run(2 * scrubber.ROUND_S + 200)
     assert len(set(read)) == 6
 
 
 def test_lists_and_changes_span_the_records_and_the_archive(tmp_path: Path, monkeypatch: Any) -> None:
-    monkeypatch.setattr(archivist, "SEGMENT_JOBS", 2)
-    monkeypatch.setattr(catalogue, "MOST_LOOKED_AT", 3)
+    monkeypatch.setattr(archiver, "SEGMENT_JOBS", 2)
+    monkeypatch.setattr(catalogue, "MAX_SCANNED", 3)
     jobs = [
         chain(f"j{i}", size_mb=100, lon=25 * i, priority="urgent" if i % 3 else "routine") for i in range(7)
     ]
     stage = Stage(tmp_path, *jobs, gap_s=900)
     sites, cursor, seen = stage.world.fleet.sites, 0, {}
 
-    def listed(site: str, who: Principal = FOUNDER, **filters: Any) -> list[str]:
+    def listed(site: str, who: Principal = FIRST_OPERATOR, **filters: Any) -> list[str]:
         keys, after = [], ""
         while after is not None:
             page = at_desk(stage, site, "list_jobs", Query(after=after, limit=2, **filters), who)

@@ -12,7 +12,7 @@ from overfly.model.job_format import parse_job
 from overfly.model.messages import Detour, MissedContact, Report, Run, Telemetry
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import RepairPolicy
-from overfly.model.principal import FOUNDER
+from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning.planner import Planner
 from overfly.simulation.planners import TimedPlanners
 from overfly.traffic.workload import Submission
@@ -220,7 +220,7 @@ def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Pa
     first_try_s = stage.now_s
     stage.run(900)
     hopeless = parse_job(chain("b", deadline_s=1), stage.world.fleet)
-    stage.ground_control.handle(Admit(leader, "long given up", hopeless, first_try_s, FOUNDER))
+    stage.ground_control.handle(Admit(leader, "long given up", hopeless, first_try_s, FIRST_OPERATOR))
     stage.until("refused")
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     assert stage.ground_control.jobs.controllers["b"].live.unseen_s >= stage.now_s - first_try_s
@@ -231,7 +231,9 @@ def test_a_held_up_try_does_not_admit_what_was_refused_meanwhile(
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     leader = stage.until("booked")["node"]
-    first_try = Admit(leader, "held up", parse_job(chain("b"), stage.world.fleet), stage.now_s, FOUNDER)
+    first_try = Admit(
+        leader, "held up", parse_job(chain("b"), stage.world.fleet), stage.now_s, FIRST_OPERATOR
+    )
     stage.run(500)
     refuse_once(stage, monkeypatch, 4)
     stage.ground_control.handle(first_try)
@@ -252,7 +254,7 @@ def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
         stage.until("refused")
         stage.run(300)
         again = parse_job(chain("b"), stage.world.fleet)
-        stage.ground_control.handle(Admit(leader, "held up", again, stage.now_s - 200, FOUNDER))
+        stage.ground_control.handle(Admit(leader, "held up", again, stage.now_s - 200, FIRST_OPERATOR))
         stage.until("refused")
     stage.run(30)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201

@@ -8,7 +8,7 @@ from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.messages import Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
-from overfly.satellite.core import LONGEST_ALONE_S
+from overfly.satellite.core import MAX_SINGLE_COPY_S
 from tests.simulation.stage import Stage, chain
 
 
@@ -71,7 +71,7 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_only_if_it_is_back(
     stage.run(100)
     core, output = stage.world.machines["s-000"].core, Output("x", "cap", 1)
     contact = next(contact for contact in core.links.up.values() if contact.peer.startswith("s-"))
-    core.links.silent_s = dict.fromkeys(stage.world.fleet.names, 100.0)
+    core.links.missed_s = dict.fromkeys(stage.world.fleet.names, 100.0)
     stage.run(1)
     if is_back:
         core.links.opened(contact)
@@ -97,7 +97,7 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     relay.store.take(piece, data, "anchor", source_route)
     relay.custody.resume()
     if trouble == "silence":
-        relay.links.silent_s["anchor"] = stage.now_s
+        relay.links.missed_s["anchor"] = stage.now_s
     stage.run(600)
     assert len(stage.holders("a", "cap")) == (2 if trouble and wait_s > 3600 else 1)
 
@@ -112,8 +112,8 @@ def test_a_holder_that_no_order_reaches_leaves_one_spare_unasked(tmp_path: Path,
     machine.core.custody.receive(next(iter(machine.core.links.up)), DataBundle(piece, source_route, data, 0))
     machine.core.forwarder.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
     if is_silent:
-        machine.core.links.silent_s["anchor"] = stage.now_s + 1
-    stage.run(LONGEST_ALONE_S - 200)
+        machine.core.links.missed_s["anchor"] = stage.now_s + 1
+    stage.run(MAX_SINGLE_COPY_S - 200)
     assert stage.holders("a", "cap") == {"s-000"}
     stage.run(1200)
     assert len(stage.all("stored", **{"from": "s-000"})) == is_silent

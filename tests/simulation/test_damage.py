@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.inventory import damage_note
+from overfly.model.inventory import damage_row
 from overfly.model.listing import Query
 from overfly.model.ports import PIECES, PRODUCTS
 from tests.simulation.stage import Stage, chain
@@ -18,7 +18,7 @@ def restart_without(stage: Stage, node: str, shelf: str) -> None:
     assert keys
     for key in keys:
         disk.delete(shelf, key)
-    disk.put(*damage_note("rows are missing", 0)[:3], b"")
+    disk.put(*damage_row("rows are missing", 0)[:3], b"")
     disk.sync()
     stage.strike("reboot", node, for_s=20)
 

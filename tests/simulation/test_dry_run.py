@@ -2,7 +2,7 @@ from pathlib import Path
 
 from overfly.model.job import Answer, Quote
 from overfly.model.policy import QueuePolicy
-from overfly.model.principal import FOUNDER
+from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import STEP_S, Stage, chain
 
 
@@ -13,7 +13,7 @@ def test_a_dry_run_foretells_the_job_and_leaves_nothing_behind(tmp_path: Path) -
     service = stage.world.machines[site].core.service
 
     def quotes(*jobs: object) -> list[Quote | Answer]:
-        asked = [service.quote(job, FOUNDER) for job in jobs]
+        asked = [service.quote(job, FIRST_OPERATOR) for job in jobs]
         while not all(future.done for future in asked):
             stage.world.timeline.run_until(stage.now_s + STEP_S)
         return [future.result() for future in asked]

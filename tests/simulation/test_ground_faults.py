@@ -5,9 +5,9 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import cut
-from overfly.ground.delivery.bulky_vault import output_of
-from overfly.ground.delivery.stocktaking import ROUND_S
 from overfly.ground.network.messages import Forward
+from overfly.ground.products.large_store import output_of
+from overfly.ground.products.scrubber import ROUND_S
 from overfly.ground.site import SiteCore
 from overfly.ground.station import FORWARD_AGAIN_S
 from overfly.model.future import spawn
@@ -114,8 +114,10 @@ def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
     cores = [
         machine.core for machine in map(stage.world.machines.get, stage.world.fleet.sites) if machine.alive
     ]
-    assert [key for core in cores for key in core.stocktaking.missing] == ["a"]
-    assert not any(core.stocktaking._lacking for core in cores)  # or the rest of the archive is never read
+    assert [key for core in cores for key in core.scrubber.missing] == ["a"]
+    assert not any(
+        core.scrubber.incomplete_segments for core in cores
+    )  # or the rest of the archive is never read
     entries = stage.ground_control.failures.entries
     assert [entry.jobs for entry in entries if entry.kind == kind] == [("a",)]
     answer = stage.ask(site, "product", "a")
@@ -137,7 +139,7 @@ def test_a_site_never_holds_a_product_and_a_piece_of_it(tmp_path: Path) -> None:
     machine.disk.delete(PRODUCTS, "a")
     machine.core.handle(Forward("singapore", *late))
     assert machine.core.store.jobs
-    secured = spawn(machine.core.vault.secure("a", delivery))
+    secured = spawn(machine.core.products.secure("a", delivery))
     stage.run(1)
     assert secured.result() and not machine.core.store.jobs
 
@@ -228,13 +230,13 @@ def test_a_cancelled_job_keeps_its_slots_until_its_satellites_can_have_heard(tmp
 def test_a_site_is_silent_only_once_it_has_had_time_to_speak(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, late_s: float, is_silent: bool
 ) -> None:
-    beat = SiteCore._beat
+    beat = SiteCore.send_heartbeat
 
     def beat_unless_starting(site: SiteCore) -> None:
         if site.host.name != site.fleet.sites[-1] or site.host.now() >= late_s:
             beat(site)
 
-    monkeypatch.setattr(SiteCore, "_beat", beat_unless_starting)
+    monkeypatch.setattr(SiteCore, "send_heartbeat", beat_unless_starting)
     stage = Stage(tmp_path, chain())
     stage.run(1000)
     assert len(stage.all("failure", kind="station_silent")) == is_silent

@@ -42,7 +42,7 @@ def a_leader_cut_off_while_it_plans(folder: Path, patch: Patch) -> Stage:
     calls = stage.ground_control.admissions.submissions.open
     assert "a" in calls
     # Only the site that took the client's call can still hear it.
-    askers = [s for s in stage.world.fleet.sites if stage.world.machines[s].core.calls._open]
+    askers = [s for s in stage.world.fleet.sites if stage.world.machines[s].core.calls.pending]
     stage.isolate(*{stage.leader(), *askers}, for_s=900)
     return stage
 

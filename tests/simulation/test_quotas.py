@@ -8,7 +8,7 @@ import pytest
 
 from overfly.model.future import Future
 from overfly.model.job import Answer, Quote
-from overfly.model.principal import FOUNDER, Principal, Quota
+from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.traffic.generate import make_workload
 from tests.simulation.stage import STEP_S, Stage, chain, job
 from tests.swarm.jobs import Json
@@ -125,7 +125,7 @@ def test_a_greedy_analyst_leaves_room_for_a_modest_one(
 
     # An operator has no limits, so the same flood is admitted until the fleet is full.
     stage = Desks(tmp_path / "operator", "dense")
-    unlimited = outcomes(stage.submit(FOUNDER, greedy))
+    unlimited = outcomes(stage.submit(FIRST_OPERATOR, greedy))
     assert "fair_share" not in unlimited and unlimited[201] > 2 * outcomes(answers)[201]
 
 
@@ -152,5 +152,5 @@ def test_floods_of_dry_runs_leave_room_for_other_peoples(tmp_path: Path) -> None
     for who in (EVE, Principal("mallory", "analyst")):
         stage.send(who, chains("e", 50), "quote")
     stage.run(1)
-    asked = stage.send(ADA, [chain()], "quote") + stage.send(FOUNDER, [chain()], "quote")
+    asked = stage.send(ADA, [chain()], "quote") + stage.send(FIRST_OPERATOR, [chain()], "quote")
     assert [type(answer) for answer in stage.hear(asked)] == [Quote, Quote]

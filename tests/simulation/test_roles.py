@@ -2,7 +2,7 @@ from pathlib import Path
 
 from overfly.model.future import Future
 from overfly.model.job import Answer
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from tests.simulation.stage import STEP_S, Stage, chain
 
 ADA, EVE = Principal("ada", "analyst"), Principal("eve", "analyst")
@@ -31,6 +31,6 @@ def test_an_analyst_learns_only_that_anothers_key_is_taken(tmp_path: Path) -> No
         assert (denied.code, denied.record) == (403, None)
         assert answer(call("first", EVE)).code == 403
         assert answer(call("never", EVE)).code == 404
-    for who in (ADA, FOUNDER):
+    for who in (ADA, FIRST_OPERATOR):
         assert answer(there.submit(chain(), who)).code == answer(there.status("a", who)).code == 200
     assert answer(there.cancel("a", ADA)).record.status == "cancelled"

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFE_S, Signer, key_of
+from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFETIME_S, Signer, satellite_key
 from overfly.ground.network.messages import Downlinked
 from overfly.model.bundles import ControlBundle
 from overfly.model.fleet import GROUND
@@ -23,7 +23,7 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def signing_key(machine: Machine) -> bytes:
-        return GROUND_KEY if small().is_station(machine.name) else key_of(GROUND_KEY, machine.name)
+        return GROUND_KEY if small().is_station(machine.name) else satellite_key(GROUND_KEY, machine.name)
 
     control_bundles: list[ControlBundle] = []
     transmit = Air.transmit
@@ -75,17 +75,19 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
     assert why_rejected(encode(end), victim)
     assert (
         why_rejected(Signer(machines[relay], on_ground=True).sign(victim, end), victim)
-        == "the seal is forged"
+        == "the signature is invalid"
     )
-    assert why_rejected(command.body[:-1] + bytes([command.body[-1] ^ 1]), victim) == "the seal is forged"
-    assert why_rejected(report.body, victim) == "the seal is forged"
+    assert (
+        why_rejected(command.body[:-1] + bytes([command.body[-1] ^ 1]), victim) == "the signature is invalid"
+    )
+    assert why_rejected(report.body, victim) == "the signature is invalid"
     assert [duplicates(command.body, victim) for _ in range(3)] == [[1], [], []]
-    assert why_rejected(relays.sign(victim, accusation), GROUND) == "the seal is forged"
+    assert why_rejected(relays.sign(victim, accusation), GROUND) == "the signature is invalid"
     assert why_rejected(relays.sign(relay, accusation), GROUND) == f"{relay} writes in another's name"
     stage.until("delivered")
     assert duplicates(report.body, GROUND) == [1]
     stage.run(DUPLICATES_EVERY_S)
     assert duplicates(command.body, victim) == [3]
-    stage.world.timeline.run_until(stage.now_s + LIFE_S)
+    stage.world.timeline.run_until(stage.now_s + LIFETIME_S)
     assert why_rejected(command.body, victim) == "it is too old"
     stage.keeps_every_promise()

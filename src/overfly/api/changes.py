@@ -27,7 +27,7 @@ from overfly.api.replies import respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
 from overfly.model.listing import Change, Changes
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 
 POLL_WALL_S = 0.25
 KEEP_ALIVE_WALL_S = 3.0
@@ -95,7 +95,7 @@ class _Feed:
     async def _poll(self) -> None:
         cursor = None
         while self._next is not None:
-            stretch = await self._read(cursor, FOUNDER)
+            stretch = await self._read(cursor, FIRST_OPERATOR)
             cursor = stretch.cursor if stretch else None
             waiting, self._next = self._next, None
             waiting.set_result(stretch)

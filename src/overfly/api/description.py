@@ -14,7 +14,7 @@ from fastapi_offline import FastAPIOffline
 
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.history import JobHistory
-from overfly.model.job import Complaint, Job, JobRecord, Quote
+from overfly.model.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.listing import Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
@@ -122,7 +122,7 @@ def with_token(description: Schema) -> Schema:
 
 def _typed(description: Schema) -> Schema:
     sent = [kind for call in _CALLS.values() for kind in (call.answer, call.body)]
-    kinds = [Complaint, *(kind for kind in sent if kind and not isinstance(kind, str))]
+    kinds = [ErrorBody, *(kind for kind in sent if kind and not isinstance(kind, str))]
     schemas, named = msgspec.json.schema_components(kinds, ref_template="#/components/schemas/{name}")
     schema_of = dict(zip(kinds, schemas, strict=True))
     named["Job"]["examples"] = [_EXAMPLE_JOB]
@@ -139,7 +139,7 @@ def _typed(description: Schema) -> Schema:
                 operation["responses"] = {
                     str(code): {
                         "description": MEANINGS[code],
-                        "content": content(call.answer if code < 300 else Complaint),
+                        "content": content(call.answer if code < 300 else ErrorBody),
                     }
                     for code in sorted({*call.codes, 401, 503})
                 }

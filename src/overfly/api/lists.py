@@ -15,7 +15,7 @@ from overfly.api.replies import respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.fields import suggestion
 from overfly.model.job import Status
-from overfly.model.listing import MOST_PER_PAGE, Page, Query
+from overfly.model.listing import MAX_PER_PAGE, Page, Query
 
 _Time = Annotated[
     float | None, Parameter(allow_inf_nan=False, description="Of submission, in mission seconds.")
@@ -36,7 +36,7 @@ def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
         since_s: _Time = None,
         until_s: _Time = None,
         after: Annotated[str, Parameter(pattern=_NEXT, description="The `next` of the page before.")] = "",
-        limit: Annotated[int, Parameter(ge=1, le=MOST_PER_PAGE)] = 100,
+        limit: Annotated[int, Parameter(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
         """Jobs, newest first; for an analyst, only their own. Go on until `next` is null."""
         # Ignored, a misspelt filter would pass every job.

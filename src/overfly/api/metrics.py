@@ -50,7 +50,7 @@ class Metrics:
             (
                 "products_missing",
                 "Delivered, but on no disk within reach.",
-                lambda: len(site.stocktaking.missing),
+                lambda: len(site.scrubber.missing),
             ),
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),

@@ -9,7 +9,7 @@ from fastapi import Request, Response
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
-from overfly.model.job import Answer, Complaint
+from overfly.model.job import Answer, ErrorBody
 
 BODY_BYTES = 1024 * 1024
 """The largest job. One of a thousand steps takes a tenth of it."""
@@ -66,7 +66,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         return Response(answer.body, answer.code, media_type="image/tiff")
     if answer.code < 300:
         return as_json(answer.code, answer.record)
-    complaint = Complaint(
+    complaint = ErrorBody(
         answer.reason or "",
         status=answer.record.status if answer.record else None,
         job=answer.record,

@@ -15,7 +15,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.replies import as_json, key_in, respond
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.registry import MOST_PER_READ
+from overfly.ground.records.registry import MAX_PER_READ
 from overfly.ground.records.schema import JOB, UNLOGGED, decode_record
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -84,7 +84,7 @@ class _SharedReads:
         self._keys.append(key)
         if place == 0:
             self._timer = asyncio.get_running_loop().call_at(self._next_wall_s, self._read)
-        elif place + 1 == MOST_PER_READ:
+        elif place + 1 == MAX_PER_READ:
             self._timer.cancel()
             self._read()
         return (await awaited(await awaited(entries)))[place]

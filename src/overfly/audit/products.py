@@ -156,9 +156,9 @@ def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: list[_Recipe]) -
 
 def _digest(fleet: Fleet, imager: Imager, recipe: _Recipe) -> str:
     job, sizes_mb, shots, _ = recipe
-    if job.product in shots and fleet.settings.is_bulky(sizes_mb[job.product]):
+    if job.product in shots and fleet.settings.is_large(sizes_mb[job.product]):
         digest = hashlib.sha256()
-        for chunk in imager.film(shots[job.product], sizes_mb[job.product], product=True).chunks:
+        for chunk in imager.stream(shots[job.product], sizes_mb[job.product], product=True).chunks:
             digest.update(chunk)
         return digest.hexdigest()
     made: dict[str, bytes] = {}

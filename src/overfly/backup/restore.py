@@ -24,11 +24,11 @@ from msgspec.structs import replace
 
 from overfly.backup.aftermath import Aftermath, JobEvent
 from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, product_name
-from overfly.ground.delivery.vault import put_product
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.network.membership import product_sites_in_order
-from overfly.ground.records.archive import Filed, Segment, append_segment
-from overfly.ground.records.archivist import SEGMENT_JOBS
+from overfly.ground.products.store import put_product
+from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
+from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.restored import leave_initial_records
 from overfly.ground.records.schema import HEAD, Head, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
@@ -202,7 +202,7 @@ class _Sites:
         for job in jobs:
             self._put_product(job.history.record)
         self.segments, self.last_cursor = self.segments + 1, jobs[-1].cursor
-        filed = tuple(Filed(job.cursor, job.history.record, pack(job.history)) for job in jobs)
+        filed = tuple(ArchivedJob(job.cursor, job.history.record, pack(job.history)) for job in jobs)
         for disk in self._disks.values():
             append_segment(disk, Segment(self.segments, filed))
 

@@ -18,7 +18,7 @@ from overfly.cli.options import AsJson
 from overfly.model.errors import InputError
 from overfly.model.fields import is_name
 from overfly.model.job import JobRecord, Status
-from overfly.model.listing import MOST_PER_PAGE, Query
+from overfly.model.listing import MAX_PER_PAGE, Query
 
 if TYPE_CHECKING:
     from overfly.client import Client
@@ -90,7 +90,7 @@ def list_jobs(
 
     statuses = msgspec.convert([name.value for name in status or ()], frozenset[Status])
     with connect(data, urls, token) as client:
-        listed = client.jobs(Query(statuses, owner=owner, limit=min(limit + 1, MOST_PER_PAGE)))
+        listed = client.jobs(Query(statuses, owner=owner, limit=min(limit + 1, MAX_PER_PAGE)))
         jobs, older = list(islice(listed, min(limit, sys.maxsize))), next(listed, None)
     if as_json:
         print_json(jobs)

@@ -121,7 +121,7 @@ export class Globe {
 
   #drawNodes(pen, nodes, overview, nowS) {
     const tones = new Map([
-      ...(overview?.doubted ?? []).map((name) => [name, "warn"]),
+      ...(overview?.suspected ?? []).map((name) => [name, "warn"]),
       ...Object.keys(overview?.down ?? {}).map((name) => [name, "bad"]),
       ...(overview?.outages ?? []).filter((outage) => outage.from_s <= nowS).map(({ node }) => [node, "planned"]),
     ]);
@@ -161,7 +161,7 @@ export class Globe {
     tip.textContent = [
       node.name,
       downS !== undefined && `believed down for ${span(nowS - downS)}`,
-      overview.doubted.includes(node.name) && "found silent by one witness",
+      overview.suspected.includes(node.name) && "found silent by one witness",
       heardS === null ? "no word to this leader yet" : `latest word is ${span(nowS - heardS)} old`,
     ].filter(Boolean).join("\n");
     Object.assign(tip.style, { left: `${Math.min(node.x + 12, width - tip.offsetWidth)}px`, top: `${node.y + 12}px` });

@@ -79,13 +79,13 @@ function jobFigures() {
 }
 
 function fleetFigures() {
-  const { down, doubted, outages, heard_s, at_s } = overview;
+  const { down, suspected, outages, heard_s, at_s } = overview;
   const heard = heard_s.slice(0, fleet.satellites.length).filter((timeS) => timeS !== null);
   const ages = Float64Array.from(heard, (timeS) => at_s - timeS).sort();
   const lost = Object.keys(down).sort();
-  const notes = [doubted.length && `${doubted.length} doubted`, outages.length && `${outages.length} planned`, lost.join(", ")];
+  const notes = [suspected.length && `${suspected.length} suspected`, outages.length && `${outages.length} planned`, lost.join(", ")];
   return [
-    figure("Believed down", lost.length, notes.filter(Boolean).join(" · ") || "none doubted", lost.length ? "bad" : ""),
+    figure("Believed down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
     figure("Age of word from orbit", ages.length ? span(percentile(ages, 0.5)) : "–", `median, of ${ages.length} satellites heard`),
   ];
 }

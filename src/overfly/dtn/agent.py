@@ -66,7 +66,7 @@ class Agent(ABC):
         if broken and contact.start_s >= self.boot_s:
             about = [contact.peer, self.host.name]
             self.host.log("failure", kind="missed_contact", about=about, jobs=sorted(jobs))
-            self.witnessed(MissedContact(contact.peer, self.host.now(), cut_until_s))
+            self.report_missed_contact(MissedContact(contact.peer, self.host.now(), cut_until_s))
 
     def receive(self, peer: str, bundle: Bundle) -> None:
         if isinstance(bundle, ControlBundle):
@@ -82,7 +82,7 @@ class Agent(ABC):
     def read_control_bundle(self, body: bytes) -> None: ...
 
     @abstractmethod
-    def witnessed(self, silence: MissedContact) -> None: ...
+    def report_missed_contact(self, silence: MissedContact) -> None: ...
 
     @abstractmethod
     def wants(self, job: str) -> bool: ...

@@ -28,7 +28,7 @@ from overfly.model.messages import Detour
 from overfly.model.plan import Hop, Output, Route
 from overfly.model.ports import PIECES, Host
 
-MOST_DETOURS = 4
+MAX_DETOURS = 4
 """After this many, a piece rests where it is until the ground has use for it."""
 LATE_DETOUR_S = 240
 """A detour that is no later than this is always taken."""
@@ -85,7 +85,7 @@ class Custody:
         held = [held for job in self._store.jobs for held in self._store.of_job(job)]
         self._move([Transit(h, source_route) for h in held for source_route in h.source_routes])
 
-    def ship(self, consignments: Iterable[tuple[Held, SourceRoute]]) -> None:
+    def send(self, consignments: Iterable[tuple[Held, SourceRoute]]) -> None:
         """Send pieces that rest here. This is not made durable: after a restart the ground orders it again."""
         transits = [Transit(held, source_route) for held, source_route in consignments]
         for transit in transits:
@@ -103,7 +103,7 @@ class Custody:
             ):
                 self._strike_off(transit)
 
-    def doubt(self, blamed_s: Mapping[str, float]) -> None:
+    def suspect(self, blamed_s: Mapping[str, float]) -> None:
         """Word from the ground: what these nodes held before these times may be lost."""
         for node, at_s in blamed_s.items():
             self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
@@ -128,7 +128,9 @@ class Custody:
             held.key: held
             for landed in self._landed.values()
             for came_s, origin, held in landed
-            if came_s < before_s and self._links.is_still_silent(origin, came_s) and self._store.holds(held)
+            if came_s < before_s
+            and self._links.is_still_unreachable(origin, came_s)
+            and self._store.holds(held)
             if not held.source_routes and held.piece.index not in self._copied.get(held.piece.output, ())
         }
         return list(found.values())
@@ -200,10 +202,10 @@ class Custody:
         if signal.refused:
             # A bulky piece went unchecked, and may have been refused because it has gone bad here.
             refused = self._answered(peer, signal.refused)
-            self._detour([t for t in refused if not self._is_bulky(t.held) or self._is_sound(t)])
+            self._detour([t for t in refused if not self._is_large(t.held) or self._is_sound(t)])
 
-    def _is_bulky(self, held: Held) -> bool:
-        return self._fleet.settings.is_bulky(held.piece.output_mb)
+    def _is_large(self, held: Held) -> bool:
+        return self._fleet.settings.is_large(held.piece.output_mb)
 
     def _is_sound(self, transit: Transit) -> bool:
         return self._stands(transit) and self._store.read(transit.held) is not None
@@ -269,9 +271,9 @@ class Custody:
         """Log the jobs whose pieces have come for a contact that had failed before they did."""
         for transit in stranded:
             job, hop = transit.held.piece.output.job, transit.source_route.route[0]
-            if self._links.silent_s.get(hop.to, -math.inf) >= hop.opens_s and self._is_new_miss(job, hop):
+            if self._links.missed_s.get(hop.to, -math.inf) >= hop.opens_s and self._is_new_miss(job, hop):
                 self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
-                self.doubt({hop.to: self._host.now()})
+                self.suspect({hop.to: self._host.now()})
 
     def _is_new_miss(self, job: str, hop: Hop) -> bool:
         missed = self._missed.setdefault(job, set())
@@ -283,7 +285,7 @@ class Custody:
         if not self._stands(transit):
             return
         held = transit.held
-        read = partial(self._host.disk.get, PIECES, held.key) if self._is_bulky(held) else None
+        read = partial(self._host.disk.get, PIECES, held.key) if self._is_large(held) else None
         if (data := b"" if read else self._store.read(held)) is not None:
             self._sequence += 1
             self._unconfirmed[self._sequence] = transit
@@ -306,7 +308,7 @@ class Custody:
 
     def _is_in_doubt(self, source_route: SourceRoute) -> bool:
         origin = source_route.origin
-        doubted_s = max(self._boot_s, self._links.silent_s.get(origin, 0.0), self._blamed_s.get(origin, 0.0))
+        doubted_s = max(self._boot_s, self._links.missed_s.get(origin, 0.0), self._blamed_s.get(origin, 0.0))
         return source_route.issued_s < doubted_s
 
     def _rest(self, held: Held) -> None:
@@ -340,7 +342,7 @@ class Custody:
             held, old = transit.held, transit.source_route
             avoid = (*old.avoid, old.route[0].to)
             route = None
-            if old.detours < MOST_DETOURS:
+            if old.detours < MAX_DETOURS:
                 route = self._links.find(old.destination, leave_s, held.piece.size_mb, (*avoid, old.origin))
             if route is not None and not self._is_worthwhile(old, route):
                 route = None

@@ -17,7 +17,7 @@ PATIENCE_S = 1200
 """A control bundle is dropped once it is this much later than its first route would have brought it."""
 
 MOST_WAITING = 2000
-MOST_REROUTES = 12
+MAX_REROUTES = 12
 """With no way round what it has missed, a control bundle can still go in a circle."""
 
 
@@ -62,7 +62,7 @@ class Forwarder:
 
     def _reroute(self, control_bundle: ControlBundle) -> None:
         now_s = self._host.now()
-        if now_s > control_bundle.expires_s or len(control_bundle.avoid) >= MOST_REROUTES:
+        if now_s > control_bundle.expires_s or len(control_bundle.avoid) >= MAX_REROUTES:
             return
         avoid = control_bundle.avoid
         if control_bundle.route and not self._links.has_run_out(control_bundle.route[0]):

@@ -21,7 +21,7 @@ class Links:
         self._router = router
         self._last: dict[str, Contact] = {}
         self.up: dict[str, Contact] = {}
-        self.silent_s: dict[str, float] = {}
+        self.missed_s: dict[str, float] = {}
         """When each peer was last found silent."""
         self._opened_s: dict[str, float] = {}
 
@@ -34,14 +34,14 @@ class Links:
             del self.up[contact.peer]
         self._last[contact.peer] = contact
         if broken:
-            self.silent_s[contact.peer] = self._host.now()
+            self.missed_s[contact.peer] = self._host.now()
 
     def closes_s(self, peer: str) -> float:
         return self.up[peer].end_s if peer in self.up else math.inf
 
-    def is_still_silent(self, peer: str, since_s: float) -> bool:
+    def is_still_unreachable(self, peer: str, since_s: float) -> bool:
         """Whether it was found silent since then, and no contact with it has come up after that."""
-        return self.silent_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))
+        return self.missed_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))
 
     def is_open(self, hop: Hop) -> bool:
         contact = self.up.get(hop.to)
@@ -59,12 +59,12 @@ class Links:
         """Whether the hop is gone only because its window is over, with nothing to say against the peer."""
         last = self._last.get(hop.to)
         is_over = last is not None and last.start_s >= hop.opens_s and last.end_s <= self._host.now()
-        return is_over and hop.to not in self.silent_s
+        return is_over and hop.to not in self.missed_s
 
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
         """The earliest way there: round doubtful nodes if possible, and through them if not."""
         now_s = self._host.now()
-        doubtful = {peer for peer, silent_s in self.silent_s.items() if now_s - silent_s < DOUBT_S}
+        doubtful = {peer for peer, missed_s in self.missed_s.items() if now_s - missed_s < DOUBT_S}
         doubtful = doubtful.union(avoid) - {destination, self._host.name}
         route = self._first_live(destination, at_s, size_mb, doubtful)
         if route is None and doubtful:

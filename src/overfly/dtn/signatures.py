@@ -20,7 +20,7 @@ from msgspec import DecodeError, Struct, msgpack
 from overfly.model.messages import Telecommand, Telemetry, decode_telecommand, decode_telemetry, encode
 from overfly.model.ports import Host
 
-LIFE_S = 6 * 3600
+LIFETIME_S = 6 * 3600
 """From the sending of a control bundle. On any route, its ends have long since asked again."""
 
 DUPLICATES_EVERY_S = 600
@@ -29,7 +29,7 @@ DUPLICATES_EVERY_S = 600
 _TAG_BYTES = 16
 
 
-def key_of(ground_key: bytes, satellite: str) -> bytes:
+def satellite_key(ground_key: bytes, satellite: str) -> bytes:
     return hmac.digest(ground_key, satellite.encode(), "sha256")
 
 
@@ -74,7 +74,7 @@ class Signer:
             sealed = self._open(key, data)
             return decode_telecommand(sealed.body) if sealed else None
         except (_Rejected, DecodeError, UnicodeDecodeError) as error:
-            self._host.reject("letter", "a relay", str(error))
+            self._host.reject("control_bundle", "a relay", str(error))
             return None
 
     def open_telemetry(self, data: bytes) -> Telemetry | None:
@@ -86,7 +86,7 @@ class Signer:
             if (telemetry := decode_telemetry(sealed.body)).node != sealed.satellite:
                 raise _Rejected(f"{sealed.satellite} writes in another's name")
         except (_Rejected, DecodeError, UnicodeDecodeError) as error:
-            self._host.reject("letter", "a relay", str(error))
+            self._host.reject("control_bundle", "a relay", str(error))
             return None
         return telemetry
 
@@ -97,14 +97,14 @@ class Signer:
         sealed = _decode(content)
         genuine = hmac.compare_digest(tag, self._tag(key, sealed.satellite, content))
         if not genuine or sealed.from_ground == self._on_ground:
-            raise _Rejected("the seal is forged")
-        if not abs(now_s - sealed.sent_s) <= LIFE_S:
+            raise _Rejected("the signature is invalid")
+        if not abs(now_s - sealed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
         if tag in self._opened:
             self._count_duplicate()
             return None
         self._opened.add(tag)
-        heapq.heappush(self._limits, (sealed.sent_s + LIFE_S, tag))
+        heapq.heappush(self._limits, (sealed.sent_s + LIFETIME_S, tag))
         return sealed
 
     def _count_duplicate(self) -> None:
@@ -114,4 +114,6 @@ class Signer:
             self._duplicates, self._counted_s = 0, self._host.now()
 
     def _tag(self, key: bytes, satellite: str, content: bytes) -> bytes:
-        return hmac.digest(key_of(key, satellite) if self._on_ground else key, content, "sha256")[:_TAG_BYTES]
+        return hmac.digest(satellite_key(key, satellite) if self._on_ground else key, content, "sha256")[
+            :_TAG_BYTES
+        ]

@@ -16,7 +16,7 @@ from msgspec import Struct, msgpack
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.messages import Holding
 from overfly.model.plan import Output
-from overfly.model.ports import PIECES, SPOOLS, Host, breathe_then
+from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
 
 
 class Held(Struct, array_like=True, eq=False):
@@ -182,7 +182,7 @@ class Store:
         read_bytes = 0
         for held in pieces:
             if self.holds(held) and (read_bytes := read_bytes + len(self.read(held) or b"")) > _SCRUB_BYTES:
-                breathe_then(self._host, lambda: self._scrub(pieces))
+                call_next_turn(self._host, lambda: self._scrub(pieces))
                 return
 
     def release(self, pieces: Iterable[Held]) -> None:

@@ -4,7 +4,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from overfly.ground.delivery.stocktaking import Stocktaking
 from overfly.ground.election import Election
 from overfly.ground.leader.leader import Leader
 from overfly.ground.network.calls import UNSURE
@@ -14,15 +13,16 @@ from overfly.ground.network.messages import (
     AskRuns,
     Cancel,
     DryRun,
+    FetchSegment,
     Heartbeat,
-    Hold,
-    Lend,
     Message,
     OperatorMessage,
+    ReplicateSegments,
     Reply,
 )
+from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.archivist import Archivist
+from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
 from overfly.ground.service.jobs import JobService
@@ -45,14 +45,14 @@ class SiteCore(StationCore):
         self.registry = Registry(host, self.archive)
         catalogue = Catalogue(host.records, self.archive)
         self.service = JobService(
-            host, fleet, self.membership, self.calls, self.vault, self.registry, catalogue
+            host, fleet, self.membership, self.calls, self.products, self.registry, catalogue
         )
         self.operators = OperatorService(host, fleet, self.membership, self.calls)
-        self.stocktaking = Stocktaking(host, fleet, self.membership, self.vault, self.archive, self._report)
+        self.scrubber = Scrubber(host, fleet, self.membership, self.products, self.archive, self._report)
         make_leader = partial(
             Leader, host, fleet, contacts, self.router, self.membership, self.registry, self.tell
         )
-        self._election = Election(host, fleet, self.membership, make_leader, lambda: self._beat())
+        self._election = Election(host, fleet, self.membership, make_leader, lambda: self.send_heartbeat())
 
     @property
     def leader(self) -> Leader | None:
@@ -85,10 +85,8 @@ class SiteCore(StationCore):
     def start(self) -> None:
         super().start()
         spawn(self._election.run())
-        spawn(
-            Archivist(self.host, self.fleet, self.membership, self.calls, self.archive, self._report).work()
-        )
-        spawn(self.stocktaking.work())
+        spawn(Archiver(self.host, self.fleet, self.membership, self.calls, self.archive, self._report).work())
+        spawn(self.scrubber.work())
 
     def jobs(self) -> list[str]:
         return list(self.leader.jobs.controllers) if self.leader else super().jobs()
@@ -97,18 +95,18 @@ class SiteCore(StationCore):
         super().handle(message)
         if isinstance(message, Heartbeat) and message.claim:
             self._election.hear_claim(message.station, message.claim)
-        if isinstance(message, Admit) and self.calls.is_repeat(message.asker, message.ticket):
+        if isinstance(message, Admit) and self.calls.is_repeat(message.caller, message.call_id):
             return
-        if isinstance(message, Lend):
+        if isinstance(message, FetchSegment):
             self.tell(
-                message.asker, Reply(message.ticket, Answer(200, body=self.archive.lend(message.segment)))
+                message.caller, Reply(message.call_id, Answer(200, body=self.archive.lend(message.segment)))
             )
-        elif isinstance(message, Hold):
+        elif isinstance(message, ReplicateSegments):
             spawn(self._hold(message))
         elif self.leader is not None:
             self.leader.handle(message)
         elif isinstance(message, Admit | DryRun | Cancel | AskRuns | OperatorMessage):
-            self.tell(message.asker, Reply(message.ticket, UNSURE))
+            self.tell(message.caller, Reply(message.call_id, UNSURE))
 
     def heartbeat(self) -> Heartbeat:
         beat = super().heartbeat()
@@ -121,9 +119,9 @@ class SiteCore(StationCore):
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)
         self._tell_leader(alarm)
 
-    async def _hold(self, hold: Hold) -> None:
+    async def _hold(self, hold: ReplicateSegments) -> None:
         try:
             await self.archive.catch_up(hold.segments)
         except Unavailable:
-            return self.tell(hold.asker, Reply(hold.ticket, UNSURE))
-        self.tell(hold.asker, Reply(hold.ticket, Answer(200)))
+            return self.tell(hold.caller, Reply(hold.call_id, UNSURE))
+        self.tell(hold.caller, Reply(hold.call_id, Answer(200)))

@@ -9,9 +9,6 @@ from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
 from overfly.dtn.store import Held, is_intact
-from overfly.ground.delivery.bulky_transfer import BulkyTransfer
-from overfly.ground.delivery.bulky_vault import output_of
-from overfly.ground.delivery.vault import Vault
 from overfly.ground.network import messages
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
@@ -21,18 +18,21 @@ from overfly.ground.network.messages import (
     Downlinked,
     Ended,
     Fetch,
+    FetchPiece,
     Forward,
     Heartbeat,
-    Keep,
     Message,
     MissedPass,
     Offer,
+    ReplicateProduct,
     Reply,
     Resend,
     StationReport,
     Uplink,
-    Want,
 )
+from overfly.ground.products.large_store import output_of
+from overfly.ground.products.large_transfer import LargeProductTransfer
+from overfly.ground.products.store import ProductStore
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -54,8 +54,8 @@ class StationCore(Agent):
         super().__init__(host, fleet, contacts)
         self.membership = Membership(host, fleet)
         self.calls = Calls(host, self.tell)
-        self.vault = Vault(host, fleet, self.store, self.membership, self.calls, self.report_damage)
-        self._bulky = BulkyTransfer(host, self.store, self.calls, self.vault.has)
+        self.products = ProductStore(host, fleet, self.store, self.membership, self.calls, self.report_damage)
+        self._large = LargeProductTransfer(host, self.store, self.calls, self.products.has)
         self.linked_s = -math.inf
         self._unsent: deque[Message] = deque(maxlen=MOST_UNSENT)
         self._mentioned_s: dict[str, float] = {}
@@ -66,7 +66,7 @@ class StationCore(Agent):
 
     def start(self) -> None:
         super().start()
-        self.vault.load()
+        self.products.load()
         self._tick()
 
     def tell(self, station: str, message: Message) -> None:
@@ -89,8 +89,8 @@ class StationCore(Agent):
                 if is_new and self.store.take(message.piece, message.data, message.station) is not None:
                     self._take_in(message.piece.output)
             case Offer():
-                self._bulky.offered(message)
-            case Want():
+                self._large.offered(message)
+            case FetchPiece():
                 self._hand_out(message)
             case Resend():
                 self._forward(self.store.of_job(message.job))
@@ -98,11 +98,11 @@ class StationCore(Agent):
             case Ended():
                 spawn(self._let_go(message))
             case Fetch():
-                data = self.vault.read(message.key, message.delivery, message.part)
+                data = self.products.read(message.key, message.delivery, message.part)
                 self.tell(
-                    message.asker, Reply(message.ticket, Answer(404 if data is None else 200, body=data))
+                    message.caller, Reply(message.call_id, Answer(404 if data is None else 200, body=data))
                 )
-            case Keep():
+            case ReplicateProduct():
                 spawn(self._keep(message))
             case Reply():
                 self.calls.replied(message)
@@ -111,7 +111,7 @@ class StationCore(Agent):
         return Heartbeat(self.host.name, self.boot_s, self.linked_s)
 
     def leader_changed(self) -> None:
-        self._beat()
+        self.send_heartbeat()
         for _ in range(len(self._unsent)):
             self._tell_leader(self._unsent.popleft())
         for job in list(self.store.jobs):
@@ -123,7 +123,7 @@ class StationCore(Agent):
         if delivery is not None:
             self._shelve(job, delivery)
             if self.store.pieces(output_of(job, delivery)):
-                if not await self.vault.is_kept_twice(job, delivery):
+                if not await self.products.is_kept_twice(job, delivery):
                     return
                 self._shelve(job, delivery)
         self._mentioned_s.pop(job, None)
@@ -131,11 +131,11 @@ class StationCore(Agent):
 
     def _shelve(self, job: str, delivery: Delivery) -> None:
         if self.host.name in self.fleet.product_sites:
-            self.vault.accept(job, delivery)
+            self.products.accept(job, delivery)
 
-    async def _keep(self, keep: Keep) -> None:
-        kept = await self.vault.secure(keep.key, keep.delivery)
-        self.tell(keep.asker, Reply(keep.ticket, Answer(200 if kept else 404)))
+    async def _keep(self, keep: ReplicateProduct) -> None:
+        kept = await self.products.secure(keep.key, keep.delivery)
+        self.tell(keep.caller, Reply(keep.call_id, Answer(200 if kept else 404)))
 
     def link_up(self, contact: Contact) -> None:
         self.linked_s = self.host.now()
@@ -144,7 +144,7 @@ class StationCore(Agent):
     def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(Downlinked(body))
 
-    def witnessed(self, silence: MissedContact) -> None:
+    def report_missed_contact(self, silence: MissedContact) -> None:
         self._tell_leader(MissedPass(self.host.name, silence))
 
     def wants(self, job: str) -> bool:
@@ -176,19 +176,19 @@ class StationCore(Agent):
 
     def _notes_for(self, pieces: list[Held]) -> list[Message]:
         name, label = self.host.name, pieces[0].piece
-        if self.fleet.settings.is_bulky(label.output_mb):
+        if self.fleet.settings.is_large(label.output_mb):
             return [Offer(name, label.output, tuple(held.piece.index for held in pieces))]
         return [Forward(name, h.piece, data) for h in pieces if (data := self.store.read(h)) is not None]
 
-    def _hand_out(self, want: Want) -> None:
+    def _hand_out(self, want: FetchPiece) -> None:
         held = self.store.pieces(want.output).get(want.index)
         data = self.store.read(held) if held else None
         if held is not None and data is not None:
-            self.tell(want.asker, Forward(self.host.name, held.piece, data))
-        self.tell(want.asker, Reply(want.ticket, Answer(404 if data is None else 200)))
+            self.tell(want.caller, Forward(self.host.name, held.piece, data))
+        self.tell(want.caller, Reply(want.call_id, Answer(404 if data is None else 200)))
 
     def _take_in(self, output: Output) -> None:
-        self.vault.absorb(output.job)
+        self.products.absorb(output.job)
         if self.store.label(output) is not None:
             self._mention(output.job)
         else:
@@ -209,8 +209,8 @@ class StationCore(Agent):
         label = self.store.label(output)
         if label is None or self.host.name not in self.fleet.product_sites:
             return None
-        if self.fleet.settings.is_bulky(label.output_mb):
-            return self._bulky.whole(output, lambda: self._mention(output.job))
+        if self.fleet.settings.is_large(label.output_mb):
+            return self._large.whole(output, lambda: self._mention(output.job))
         if (data := self.store.read_whole(output)) is None:
             return None
         return Delivery(output.step, label.lineage, hashlib.sha256(data).hexdigest(), label.output_mb)
@@ -219,11 +219,11 @@ class StationCore(Agent):
         now_s = self.host.now()
         self.host.at(now_s + BEAT_WALL_S * self.host.speed, self._tick)
         self.membership.tick()
-        self._beat()
+        self.send_heartbeat()
         self.calls.give_up(lambda station: not self.membership.hears(station))
         self.forwarder.review()
         if (
-            roster := self.membership.roster()
+            roster := self.membership.live_product_sites()
         ) != self._roster or now_s > self._forwarded_s + FORWARD_AGAIN_S:
             # A product site has come or gone, or a note may have been lost, so pieces may lack their second copy.
             self._roster, self._forwarded_s = roster, now_s
@@ -250,7 +250,7 @@ class StationCore(Agent):
                 about = (silent or set(self.fleet.sites)) | {self.host.name}
                 self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
 
-    def _beat(self) -> None:
+    def send_heartbeat(self) -> None:
         beat = self.heartbeat()
         if self.host.name in self.fleet.product_sites:
             # Only a site may come to lead, so only sites are told who is down.

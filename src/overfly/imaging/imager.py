@@ -17,12 +17,12 @@ from msgspec.structs import replace
 from overfly.imaging.camera import Earth, photograph
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
-from overfly.imaging.film import Film, expose
 from overfly.imaging.grid import grid_over
 from overfly.imaging.operations import Context, Operation, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
 from overfly.imaging.raster import BANDS, Raster, Shot
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
+from overfly.imaging.streamed import StreamedCapture, expose
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
@@ -66,12 +66,12 @@ class Imager:
         self._earth = _earth_of(fleet)
 
     def capture(self, shot: Shot, size_mb: float, *, product: bool) -> bytes:
-        if self._settings.is_bulky(size_mb):
-            return b"".join(self.film(shot, size_mb, product=product).chunks)
+        if self._settings.is_large(size_mb):
+            return b"".join(self.stream(shot, size_mb, product=product).chunks)
         context = self._context(size_mb)
         return _output(photograph(self._earth, _in_floats(shot), context.pixels), b"", context, product)
 
-    def film(self, shot: Shot, size_mb: float, *, product: bool) -> Film:
+    def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
         """A bulky capture, drawn as it is read."""
         return expose(self._earth, _in_floats(shot), self._context(size_mb).pixels, product=product)
 

@@ -26,7 +26,7 @@ class Revision(Struct, frozen=True):
     """The nodes that were blamed."""
 
 
-class Placed(Struct, frozen=True):
+class PlacedStep(Struct, frozen=True):
     """A step, where and when the plan has it."""
 
     step: str
@@ -62,22 +62,22 @@ class JobHistory(Struct, frozen=True):
     record: JobRecord
     job: Job
     revisions: tuple[Revision, ...]
-    tasks: tuple[Placed, ...]
+    tasks: tuple[PlacedStep, ...]
     """Of the latest plan, like the transfers."""
     transfers: tuple[PlannedTransfer, ...]
 
 
-def placed(plan: Plan, runs: tuple[Run, ...]) -> tuple[Placed, ...]:
+def placed_steps(plan: Plan, runs: tuple[Run, ...]) -> tuple[PlacedStep, ...]:
     ends_s = {run.output: run.end_s for run in runs}
     return tuple(
-        Placed(
+        PlacedStep(
             t.output.step, t.output.attempt, t.op, t.node, t.start_s, t.end_s, t.size_mb, ends_s.get(t.output)
         )
         for t in plan.tasks
     )
 
 
-def shipped(plan: Plan, fleet: Fleet) -> tuple[PlannedTransfer, ...]:
+def planned_transfers(plan: Plan, fleet: Fleet) -> tuple[PlannedTransfer, ...]:
     artifacts = {task.output: fleet.artifact(task.size_mb) for task in plan.tasks}
     return tuple(
         PlannedTransfer(

@@ -48,7 +48,7 @@ class Row(NamedTuple):
         return self.checksum == _checksum(self[:4])
 
 
-def damage_note(finding: str, kept: int) -> Row:
+def damage_row(finding: str, kept: int) -> Row:
     """The row that a salvaged disk has for its node."""
     reason = f"The disk was damaged: {finding}. It has been set aside, and {kept} intact rows were kept."
     return Row.of(DAMAGE, DAMAGE, reason.encode())

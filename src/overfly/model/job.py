@@ -112,7 +112,7 @@ class Quote(Struct, frozen=True):
     """Those that would capture."""
 
 
-class Complaint(Struct, frozen=True, omit_defaults=True):
+class ErrorBody(Struct, frozen=True, omit_defaults=True):
     """The body of every answer that is not a success."""
 
     reason: str

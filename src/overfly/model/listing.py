@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from overfly.model.job import JobRecord, Status
 
-MOST_PER_PAGE = 1000
+MAX_PER_PAGE = 1000
 _END_OF_TIME_MS = 10**15
 
 Cursor = int | str

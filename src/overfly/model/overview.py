@@ -59,7 +59,7 @@ class Overview(Struct, frozen=True):
     """When it took office. What it has heard, and its failure log, go back that far."""
     down: dict[str, float]
     """The nodes that are believed to be down, and since when."""
-    doubted: tuple[str, ...]
+    suspected: tuple[str, ...]
     """Those that only one witness has found silent."""
     heard_s: tuple[int | None, ...]
     """For each node in the fleet's order: when it wrote the latest word that has come from it."""

@@ -42,12 +42,12 @@ def sleep(clock: Clock, seconds: float) -> Future[None]:
 _BREATH_WALL_S = 0.002
 
 
-def breathe(clock: Clock) -> Future[None]:
+def next_turn(clock: Clock) -> Future[None]:
     """Between two steps of a long piece of work, so that the rest of the node has its turn."""
     return sleep(clock, _BREATH_WALL_S * clock.speed)
 
 
-def breathe_then(clock: Clock, callback: Callable[[], None]) -> None:
+def call_next_turn(clock: Clock, callback: Callable[[], None]) -> None:
     clock.at(clock.now() + _BREATH_WALL_S * clock.speed, callback)
 
 

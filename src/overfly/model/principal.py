@@ -52,5 +52,5 @@ class Principal(Struct, frozen=True):
         return self.is_operator or record.owner == self.name
 
 
-FOUNDER = Principal("", "operator")
+FIRST_OPERATOR = Principal("", "operator")
 """Holds the token that the fleet was started with. No other token can have the empty name."""

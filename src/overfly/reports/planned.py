@@ -5,7 +5,7 @@ way up counts as waiting for a look.
 """
 
 from overfly.audit.critical_path import PARTS, Part
-from overfly.model.history import Cause, JobHistory, Placed, Revision
+from overfly.model.history import Cause, JobHistory, PlacedStep, Revision
 from overfly.reports.account import Account, Execution, Journey, Setback, merged
 
 _CAUSES: dict[Cause, str] = {
@@ -50,7 +50,7 @@ def account_of_plan(history: JobHistory) -> Account:
     )
 
 
-def _span_s(task: Placed) -> tuple[float, float]:
+def _span_s(task: PlacedStep) -> tuple[float, float]:
     end_s = task.end_s if task.reported_end_s is None else task.reported_end_s
     return end_s - (task.end_s - task.start_s), end_s
 

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable
 from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
-from overfly.dtn.custody import MOST_DETOURS
+from overfly.dtn.custody import MAX_DETOURS
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import Imager
@@ -44,7 +44,7 @@ CROWDED_REMIND_S = 200
 """The same in a crowded store, which cannot wait to hear what it may free."""
 REMEMBER_END_S = 3 * 3600
 SPARE_WITHIN_S = 3 * 3600
-LONGEST_ALONE_S = 3600
+MAX_SINGLE_COPY_S = 3600
 """A piece that may be alone for longer gets a spare unasked: the ground may not know of it, or not get through."""
 NEAR_GROUND_S = 600
 """A satellite whose control bundles take longer to get down does not wait for a repair, since its chances are few."""
@@ -111,7 +111,7 @@ class SatelliteCore(Agent):
             return
         self.host.log("ordered", job=command.job, revision=command.revision)
         assignment.command = command
-        self.custody.doubt(command.blamed)
+        self.custody.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
         assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
         wanted = {(s.output, i, s.route) for s in command.transfers for i in s.pieces}
@@ -253,7 +253,7 @@ class SatelliteCore(Agent):
                 for transfer in assignment.launch(output, resting):
                     consignments += [(here[i], self._source_route(transfer)) for i in transfer.pieces]
         if consignments:
-            self.custody.ship(consignments)
+            self.custody.send(consignments)
 
     def _source_route(self, transfer: Transfer) -> SourceRoute:
         destination = GROUND if self.fleet.is_station(transfer.destination) else transfer.destination
@@ -277,20 +277,20 @@ class SatelliteCore(Agent):
             return []
         down = self.links.find(GROUND, now_s, 0.0, ())
         is_near = down is not None and down[-1].end_s <= now_s + NEAR_GROUND_S
-        return self.custody.forsaken(now_s - LONGEST_ALONE_S) if is_near else forsaken
+        return self.custody.forsaken(now_s - MAX_SINGLE_COPY_S) if is_near else forsaken
 
     def _leave_spares(self, waiting: list[Held]) -> None:
         """Over the next contacts, each half filled. The ground asks again if no copy is reported."""
         now_s, name = self.host.now(), self.host.name
         for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S):
             peer, opens_s = contact.peer, contact.start_s
-            if self.fleet.is_station(peer) or self.links.is_still_silent(peer, now_s - SPARE_WITHIN_S):
+            if self.fleet.is_station(peer) or self.links.is_still_unreachable(peer, now_s - SPARE_WITHIN_S):
                 continue
             room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) / 2
             route = (Hop(peer, opens_s, opens_s, contact.end_s),)
-            source_route = SourceRoute(name, peer, route, contact.end_s, now_s, MOST_DETOURS, spare=True)
+            source_route = SourceRoute(name, peer, route, contact.end_s, now_s, MAX_DETOURS, spare=True)
             while waiting and (room_mb := room_mb - waiting[-1].piece.size_mb) >= 0:
-                self.custody.ship([(waiting.pop(), source_route)])
+                self.custody.send([(waiting.pop(), source_route)])
 
     def _made(self, job: str) -> Collection[Output]:
         return self._assignments[job].made if job in self._assignments else ()
@@ -335,7 +335,7 @@ class SatelliteCore(Agent):
 
     # Word to the ground
 
-    def witnessed(self, silence: MissedContact) -> None:
+    def report_missed_contact(self, silence: MissedContact) -> None:
         self._missed_contacts.append(silence)
         self._write_soon()
 
@@ -416,7 +416,7 @@ class SatelliteCore(Agent):
                 self._end(job)
             elif now_s - assignment.mentioned_s > remind_s or job in overdue:
                 self._tell(job)
-        if orphans := self._forsaken() + self.custody.adopt(now_s + LONGEST_ALONE_S):
+        if orphans := self._forsaken() + self.custody.adopt(now_s + MAX_SINGLE_COPY_S):
             self._leave_spares(orphans)
         self.forwarder.review()
         self.custody.review()

@@ -16,7 +16,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Task
-from overfly.model.ports import Host, PlugInCall, SatelliteHost, breathe_then
+from overfly.model.ports import Host, PlugInCall, SatelliteHost, call_next_turn
 from overfly.orbits.sky import Sky
 from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
@@ -61,7 +61,7 @@ def _begun(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
         with suppress(OverflyError):
             made()
 
-    breathe_then(host, begin)
+    call_next_turn(host, begin)
     return made
 
 
@@ -83,10 +83,10 @@ class Camera:
         if self._host.now() + self._capture_s > task.target.until_s:
             return None
         shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
-        if not self._fleet.settings.is_bulky(task.size_mb):
+        if not self._fleet.settings.is_large(task.size_mb):
             data = _begun(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
             return partial(self._finish, execution, shot, data)
-        film = self._imager.film(shot, task.size_mb, product=product)
+        film = self._imager.stream(shot, task.size_mb, product=product)
         count = self._fleet.artifact(task.size_mb).piece_count
         spool = Spool(self._host, task.output, film, count, lambda: self._owner.is_capturing(task))
         return partial(self._finish, execution, shot, spool)

@@ -8,14 +8,14 @@ from collections.abc import Callable
 
 import google_crc32c
 
-from overfly.imaging.film import Film
+from overfly.imaging.streamed import StreamedCapture
 from overfly.model.plan import Output
-from overfly.model.ports import SPOOLS, Host, breathe_then
+from overfly.model.ports import SPOOLS, Host, call_next_turn
 
 
 class Spool:
     def __init__(
-        self, host: Host, output: Output, film: Film, count: int, wanted: Callable[[], bool]
+        self, host: Host, output: Output, film: StreamedCapture, count: int, wanted: Callable[[], bool]
     ) -> None:
         """It is thrown away if, before `keep`, it is no longer `wanted`."""
         self._host, self._count = host, count
@@ -25,7 +25,7 @@ class Spool:
         self._on_done: Callable[[], None] | None = None
         self.crcs: dict[str, int] = {}
         """Of each piece so far, by its key on the shelf."""
-        breathe_then(host, self._work)
+        call_next_turn(host, self._work)
 
     @property
     def done(self) -> bool:
@@ -51,7 +51,7 @@ class Spool:
             if self.done and self._on_done is not None:
                 self._on_done()
             else:
-                breathe_then(self._host, self._work)
+                call_next_turn(self._host, self._work)
         elif self._on_done is None:
             self._host.at(self._host.now() + 1, self._work)
 

@@ -21,7 +21,7 @@ from overfly.aio.bridge import awaited
 from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
-from overfly.model.principal import FOUNDER, Principal, QuotaChange
+from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
 
 KEY = "tokens"
 FRESH_WALL_S = 1.0
@@ -53,7 +53,7 @@ class Tokens:
 
     async def holder(self, token: bytes) -> Principal | None:
         if hmac.compare_digest(token, self._founders):
-            return FOUNDER
+            return FIRST_OPERATOR
         if not token:
             return None
         digest = hashlib.sha256(token).digest()

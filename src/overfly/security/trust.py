@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from overfly.dtn.signatures import key_of
+from overfly.dtn.signatures import satellite_key
 from overfly.dtn.wire.bundles import node_id
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
@@ -53,7 +53,7 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> N
     authority = _Authority(folder)
     for node, host in hosts.items():
         names: list[x509.GeneralName] = [x509.OtherName(_BUNDLE_EID, _ia5_string(node_id(node)))]
-        signing_key = None if fleet.is_station(node) else key_of(authority.signing_key, node)
+        signing_key = None if fleet.is_station(node) else satellite_key(authority.signing_key, node)
         if node in fleet.sites:
             names, signing_key = [*names, _host_name(host)], authority.signing_key
         key = ec.generate_private_key(ec.SECP256R1())

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from random import Random
 
-from overfly.model.inventory import Damaged, Inventory, Row, damage_note
+from overfly.model.inventory import Damaged, Inventory, Row, damage_row
 from overfly.model.ports import PARTS, PIECES, PRODUCTS
 
 _Blob = tuple[bytes, bytes]
@@ -76,7 +76,7 @@ class MemoryDisk:
             Inventory((row for row, _ in stored), total)
         except Damaged as finding:
             stored = [(row, data) for row, data in stored if row.is_intact()]
-            stored.append((damage_note(str(finding), len(stored)), b""))
+            stored.append((damage_row(str(finding), len(stored)), b""))
         disk = MemoryDisk()
         for row, data in stored:
             disk._shelves[row.shelf][row.key] = row.label, data

@@ -9,7 +9,7 @@ from overfly.ground.station import StationCore
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
-from overfly.model.principal import FOUNDER, Principal
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.air import Air
@@ -72,9 +72,9 @@ class World:
                 "cancel": service.cancel,
             }
             served = (
-                service.submit(call.job, FOUNDER)
+                service.submit(call.job, FIRST_OPERATOR)
                 if call.kind == "submit"
-                else handlers[call.kind](call.key, FOUNDER)
+                else handlers[call.kind](call.key, FIRST_OPERATOR)
             )
             served.when_done(lambda: self.timeline.after(SLOWEST_S, partial(answer.resolve, served.result())))
 

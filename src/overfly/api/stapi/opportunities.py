@@ -22,7 +22,7 @@ from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer, Quote
 from overfly.model.job_format import job_to_json
 
-MOST_PER_PAGE = 10
+MAX_PER_PAGE = 10
 _PAGE_BYTES = 32_000
 """Each opportunity repeats the geometry, so a page holds fewer of them if that is large."""
 _OVERFLIGHT_S = 600
@@ -55,7 +55,7 @@ class Opportunities:
             from_s = max(from_s, int(after))
         found: list[Opportunity[Any, Any]] = []
         room = _PAGE_BYTES // len(asked.geometry.model_dump_json())
-        while len(found) < max(1, min(limit, room, MOST_PER_PAGE)):
+        while len(found) < max(1, min(limit, room, MAX_PER_PAGE)):
             raw = job_to_json(timed(job, self._service, from_s, until_s))
             quote = await awaited(self._service.quote(raw, holder_of(request)))
             if isinstance(quote, Answer):

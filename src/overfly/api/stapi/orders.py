@@ -33,7 +33,7 @@ from overfly.products.areas import Tile
 from overfly.products.recipes import recipe_of
 from overfly.products.stac import COG_TYPE
 
-MOST_PER_PAGE = 50
+MAX_PER_PAGE = 50
 _PAGE_STEPS = 1000
 """A page ends early once its jobs have this many steps, since the work of writing it grows with them."""
 
@@ -64,7 +64,7 @@ class Orders:
     async def page(
         self, after: str | None, limit: int, request: Request
     ) -> ResultE[tuple[list[Order[OrderStatus]], Maybe[str], Maybe[int]]]:
-        query = Query(after=after or "", limit=min(max(limit, 1), MOST_PER_PAGE))
+        query = Query(after=after or "", limit=min(max(limit, 1), MAX_PER_PAGE))
         page = await awaited(self._service.list_jobs(query, holder_of(request)))
         if isinstance(page, Answer):
             raise failure(page)

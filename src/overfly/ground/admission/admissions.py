@@ -7,7 +7,7 @@ run takes the same path, and stops short of the commit.
 from collections.abc import Iterator
 from functools import partial
 
-from overfly.ground.admission.limits import AnalystLimits, BookedJob, OverLimit
+from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
 from overfly.ground.admission.submissions import Submissions
 from overfly.ground.answers import answer_repeat
 from overfly.ground.estimation.fleet_state import FleetState
@@ -130,8 +130,10 @@ class Admissions:
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         return PlanRequest(job, from_s, start_s, due_s, self._state.to_avoid())
 
-    def _live_jobs(self) -> Iterator[BookedJob]:
-        return (BookedJob(job.record, job.live.job, job.live.plan) for job in self._jobs.controllers.values())
+    def _live_jobs(self) -> Iterator[AdmittedJob]:
+        return (
+            AdmittedJob(job.record, job.live.job, job.live.plan) for job in self._jobs.controllers.values()
+        )
 
 
 def _refusal(why: Refusal | OverLimit) -> Answer:

@@ -26,7 +26,7 @@ SPAN_S = 3 * 3600
 """Shares are measured over this long from a job's start, whatever its deadline."""
 PLACE_DEG = 5
 """Targets in one cell of this size are seen from much the same overflights."""
-MOST_PLACES = 8
+MAX_PLACES = 8
 """The cameras are checked at this many of a job's places, which bounds the leader's work."""
 
 
@@ -99,7 +99,7 @@ class FairShare:
         if not _overlap_s(own, start_s, end_s).any():
             return
         places = {(s.lat // PLACE_DEG, s.lon // PLACE_DEG): s for s in job.steps if s.op == CAPTURE}
-        for looks in self._sky.access_windows_of(list(places.values())[:MOST_PLACES], start_s, end_s):
+        for looks in self._sky.access_windows_of(list(places.values())[:MAX_PLACES], start_s, end_s):
             used_s = (
                 _overlap_s(u[:, None], looks.start_s, looks.end_s)[
                     u["node"][:, None] == looks.satellite

@@ -25,13 +25,13 @@ from overfly.model.principal import Principal, Quota
 
 PLANNED_AT_ONCE = 2
 """Of one analyst's jobs. A leader plans at least twice as many at once."""
-MOST_WAITING = 200
+MAX_WAITING = 200
 """Of one analyst's jobs."""
-MOST_DRY_RUNS = 2
+MAX_DRY_RUNS = 2
 """Of one analyst, waiting or being planned."""
 
 
-class BookedJob(NamedTuple):
+class AdmittedJob(NamedTuple):
     record: JobRecord
     job: Job
     plan: Plan
@@ -76,7 +76,7 @@ class _Requests:
 
 
 class AnalystLimits:
-    def __init__(self, clock: Clock, fleet: Fleet, booked: Callable[[], Iterable[BookedJob]]) -> None:
+    def __init__(self, clock: Clock, fleet: Fleet, booked: Callable[[], Iterable[AdmittedJob]]) -> None:
         self._clock = clock
         self._booked = booked
         self._fair_share = FairShare(fleet)
@@ -90,10 +90,10 @@ class AnalystLimits:
         if who.quota is None:
             return await admit()
         requests = self._requests_of(who)
-        if requests.submissions >= MOST_WAITING:
+        if requests.submissions >= MAX_WAITING:
             raise OverLimit(
                 "queue",
-                f"over quota: {MOST_WAITING} of your jobs are waiting to be planned. "
+                f"over quota: {MAX_WAITING} of your jobs are waiting to be planned. "
                 "Wait for their answers, and submit this one again",
             )
         requests.submissions += 1
@@ -113,7 +113,7 @@ class AnalystLimits:
         if who.quota is None:
             return await quote()
         requests = self._requests_of(who)
-        if requests.dry_runs >= MOST_DRY_RUNS:
+        if requests.dry_runs >= MAX_DRY_RUNS:
             raise Unavailable("this analyst's other dry runs are being planned")
         requests.dry_runs += 1
         try:

@@ -27,7 +27,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.messages import MissedContact, Telecommand, Telemetry
-from overfly.model.ports import SiteHost, breathe, sleep
+from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Router
 
@@ -87,8 +87,8 @@ class Leader:
                 if (telemetry := self._uplinks.signer.open_telemetry(message.body)) is not None:
                     self._take_telemetry(telemetry)
             case msg.MissedPass():
-                if self._suspect(message.station, message.silence):
-                    self._node_changed(message.silence.peer)
+                if self._suspect(message.station, message.missed_contact):
+                    self._node_changed(message.missed_contact.peer)
             case msg.Alarm():
                 self.failures.add(message.kind, message.about, message.jobs, message.station, message.at_s)
             case msg.Heartbeat():
@@ -111,7 +111,7 @@ class Leader:
             case msg.AskRuns():
                 controller = self.jobs.controllers.get(message.key)
                 body = encode(controller.telemetry.runs() if controller else ())
-                self._tell(message.asker, msg.Reply(message.ticket, Answer(200, body=body)))
+                self._tell(message.caller, msg.Reply(message.call_id, Answer(200, body=body)))
 
     async def _start_inherited_jobs(self) -> None:
         """Start the jobs a few at a time. Sending all their commands takes long, and heartbeats cannot wait."""
@@ -119,7 +119,7 @@ class Leader:
             if self.term.is_open:
                 self.jobs.handle(controller, Started(is_inherited=True))
             if number % JOBS_PER_TURN == 0:
-                await breathe(self._host)
+                await next_turn(self._host)
 
     # Clients
 
@@ -141,7 +141,7 @@ class Leader:
             pass
         except Deposed:
             self.term.resign()
-        self._tell(request.asker, msg.Reply(request.ticket, answer))
+        self._tell(request.caller, msg.Reply(request.call_id, answer))
 
     async def _cancel(self, key: str) -> Answer:
         record = await (self.jobs.cancel(key) if key in self.jobs.controllers else self._registry.record(key))

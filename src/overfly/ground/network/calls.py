@@ -19,33 +19,33 @@ class Calls:
         self._tell = tell
         self._boot_s = clock.now()
         self._serial = count()
-        self._open: dict[str, tuple[str, Future[Answer]]] = {}
+        self.pending: dict[str, tuple[str, Future[Answer]]] = {}
         self._heard: set[tuple[str, str]] = set()
 
     def ask(self, site: str, question: Callable[[str], Message], limit_wall_s: float) -> Future[Answer]:
-        # The ticket names this incarnation, so a reply to an earlier one cannot be mistaken.
-        ticket = f"{self._boot_s}/{next(self._serial)}"
+        # The call_id names this incarnation, so a reply to an earlier one cannot be mistaken.
+        call_id = f"{self._boot_s}/{next(self._serial)}"
         answer: Future[Answer] = Future()
-        self._open[ticket] = site, answer
+        self.pending[call_id] = site, answer
         self._clock.at(
-            self._clock.now() + limit_wall_s * self._clock.speed, lambda: self.replied(Reply(ticket, UNSURE))
+            self._clock.now() + limit_wall_s * self._clock.speed, lambda: self.replied(Reply(call_id, UNSURE))
         )
-        self._tell(site, question(ticket))
+        self._tell(site, question(call_id))
         return answer
 
     def replied(self, reply: Reply) -> None:
-        if reply.ticket in self._open:
-            self._open.pop(reply.ticket)[1].resolve(reply.answer)
+        if reply.call_id in self.pending:
+            self.pending.pop(reply.call_id)[1].resolve(reply.answer)
 
-    def is_repeat(self, asker: str, ticket: str) -> bool:
+    def is_repeat(self, caller: str, call_id: str) -> bool:
         """Whether this question has come before. Answered twice, one submission would be both new and known."""
-        if (asker, ticket) in self._heard:
+        if (caller, call_id) in self._heard:
             return True
-        self._heard.add((asker, ticket))
+        self._heard.add((caller, call_id))
         forget_s = self._clock.now() + REMEMBER_WALL_S * self._clock.speed
-        self._clock.at(forget_s, lambda: self._heard.remove((asker, ticket)))
+        self._clock.at(forget_s, lambda: self._heard.remove((caller, call_id)))
         return False
 
     def give_up(self, is_lost: Callable[[str], bool]) -> None:
-        for ticket in [ticket for ticket, (site, _) in self._open.items() if is_lost(site)]:
-            self.replied(Reply(ticket, UNSURE))
+        for call_id in [call_id for call_id, (site, _) in self.pending.items() if is_lost(site)]:
+            self.replied(Reply(call_id, UNSURE))

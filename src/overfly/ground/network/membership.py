@@ -81,15 +81,15 @@ class Membership:
     def leader(self) -> str | None:
         return self.lead.station if self.lead and self._is_recent(self._led_s) else None
 
-    def roster(self) -> dict[str, float]:
+    def live_product_sites(self) -> dict[str, float]:
         """The product sites of products that are up, and when each started."""
         return {site: self._boot_s[site] for site in self._product_sites if self.hears(site)}
 
     def product_sites(self, job: str) -> list[str]:
         """The product sites that are up, in the job's own order. The first two should hold its product."""
-        return product_sites_in_order(job, self.roster(), self._sites)
+        return product_sites_in_order(job, self.live_product_sites(), self._sites)
 
-    def sites_by_leisure(self) -> list[str]:
+    def sites_leader_last(self) -> list[str]:
         """The control sites that are up, with the leader last."""
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 

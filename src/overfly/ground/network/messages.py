@@ -41,7 +41,7 @@ class Downlinked(_Message, frozen=True):
 
 class MissedPass(_Message, frozen=True):
     station: str
-    silence: MissedContact
+    missed_contact: MissedContact
 
 
 class Alarm(_Message, frozen=True):
@@ -70,11 +70,11 @@ class Offer(_Message, frozen=True):
     pieces: tuple[int, ...]
 
 
-class Want(_Message, frozen=True):
+class FetchPiece(_Message, frozen=True):
     """Forward this piece, and then reply."""
 
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     output: Output
     index: int
 
@@ -108,41 +108,41 @@ class Ended(_Message, frozen=True):
 
 
 class Admit(_Message, frozen=True):
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     job: Job
     received_s: float
     who: Principal
 
 
 class DryRun(_Message, frozen=True):
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     job: Job
     received_s: float
     who: Principal
 
 
 class Cancel(_Message, frozen=True):
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     key: str
 
 
 class Fetch(_Message, frozen=True):
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     key: str
     delivery: Delivery
     part: int = 0
     """Of a bulky product."""
 
 
-class Keep(_Message, frozen=True):
+class ReplicateProduct(_Message, frozen=True):
     """Make sure of having this product. The reply is 200 once it is on disk there."""
 
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     key: str
     delivery: Delivery
 
@@ -150,43 +150,43 @@ class Keep(_Message, frozen=True):
 class AskRuns(_Message, frozen=True):
     """What has been reported of a job under way? The reply's `product` is its runs."""
 
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     key: str
 
 
-class Lend(_Message, frozen=True):
+class FetchSegment(_Message, frozen=True):
     """The reply's `product` is this segment of the archive, if the site has it."""
 
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     segment: int
 
 
-class Hold(_Message, frozen=True):
+class ReplicateSegments(_Message, frozen=True):
     """Make sure of having this many segments. The reply is 200 once they are on disk there."""
 
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     segments: int
 
 
 class AskOverview(_Message, frozen=True):
     """The reply's `product` is the leader's overview."""
 
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
 
 
 class Announce(_Message, frozen=True):
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     outage: PlannedOutage
 
 
 class Withdraw(_Message, frozen=True):
-    asker: str
-    ticket: str
+    caller: str
+    call_id: str
     node: str
     from_s: float | None
 
@@ -195,7 +195,7 @@ OperatorMessage = AskOverview | Announce | Withdraw
 
 
 class Reply(_Message, frozen=True):
-    ticket: str
+    call_id: str
     answer: Answer
 
 
@@ -207,7 +207,7 @@ Message = (
     | Alarm
     | Forward
     | Offer
-    | Want
+    | FetchPiece
     | StationReport
     | Resend
     | Ended
@@ -215,10 +215,10 @@ Message = (
     | DryRun
     | Cancel
     | Fetch
-    | Keep
+    | ReplicateProduct
     | AskRuns
-    | Lend
-    | Hold
+    | FetchSegment
+    | ReplicateSegments
     | OperatorMessage
     | Reply
 )

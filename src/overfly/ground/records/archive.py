@@ -1,7 +1,7 @@
 """One site's copy of the archive: the records of jobs that ended long ago, on its own disk.
 
 The archive is a row of numbered *segments*, each of which never changes. A site holds the first `count` of them,
-with no gap, so one number says all that it has. `archivist.py` makes them, and argues why that is safe.
+with no gap, so one number says all that it has. `archiver.py` makes them, and argues why that is safe.
 
 A salvage may take any segment, or any row of the indexes. So after one the count starts again from 0, and catching
 up rebuilds the indexes from the segments that are still here. Until then the site cannot say that a key is unknown.
@@ -14,14 +14,14 @@ from msgspec import Struct, msgpack
 
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import Lend
+from overfly.ground.network.messages import FetchSegment
 from overfly.ground.records.schema import SEGMENT, decode_record, encode
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
-from overfly.model.ports import DAMAGE, Disk, SiteHost, breathe
+from overfly.model.ports import DAMAGE, Disk, SiteHost, next_turn
 
 LEND_WALL_S = 2.0
 
@@ -36,7 +36,7 @@ class SegmentLost(Unavailable):
     """Every site has said that it does not have it."""
 
 
-class Filed(Struct, frozen=True, array_like=True):
+class ArchivedJob(Struct, frozen=True, array_like=True):
     """One job in a segment."""
 
     revision: int
@@ -48,7 +48,7 @@ class Filed(Struct, frozen=True, array_like=True):
 class Segment(Struct, frozen=True, array_like=True):
     number: int
     """From 1."""
-    jobs: tuple[Filed, ...]
+    jobs: tuple[ArchivedJob, ...]
     """In the order in which they ended, within a segment and from one to the next."""
 
     def sealed(self) -> bytes:
@@ -110,7 +110,7 @@ class Archive:
     async def _take_next(self) -> None:
         number = self.count + 1
         if (segment := _opened(self.lend(number), number)) is not None:
-            await breathe(self._host)
+            await next_turn(self._host)
         else:
             segment = await self._fetch(number)
         append_segment(self._disk, segment)
@@ -166,10 +166,10 @@ class Archive:
         entry = await self._host.records.get(SEGMENT + str(number))
         segment = _opened(entry.value if entry else None, number)
         answered = {self._host.name}
-        for site in self._membership.sites_by_leisure():
+        for site in self._membership.sites_leader_last():
             if segment is None and site != self._host.name:
                 answer = await self._calls.ask(
-                    site, lambda ticket: Lend(self._host.name, ticket, number), LEND_WALL_S
+                    site, lambda call_id: FetchSegment(self._host.name, call_id, number), LEND_WALL_S
                 )
                 segment = _opened(answer.body, number)
                 if answer.code == 200:

@@ -20,7 +20,7 @@ from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.listing import Change, Changes, Page, Query, place_at, place_of
 from overfly.model.ports import Entry, Records
 
-MOST_LOOKED_AT = 2000
+MAX_SCANNED = 2000
 
 
 class Catalogue:
@@ -46,7 +46,7 @@ class Catalogue:
             if place > oldest:
                 break
             if place != after:  # a job that has only just been archived is in both
-                if len(jobs) == query.limit or looked_at >= MOST_LOOKED_AT:
+                if len(jobs) == query.limit or looked_at >= MAX_SCANNED:
                     return Page(tuple(jobs), after, self._cursor)
                 after = place
                 if query.admits(record):
@@ -63,8 +63,8 @@ class Catalogue:
         old = await self._archive.ended_after(after, self._segments)
         changes = heapq.merge(old, reversed(recent), key=lambda change: change.cursor)
         until = old[-1].cursor if old else cursor
-        some = tuple(islice(takewhile(lambda change: change.cursor <= until, changes), MOST_LOOKED_AT))
-        until = some[-1].cursor if len(some) == MOST_LOOKED_AT else until
+        some = tuple(islice(takewhile(lambda change: change.cursor <= until, changes), MAX_SCANNED))
+        until = some[-1].cursor if len(some) == MAX_SCANNED else until
         return Changes(some, max(after, until), more=until < cursor)
 
     def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:

@@ -30,7 +30,7 @@ from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 
-MOST_PER_READ = 500
+MAX_PER_READ = 500
 
 
 class Registry:
@@ -44,8 +44,8 @@ class Registry:
 
     async def records(self, keys: Sequence[str]) -> list[JobRecord | None]:
         found: list[JobRecord | None] = []
-        for first in range(0, len(keys), MOST_PER_READ):
-            some = keys[first : first + MOST_PER_READ]
+        for first in range(0, len(keys), MAX_PER_READ):
+            some = keys[first : first + MAX_PER_READ]
             head, *entries = await self._host.records.get_many([HEAD, *(JOB + key for key in some)])
             if None in entries:
                 await self._archive.catch_up(head_of(head).count)
@@ -66,8 +66,8 @@ class Registry:
     async def unlogged(self, records: Sequence[JobRecord]) -> dict[str, float]:
         """The deliveries among these that no leader is known to have logged, each with its earliest deadline."""
         keys, found = [record.key for record in records if record.delivery], {}
-        for first in range(0, len(keys), MOST_PER_READ):
-            some = keys[first : first + MOST_PER_READ]
+        for first in range(0, len(keys), MAX_PER_READ):
+            some = keys[first : first + MAX_PER_READ]
             entries = await self._host.records.get_many([UNLOGGED + key for key in some])
             for key, entry in zip(some, entries, strict=True):
                 if entry is not None:

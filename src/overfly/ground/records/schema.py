@@ -17,7 +17,7 @@ from collections.abc import AsyncIterator
 from msgspec import Struct, msgpack
 
 from overfly.model.fleet import Fleet
-from overfly.model.history import JobHistory, Revision, placed, shipped
+from overfly.model.history import JobHistory, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
 from overfly.model.plan import Plan
@@ -54,8 +54,8 @@ class LiveJob(Struct, frozen=True):
     """The site that led when this plan was made, and sent its commands."""
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
-        tasks = placed(self.plan, self.runs + since)
-        return JobHistory(record, self.job, self.revisions, tasks, shipped(self.plan, fleet))
+        tasks = placed_steps(self.plan, self.runs + since)
+        return JobHistory(record, self.job, self.revisions, tasks, planned_transfers(self.plan, fleet))
 
 
 class Head(Struct, frozen=True):

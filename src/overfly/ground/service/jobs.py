@@ -13,10 +13,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.ground.answers import answer_cancel, answer_repeat
-from overfly.ground.delivery.vault import Vault
 from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun, Message
+from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
 from overfly.model.errors import InputError, Unavailable
@@ -41,7 +41,7 @@ class JobService:
         fleet: Fleet,
         membership: Membership,
         calls: Calls,
-        vault: Vault,
+        products: ProductStore,
         registry: Registry,
         catalogue: Catalogue,
     ) -> None:
@@ -49,7 +49,7 @@ class JobService:
         self.fleet = fleet
         self._membership = membership
         self._calls = calls
-        self._vault = vault
+        self._products = products
         self._registry = registry
         self._catalogue = catalogue
 
@@ -92,7 +92,9 @@ class JobService:
             job = parse_job(raw, self.fleet)
         except InputError as error:
             return Answer(422, reason=str(error))
-        answer = await self._ask_leader(lambda ticket: DryRun(self._host.name, ticket, job, received_s, who))
+        answer = await self._ask_leader(
+            lambda call_id: DryRun(self._host.name, call_id, job, received_s, who)
+        )
         return answer.quote or answer
 
     async def _submit(self, raw: object, who: Principal) -> Answer:
@@ -103,7 +105,9 @@ class JobService:
             return Answer(422, reason=str(error))
         # After a pause the request may be hours old, and its client long since refused elsewhere.
         if self._membership.leader is not None and not self._membership.has_just_woken:
-            return await self._ask_leader(lambda ticket: Admit(self._host.name, ticket, job, received_s, who))
+            return await self._ask_leader(
+                lambda call_id: Admit(self._host.name, call_id, job, received_s, who)
+            )
         try:
             record = await self._registry.shown(job.key)
         except Unavailable:
@@ -131,7 +135,7 @@ class JobService:
             # A restore knows of some jobs only from the event logs.
             return found if found.job.steps else Answer(409, record, f"it has no history: {record.reason}")
         # Reports are not written down as they come. Without the leader, the history is as of the latest plan.
-        told = await self._ask_leader(lambda ticket: AskRuns(self._host.name, ticket, key), RUNS_WALL_S)
+        told = await self._ask_leader(lambda call_id: AskRuns(self._host.name, call_id, key), RUNS_WALL_S)
         runs = msgpack.decode(told.body, type=tuple[Run, ...]) if told.body else ()
         return found[1].history(record, runs, self.fleet)
 
@@ -156,8 +160,8 @@ class JobService:
     async def part(self, record: JobRecord, index: int) -> bytes | None:
         """`product` answers without the bytes if they are bulky. They are then had from here, part by part."""
         assert record.delivery is not None
-        data = self._vault.read(record.key, record.delivery, index)
-        if data is None and (fetched := await self._vault.fetch(record.key, record.delivery, index)):
+        data = self._products.read(record.key, record.delivery, index)
+        if data is None and (fetched := await self._products.fetch(record.key, record.delivery, index)):
             data = fetched[1]
         return data
 
@@ -173,7 +177,7 @@ class JobService:
     async def why_no_product(self, record: JobRecord) -> Answer:
         """Always 503, since even a lost product can come back from a backup."""
         assert record.delivery is not None
-        absence = await self._vault.absence(record.key, record.delivery)
+        absence = await self._products.absence(record.key, record.delivery)
         if absence is None:
             reason = "no site that holds this product can be reached; ask again"
         elif absence.silent:
@@ -185,7 +189,7 @@ class JobService:
     async def _cancel(self, record: JobRecord) -> Answer:
         if record.ended:
             return answer_cancel(record)
-        return await self._ask_leader(lambda ticket: Cancel(self._host.name, ticket, record.key))
+        return await self._ask_leader(lambda call_id: Cancel(self._host.name, call_id, record.key))
 
     async def _ask_leader(
         self, question: Callable[[str], Message], limit_wall_s: float = LEADER_WALL_S

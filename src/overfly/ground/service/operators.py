@@ -36,7 +36,7 @@ class OperatorService:
         """The answer's `product` is an `Overview` in JSON."""
         if self._host.now() - self._asked_s > FRESH_WALL_S * self._host.speed:
             self._asked_s = self._host.now()
-            self._overview = spawn(self._ask_leader(lambda ticket: AskOverview(self._host.name, ticket)))
+            self._overview = spawn(self._ask_leader(lambda call_id: AskOverview(self._host.name, call_id)))
         return self._overview
 
     def outages(self) -> Future[PlannedOutages | Answer]:
@@ -48,7 +48,7 @@ class OperatorService:
 
     def withdraw(self, node: str, from_s: float | None) -> Future[Answer]:
         """The node's outage that starts then, or all of them."""
-        return spawn(self._ask_leader(lambda ticket: Withdraw(self._host.name, ticket, node, from_s)))
+        return spawn(self._ask_leader(lambda call_id: Withdraw(self._host.name, call_id, node, from_s)))
 
     async def _outages(self) -> PlannedOutages | Answer:
         try:
@@ -75,7 +75,7 @@ class OperatorService:
             return Answer(
                 422, reason=f"from_s: the outage would be over, since mission time is {now_s:.0f} s"
             )
-        return await self._ask_leader(lambda ticket: Announce(self._host.name, ticket, outage))
+        return await self._ask_leader(lambda call_id: Announce(self._host.name, call_id, outage))
 
     async def _ask_leader(self, question: Callable[[str], Message]) -> Answer:
         leader = self._membership.leader

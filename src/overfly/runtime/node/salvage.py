@@ -11,7 +11,7 @@ from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
 
-from overfly.model.inventory import Row, damage_note
+from overfly.model.inventory import Row, damage_row
 from overfly.model.ports import DAMAGE
 from overfly.runtime.durable import sync_folder
 from overfly.runtime.node.database import (
@@ -50,7 +50,7 @@ def salvage(folder: Path, finding: str) -> None:
         with closing(visit(aside)) as old:
             _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
         (kept,) = new.execute("SELECT count(*) FROM blobs WHERE shelf != ?", (DAMAGE,)).fetchone()
-        _fill(new, [(damage_note(finding, kept), b"")])
+        _fill(new, [(damage_row(finding, kept), b"")])
         unnamed = files - {file for (file,) in new.execute("SELECT file FROM blobs")}
     for name in unnamed:
         (folder / BLOBS / name).replace(aside / BLOBS / name)

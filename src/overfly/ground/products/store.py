@@ -11,10 +11,10 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from overfly.dtn.store import Store, log_span
-from overfly.ground.delivery.bulky_vault import BulkyVault, output_of, put_part
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import Fetch, Keep
+from overfly.ground.network.messages import Fetch, ReplicateProduct
+from overfly.ground.products.large_store import LargeProductStore, output_of, put_part
 from overfly.model.fleet import Fleet
 from overfly.model.job import Delivery
 from overfly.model.ports import PRODUCTS, Disk, Host
@@ -56,7 +56,7 @@ def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], 
     return True
 
 
-class Vault:
+class ProductStore:
     def __init__(
         self,
         host: Host,
@@ -72,26 +72,26 @@ class Vault:
         self._store = store
         self._membership = membership
         self._calls = calls
-        self._bulky = BulkyVault(host, store, membership, calls, self._lost_one)
+        self._large = LargeProductStore(host, store, membership, calls, self._lost_one)
         self.has_lost_one = False
 
     def load(self) -> None:
         incomplete = []
         for key, label in self._host.disk.labels(PRODUCTS):
             delivery = _decode(label)
-            if delivery.parts is None or self._bulky.has_all_parts(key, delivery):
+            if delivery.parts is None or self._large.has_all_parts(key, delivery):
                 self._log("kept", key, delivery)
             else:
                 incomplete.append((key, delivery))
         for key, delivery in incomplete:
-            self._bulky.discard(key, delivery)
+            self._large.discard(key, delivery)
         for key in list(self._store.jobs):
             self.absorb(key)
 
     def accept(self, key: str, delivery: Delivery) -> None:
         """Move the accepted product, if it is whole here, from the pieces to the shelf where it stays."""
         if delivery.parts is not None:
-            self._bulky.shelve(key, delivery)
+            self._large.shelve(key, delivery)
         elif not self.has(key) and (data := self._store.read_whole(output_of(key, delivery))) is not None:
             self._keep(key, delivery, data)
 
@@ -106,7 +106,7 @@ class Vault:
     def read(self, key: str, delivery: Delivery, part: int = 0) -> bytes | None:
         """The product, or if it is bulky one part of it. So for `fetch`."""
         if delivery.parts is not None:
-            return self._bulky.read(key, delivery, part)
+            return self._large.read(key, delivery, part)
         data = self._host.disk.get(PRODUCTS, key)
         if data is None:
             return self._store.read_whole(output_of(key, delivery))
@@ -125,11 +125,11 @@ class Vault:
     async def fetch(self, key: str, delivery: Delivery, part: int = 0) -> tuple[str, bytes] | None:
         """The product from another site, and that site's name."""
         if delivery.parts is not None:
-            return await self._bulky.fetch(key, delivery, part)
+            return await self._large.fetch(key, delivery, part)
         for site in self._membership.product_sites(key):
             if site != self._host.name:
                 answer = await self._calls.ask(
-                    site, lambda ticket: Fetch(self._host.name, ticket, key, delivery), FETCH_WALL_S
+                    site, lambda call_id: Fetch(self._host.name, call_id, key, delivery), FETCH_WALL_S
                 )
                 if answer.body is not None and _matches(answer.body, delivery):
                     return site, answer.body
@@ -138,7 +138,10 @@ class Vault:
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
         """For when a fetch has failed. None if a product site has the product after all, or is slow to say."""
         question = partial(Fetch, self._host.name, key=key, delivery=delivery)
-        asked = {site: self._calls.ask(site, question, FETCH_WALL_S) for site in self._membership.roster()}
+        asked = {
+            site: self._calls.ask(site, question, FETCH_WALL_S)
+            for site in self._membership.live_product_sites()
+        }
         for answer in asked.values():
             if (await answer).code != 404:
                 return None
@@ -147,7 +150,7 @@ class Vault:
     async def secure(self, key: str, delivery: Delivery) -> bool:
         """Whether the product is intact here, after fetching it if need be."""
         if delivery.parts is not None:
-            return await self._bulky.secure(key, delivery)
+            return await self._large.secure(key, delivery)
         if self.read(key, delivery) is not None:
             return True
         fetched = await self.fetch(key, delivery)
@@ -166,7 +169,9 @@ class Vault:
         if product_site == self._host.name:
             return await self.secure(key, delivery)
         answer = await self._calls.ask(
-            product_site, lambda ticket: Keep(self._host.name, ticket, key, delivery), FETCH_WALL_S
+            product_site,
+            lambda call_id: ReplicateProduct(self._host.name, call_id, key, delivery),
+            FETCH_WALL_S,
         )
         return answer.code == 200
 

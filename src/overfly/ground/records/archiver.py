@@ -27,8 +27,8 @@ from msgspec.structs import replace
 
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import Alarm, Hold
-from overfly.ground.records.archive import Archive, Filed, Segment, SegmentLost
+from overfly.ground.network.messages import Alarm, ReplicateSegments
+from overfly.ground.records.archive import Archive, ArchivedJob, Segment, SegmentLost
 from overfly.ground.records.schema import (
     HEAD,
     HISTORY,
@@ -53,7 +53,7 @@ SEGMENT_JOBS = 64
 SEGMENT_BYTES = 1_000_000
 
 
-class Archivist:
+class Archiver:
     def __init__(
         self,
         host: SiteHost,
@@ -80,7 +80,7 @@ class Archivist:
             try:
                 await self._archive.catch_up(head_of(await host.records.get(HEAD)).count)
                 self._is_lost = False
-                if host.now() >= self._look_s and self._membership.sites_by_leisure()[:1] == [host.name]:
+                if host.now() >= self._look_s and self._membership.sites_leader_last()[:1] == [host.name]:
                     await self._move_old_jobs()
                     self._look_s = host.now() + max(self._after_s / LOOKS, LEAST_LOOK_GAP_WALL_S * host.speed)
             except SegmentLost:
@@ -116,13 +116,13 @@ class Archivist:
         """The new head, and how many of these jobs went."""
         keys = [entry.key.removeprefix(JOB) for entry in entries]
         found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
-        jobs: list[Filed] = []
+        jobs: list[ArchivedJob] = []
         size = 0
         for entry, history, live in zip(entries, found[::2], found[1::2], strict=True):
             if history is None or live is not None or size > SEGMENT_BYTES:
                 break
             jobs.append(
-                Filed(head_of(head).cursor(entry.revision), decode_record(entry.value), history.value)
+                ArchivedJob(head_of(head).cursor(entry.revision), decode_record(entry.value), history.value)
             )
             size += len(history.value)
         if not jobs:
@@ -143,9 +143,10 @@ class Archivist:
         name = self._host.name
         if await self._host.records.get(SEGMENT + str(count)) is None:
             return
-        sites = self._membership.sites_by_leisure()
+        sites = self._membership.sites_leader_last()
         asked = [
-            self._calls.ask(site, lambda ticket: Hold(name, ticket, count), HOLD_WALL_S) for site in sites
+            self._calls.ask(site, lambda call_id: ReplicateSegments(name, call_id, count), HOLD_WALL_S)
+            for site in sites
         ]
         holders = [answer for answer in asked if (await answer).code == 200]
         if len(holders) < len(sites) or 2 * len(holders) <= len(self._fleet.sites):

@@ -10,8 +10,8 @@ from tests.simulation.stage import Stage, chain, job
 
 
 @pytest.fixture(autouse=True)
-def all_is_bulky(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(fleet, "_BULKY_REAL_MB", 0)
+def all_is_large(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(fleet, "_LARGE_REAL_MB", 0)
 
 
 def shelves(stage: Stage, shelf: str) -> set[str]:

@@ -23,7 +23,7 @@ _IMAGE_SHARE = 3 / 4
 
 
 @dataclass(frozen=True, slots=True)
-class Film:
+class StreamedCapture:
     size_bytes: int
     chunks: Iterator[bytes]
 
@@ -38,7 +38,7 @@ class Film:
             yield part
 
 
-def expose(earth: Earth, shot: Shot, pixels: int, *, product: bool) -> Film:
+def expose(earth: Earth, shot: Shot, pixels: int, *, product: bool) -> StreamedCapture:
     thumbnail = photograph(earth, shot, 0)
     grid = (
         grid_over(thumbnail.area, round(pixels * _IMAGE_SHARE)) if product else thumbnail.grid.resized(pixels)
@@ -47,17 +47,17 @@ def expose(earth: Earth, shot: Shot, pixels: int, *, product: bool) -> Film:
     return (_tiled if product else _in_rows)(earth, frame, shot.time_s)
 
 
-def _in_rows(earth: Earth, frame: Raster, time_s: float) -> Film:
+def _in_rows(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
     grid, head = frame.grid, encode(frame, b"")
     rows = max(1, _STRIP_PIXELS // grid.width)
     strips = (
         earth.seen(_window(grid, 1, top, 0, min(rows, grid.height - top), grid.width), time_s).tobytes()
         for top in range(0, grid.height, rows)
     )
-    return Film(len(head) + grid.width * grid.height * BANDS, chain([head], strips))
+    return StreamedCapture(len(head) + grid.width * grid.height * BANDS, chain([head], strips))
 
 
-def _tiled(earth: Earth, frame: Raster, time_s: float) -> Film:
+def _tiled(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
     shapes = level_shapes(frame.grid)
 
     def tiles() -> Iterator[bytes]:
@@ -73,7 +73,7 @@ def _tiled(earth: Earth, frame: Raster, time_s: float) -> Film:
 
     head = cog_head(frame, b"")
     pixels = sum(tile_count(*shape) * int(np.prod(tile_shape(*shape))) for shape in shapes)
-    return Film(len(head) + pixels * BANDS, chain([head], tiles()))
+    return StreamedCapture(len(head) + pixels * BANDS, chain([head], tiles()))
 
 
 def _window(grid: Grid, step: int, top: int, left: int, rows: int, columns: int) -> Grid:

@@ -10,17 +10,17 @@ from functools import partial
 
 from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.messages import Offer, Want
+from overfly.ground.network.messages import FetchPiece, Offer
 from overfly.model.future import spawn
 from overfly.model.job import Delivery, Parts
 from overfly.model.plan import Output
-from overfly.model.ports import Host, breathe
+from overfly.model.ports import Host, next_turn
 
 PIECE_WALL_S = 20.0
 """For one piece to come from another station."""
 
 
-class BulkyTransfer:
+class LargeProductTransfer:
     def __init__(self, host: Host, store: Store, calls: Calls, is_shelved: Callable[[str], bool]) -> None:
         self._host, self._store, self._calls, self._is_shelved = host, store, calls, is_shelved
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
@@ -48,7 +48,7 @@ class BulkyTransfer:
         while pieces:
             output, index = next(iter(pieces))
             if index not in self._store.pieces(output) and not self._is_shelved(output.job):
-                want = partial(Want, self._host.name, output=output, index=index)
+                want = partial(FetchPiece, self._host.name, output=output, index=index)
                 if (await self._calls.ask(station, want, PIECE_WALL_S)).code == 503:
                     break
             del pieces[output, index]
@@ -58,7 +58,7 @@ class BulkyTransfer:
         label, digest, size_bytes = self._store.label(output), hashlib.sha256(), 0
         assert label is not None
         for index in range(label.count):
-            await breathe(self._host)
+            await next_turn(self._host)
             held = self._store.pieces(output).get(index)
             if held is None or (data := self._store.read(held)) is None:
                 self._sums.pop(output, None)

@@ -15,9 +15,9 @@ the next round that would have looked at it anyway.
 import math
 from collections.abc import Callable, Iterable
 
-from overfly.ground.delivery.vault import Absence, Vault
 from overfly.ground.network.membership import SILENT_WALL_S, Membership
 from overfly.ground.network.messages import Alarm
+from overfly.ground.products.store import Absence, ProductStore
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model.errors import Unavailable
@@ -35,24 +35,24 @@ MOST_NAMED = 200
 """Jobs in one finding. Two lost disks can take a tenth of all history."""
 
 
-class Stocktaking:
+class Scrubber:
     def __init__(
         self,
         host: SiteHost,
         fleet: Fleet,
         membership: Membership,
-        vault: Vault,
+        products: ProductStore,
         archive: Archive,
         report: Callable[[Alarm], None],
     ) -> None:
         self._host = host
         self._fleet = fleet
         self._membership = membership
-        self._vault = vault
+        self._products = products
         self._archive = archive
         self._counted = 0
         """This many segments have been gone through since a product site last came or went."""
-        self._lacking: set[int] = set()
+        self.incomplete_segments: set[int] = set()
         """Those of them in which something could not be put right."""
         self._read = 0
         """The last segment whose products were read."""
@@ -67,10 +67,10 @@ class Stocktaking:
         due_s, changed = 0.0, False
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
-            checked, self._roster = self._roster, self._membership.roster()
+            checked, self._roster = self._roster, self._membership.live_product_sites()
             changed |= self._roster != checked
-            if changed or self._vault.has_lost_one:
-                self._counted, self._vault.has_lost_one, due_s = 0, False, -math.inf
+            if changed or self._products.has_lost_one:
+                self._counted, self._products.has_lost_one, due_s = 0, False, -math.inf
             if host.now() >= due_s and await self._can_read_records():
                 # A product that was being delivered as a site went is not in the records yet, so look again soon.
                 settled, changed = await self._round() and not changed, False
@@ -104,15 +104,15 @@ class Stocktaking:
                 complete &= await self._secure([decode_record(entry.value)], reading=True)
             await self._archive.catch_up(head_of(await self._host.records.get(HEAD)).count)
             count = self._archive.count
-            self._lacking.update(range(self._counted + 1, count + 1))
+            self.incomplete_segments.update(range(self._counted + 1, count + 1))
             self._counted = count
-            for number in sorted(self._lacking, reverse=True):
+            for number in sorted(self.incomplete_segments, reverse=True):
                 await self._go_through(number, reading=False)
-            if not self._lacking:
+            if not self.incomplete_segments:
                 await self._read_on(count)
         except Unavailable:
             return False
-        return complete and not self._lacking
+        return complete and not self.incomplete_segments
 
     async def _read_on(self, count: int) -> None:
         jobs = 0
@@ -124,10 +124,10 @@ class Stocktaking:
                 break
 
     async def _go_through(self, number: int, *, reading: bool) -> None:
-        self._lacking.add(number)
+        self.incomplete_segments.add(number)
         segment = await self._archive.segment(number)
         if await self._secure((filed.record for filed in segment.jobs), reading=reading):
-            self._lacking.remove(number)
+            self.incomplete_segments.remove(number)
         await sleep(self._host, BREATH_WALL_S * self._host.speed)
 
     async def _secure(self, records: Iterable[JobRecord], *, reading: bool) -> bool:
@@ -142,10 +142,10 @@ class Stocktaking:
         name, product_sites, secured = self._host.name, self._membership.product_sites(key)[:2], True
         for product_site in product_sites:
             if product_site not in self._fleet.sites or (
-                product_site == name and (reading or not self._vault.has(key))
+                product_site == name and (reading or not self._products.has(key))
             ):
-                secured &= await self._vault.secure_at(product_site, key, delivery)
-        absence = None if secured else await self._vault.absence(key, delivery)
+                secured &= await self._products.secure_at(product_site, key, delivery)
+        absence = None if secured else await self._products.absence(key, delivery)
         if absence is not None and product_sites[0] == name:
             self.missing[key] = absence
         else:

@@ -13,14 +13,14 @@ import google_crc32c
 from msgspec import msgpack
 
 from overfly.dtn.store import Store, log_span
-from overfly.ground.delivery.bulky_transfer import PIECE_WALL_S
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch
+from overfly.ground.products.large_transfer import PIECE_WALL_S
 from overfly.model.future import Future
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
-from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, breathe
+from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
 
 SOUND_WALL_S = 60.0
 """A product that was read through this recently is taken to be intact. Whoever asks waits less than that takes."""
@@ -39,7 +39,7 @@ def put_part(disk: Disk, key: str, index: int, data: bytes) -> None:
     disk.put(PARTS, f"{index}/{key}", google_crc32c.value(data).to_bytes(4), data)
 
 
-class BulkyVault:
+class LargeProductStore:
     def __init__(
         self, host: Host, store: Store, membership: Membership, calls: Calls, on_loss: Callable[[], None]
     ) -> None:
@@ -110,7 +110,7 @@ class BulkyVault:
 
     async def _is_intact(self, key: str, delivery: Delivery) -> bool:
         for index in range(_count(delivery)):
-            await breathe(self._host)
+            await next_turn(self._host)
             if not self._has(key) or self.read(key, delivery, index) is None:
                 return False
         return self._has(key)

@@ -17,7 +17,7 @@ IMAGER = Imager(replace(small(), settings=replace(small().settings, byte_scale=1
 
 
 def test_strips_join_up_to_the_picture_that_is_drawn_at_once() -> None:
-    film = IMAGER.film(SHOT, SIZE_MB, product=False)
+    film = IMAGER.stream(SHOT, SIZE_MB, product=False)
     parts = list(film.parts(7))
     assert max(map(len, parts)) - min(map(len, parts)) <= 1
     data = b"".join(parts)
@@ -27,7 +27,7 @@ def test_strips_join_up_to_the_picture_that_is_drawn_at_once() -> None:
 
 
 def test_tiles_join_up_to_a_cloud_optimized_geotiff(tmp_path: Path) -> None:
-    film = IMAGER.film(SHOT, SIZE_MB, product=True)
+    film = IMAGER.stream(SHOT, SIZE_MB, product=True)
     path = tmp_path / "product.tif"
     assert path.write_bytes(b"".join(film.parts(5))) == film.size_bytes and next(film.chunks, None) is None
     assert cog_validate(path, strict=True)[0]

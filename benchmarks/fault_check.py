@@ -36,7 +36,7 @@ from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import deploy_locally, renew_credentials
 from overfly.runtime.layout import Folders
 from overfly.runtime.vitals import Vital
-from overfly.traffic.events import EventLog, skim_file
+from overfly.traffic.events import EventLog, read_event_file
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.record import Record
@@ -158,7 +158,7 @@ async def leader_at(supervisor: Supervisor, clients: Clients, share_of_run: floa
     await clients.until(share_of_run * HOURS * 3600)
     while not all(supervisor.vitals[site, Vital.SERVING] for site in sites):
         await asyncio.sleep(0.1)
-    reservations = (e for site in sites for e in skim_file(events / f"{site}.jsonl", ("booked",)))
+    reservations = (e for site in sites for e in read_event_file(events / f"{site}.jsonl", ("booked",)))
     return str(max(reservations, key=lambda event: event["t"])["node"])
 
 

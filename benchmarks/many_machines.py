@@ -21,7 +21,7 @@ from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.kits import Kit
 from overfly.runtime.host import kernels
-from overfly.traffic.events import skim
+from overfly.traffic.events import read_events
 from overfly.traffic.faults import write_faults
 from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.workload import write_workload
@@ -47,7 +47,7 @@ def report(kits: Path, record: Path) -> None:
     usage: defaultdict[str, list[dict[str, Any]]] = defaultdict(list)
     overruns: Counter[str] = Counter()
     failures: Counter[str] = Counter()
-    for event in skim(record / "events", ("usage", "failure")):
+    for event in read_events(record / "events", ("usage", "failure")):
         if event["event"] == "failure":
             failures[event["kind"]] += 1
             overruns[event["node"]] += event["kind"] == "overrun"

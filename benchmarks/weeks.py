@@ -23,7 +23,7 @@ from overfly.model.ports import PIECES, PRODUCTS
 from overfly.orbits.contacts import ContactPlan
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
-from overfly.simulation.run import Simulation, rare_collection
+from overfly.simulation.run import Simulation, infrequent_gc
 from overfly.simulation.world import World
 from overfly.traffic.analysts import Analysts
 from overfly.traffic.calls import Caller
@@ -109,7 +109,7 @@ def run(args: argparse.Namespace) -> bool:
         scenario = Scenario(args.fleet, folder / "workload.jsonl", folder / "faults.jsonl", folder / "record")
         write_workload(scenario.workload_path, make_workload(args.seed, jobs, hours, max_tiles=6))
         write_faults(folder / "faults.jsonl", make_churn(load_fleet(args.fleet), args.seed, hours))
-        with rare_collection():
+        with infrequent_gc():
             means = play(scenario, args.days, args.seed)
         rows = [
             (name + " (grows by design)" * (name in GROW_BY_DESIGN), *(f"{day[name]:,.0f}" for day in means))

@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 from overfly.cli.app import app
 from overfly.cli.display import progress
 from overfly.traffic.generate import make_workload
-from overfly.traffic.scenario import Pulse, Tally
+from overfly.traffic.scenario import RunStatus, Tally
 from overfly.traffic.workload import read_workload
 from tests.fleets import KESTREL, SMALL
 from tests.simulation.stage import job
@@ -107,10 +107,10 @@ main()
 def test_progress_in_a_log_is_a_few_plain_lines(monkeypatch):
     monkeypatch.setattr("overfly.cli.display.LOG_LINE_WALL_S", float("inf"))
     log = io.StringIO()
-    with progress(Console(file=log, force_terminal=False)) as on_pulse:
-        on_pulse(Pulse(0, Tally(lines=9), "starting"))
+    with progress(Console(file=log, force_terminal=False)) as on_status:
+        on_status(RunStatus(0, Tally(lines=9), "starting"))
         for second in range(1000):
-            on_pulse(Pulse(3720 + second, Tally(lines=9, answered=4, admitted=3, refused=1)))
+            on_status(RunStatus(3720 + second, Tally(lines=9, answered=4, admitted=3, refused=1)))
     assert log.getvalue().splitlines() == [
         "T+00:00  0/9 sent  (starting)",
         "T+01:02  4/9 sent, 3 under way, 1 refused",

@@ -14,7 +14,7 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import RepairPolicy
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning.planner import Planner
-from overfly.simulation.planners import TimedPlanners
+from overfly.simulation.planners import SimulatedPlanners
 from overfly.traffic.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain, slow_join
 from tests.swarm.trial import Trial
@@ -24,8 +24,8 @@ from tests.swarm.trial import Trial
 def requests(monkeypatch: pytest.MonkeyPatch) -> list[PlanRequest]:
     """All that the planners are asked."""
     asked: list[PlanRequest] = []
-    plan = TimedPlanners.plan
-    monkeypatch.setattr(TimedPlanners, "plan", lambda self, r: asked.append(r) or plan(self, r))
+    plan = SimulatedPlanners.plan
+    monkeypatch.setattr(SimulatedPlanners, "plan", lambda self, r: asked.append(r) or plan(self, r))
     return asked
 
 

@@ -13,7 +13,7 @@ from overfly.model.messages import decode_telecommand
 from overfly.model.plan import Hop, Plan, Refusal
 from overfly.orbits.routes import Router
 from overfly.satellite.core import SatelliteCore
-from overfly.simulation.planners import TimedPlanners
+from overfly.simulation.planners import SimulatedPlanners
 from tests.simulation.stage import Stage, chain, job, slow_join
 from tests.swarm.jobs import Json
 
@@ -33,7 +33,7 @@ def long_wait(size_mb: float = 1200) -> Json:
 def let_no_repair_be_found(patch: pytest.MonkeyPatch) -> None:
     refusal: Future[Plan | Refusal] = Future()
     refusal.resolve(Refusal("the stores are full"))
-    patch.setattr(TimedPlanners, "plan", lambda *_: refusal)
+    patch.setattr(SimulatedPlanners, "plan", lambda *_: refusal)
 
 
 def test_while_no_repair_can_be_found(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

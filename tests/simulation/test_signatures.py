@@ -10,8 +10,8 @@ from overfly.ground.network.messages import Downlinked
 from overfly.model.bundles import ControlBundle
 from overfly.model.fleet import GROUND
 from overfly.model.messages import MissedContact, Telecommand, Telemetry, encode
-from overfly.simulation.air import Air
 from overfly.simulation.machine import Machine
+from overfly.simulation.radios import Radios
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import Event
@@ -26,15 +26,15 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
         return GROUND_KEY if small().is_station(machine.name) else satellite_key(GROUND_KEY, machine.name)
 
     control_bundles: list[ControlBundle] = []
-    transmit = Air.transmit
+    transmit = Radios.transmit
 
-    def overhear(air: Air, sender: str, peer: str, bundle: ControlBundle) -> None:
+    def overhear(radios: Radios, sender: str, peer: str, bundle: ControlBundle) -> None:
         if isinstance(bundle, ControlBundle):
             control_bundles.append(bundle)
-        transmit(air, sender, peer, bundle)
+        transmit(radios, sender, peer, bundle)
 
     monkeypatch.setattr(Machine, "signing_key", property(signing_key))
-    monkeypatch.setattr(Air, "transmit", overhear)
+    monkeypatch.setattr(Radios, "transmit", overhear)
     stage = Stage(tmp_path, chain())
     victim = stage.until("captured")["node"]
     machines = stage.world.machines

@@ -10,7 +10,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.policy import QueuePolicy
 from overfly.simulation import planners
-from overfly.simulation.planners import TimedPlanners
+from overfly.simulation.planners import SimulatedPlanners
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 
 Patch = pytest.MonkeyPatch
@@ -26,7 +26,7 @@ def flood(folder: Path, patch: Patch) -> Stage:
 
 
 def test_each_job_of_a_flood_is_answered_and_none_is_late(tmp_path: Path, monkeypatch: Patch) -> None:
-    monkeypatch.setattr(TimedPlanners, "_pace", lambda _: 1)
+    monkeypatch.setattr(SimulatedPlanners, "_pace", lambda _: 1)
     stage = flood(tmp_path, monkeypatch)
     figures = stage.keeps_every_promise().figures
     assert figures["admitted"] + figures["refused"] == 300
@@ -48,7 +48,7 @@ def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, m
 def test_a_wait_from_before_the_clock_slowed_does_not_pass_for_a_longer_one(
     tmp_path: Path, monkeypatch: Patch
 ) -> None:
-    monkeypatch.setattr(TimedPlanners, "_pace", lambda _: 1)
+    monkeypatch.setattr(SimulatedPlanners, "_pace", lambda _: 1)
     stage = flood(tmp_path, monkeypatch)
     stage.until("booked")
     queue = stage.ground_control.planners
@@ -75,7 +75,7 @@ def test_a_client_that_asks_again_hears_the_refusal_of_its_first_try(
 def test_a_job_starts_at_its_first_try_though_that_got_no_answer(tmp_path: Path, monkeypatch: Patch) -> None:
     stage, lost = Stage(tmp_path, chain()), Future[None]()
     with monkeypatch.context() as patch:
-        patch.setattr(TimedPlanners, "plan", lambda *_: lost)
+        patch.setattr(SimulatedPlanners, "plan", lambda *_: lost)
         stage.run(SUBMITTED_S + 1000)
     lost.fail(Unavailable("the planner worker died"))
     stage.until("booked")

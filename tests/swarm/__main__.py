@@ -27,7 +27,7 @@ def run(seeds: int = 200, first: int = 0, workers: int = os.cpu_count() or 1) ->
             totals.update({name: int(result.figures.get(name) or 0) for name in TOTALS})
             if result.problems:
                 failed.append(result.seed)
-                _show(result, most=2)
+                _show(result, limit=2)
     print(", ".join(f"{totals[name]} {name}" for name in TOTALS))
     print(f"{len(failed)} of {seeds} seeds failed in {time.monotonic() - began_s:.0f} s: {failed}")
     raise typer.Exit(bool(failed))
@@ -43,9 +43,9 @@ def replay(seed: int, out: Path | None = None) -> None:
     raise typer.Exit(bool(result.problems))
 
 
-def _show(result: Result, most: int | None = None) -> None:
+def _show(result: Result, limit: int | None = None) -> None:
     print(f"seed {result.seed} ({result.setting}), events {result.digest}: {len(result.problems)} problems")
-    for problem in result.problems[:most]:
+    for problem in result.problems[:limit]:
         print(f"    {problem}", flush=True)
 
 

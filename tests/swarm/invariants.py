@@ -1,4 +1,4 @@
-"""What must hold inside the nodes, where the record of a run cannot see. This looks at private state on purpose."""
+"""Invariants inside the nodes, which a run's record cannot show. This reads private state on purpose."""
 
 import hashlib
 from collections import Counter
@@ -28,8 +28,8 @@ from overfly.satellite.core import SatelliteCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
 
-LOOKS_TO_CATCH_UP = 4
-"""Longer than a write to the records can take. A leader's memory may differ from them for that long."""
+CHECKS_TO_CATCH_UP = 4
+"""This many checks outlast any write to the records. A leader's memory may differ from them for that long."""
 
 
 class Invariants:
@@ -38,12 +38,12 @@ class Invariants:
         self.broken: dict[str, str] = {}
         """The first breach of each invariant."""
         self.records: dict[str, JobRecord] = {}
-        """The last that was written of each job."""
+        """The latest record of each job."""
         self._ledger = Ledger(world.fleet)
-        self._most_segments: Counter[str] = Counter()
+        self._max_segments: Counter[str] = Counter()
         self._changes = 0
         self._agreed: object = None
-        self._doubts: Counter[object] = Counter()
+        self._mismatches: Counter[object] = Counter()
         self._commit = world.cluster.commit
         world.cluster.commit = self._watch_commit
 
@@ -71,20 +71,22 @@ class Invariants:
             self._flag("store", f"{machine.name} holds {store.used_mb} MB")
 
     def _watch_archive(self, machine: Machine) -> None:
-        """A site that takes its archive to be whole says 404 for any job that it does not find there."""
+        """Check that a complete archive has every archived job, since its site answers 404 for any other."""
         cluster, archive = self._world.cluster, machine.core.archive
         if archive.count and archive.count == head_of(cluster.get(HEAD)).count:
             for key, record in self.records.items():
                 if cluster.get(JOB + key) is None and archive.record(key) != record:
-                    self._flag("archive", f"that of {machine.name} has {archive.record(key)} for {key}")
+                    self._flag(
+                        "archive", f"the archive of {machine.name} has {archive.record(key)} for {key}"
+                    )
 
     def _watch_leader(self, machine: Machine) -> None:
         leader = machine.core.leader
         term = leader.term.writer.term
         state = term, self._changes
         if term != self._world.cluster.get(LEADER).revision:
-            self._doubts[term] += 1
-            if self._doubts[term] > LOOKS_TO_CATCH_UP:
+            self._mismatches[term] += 1
+            if self._mismatches[term] > CHECKS_TO_CATCH_UP:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
             if _equal(leader.committer.ledger, self._ledger) and _equal(
@@ -92,9 +94,9 @@ class Invariants:
             ):
                 self._agreed = state
             else:
-                self._doubts[state] += 1
-                if self._doubts[state] > LOOKS_TO_CATCH_UP:
-                    self._flag("ledger", f"that of {machine.name} is not the sum of the live plans")
+                self._mismatches[state] += 1
+                if self._mismatches[state] > CHECKS_TO_CATCH_UP:
+                    self._flag("ledger", f"the ledger of {machine.name} is not the sum of the live plans")
 
     def _watch_commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]
@@ -111,10 +113,10 @@ class Invariants:
                 plan = decode_live(value).plan
                 if before[key] and plan.revision <= decode_live(before[key].value).plan.revision:
                     self._flag("records", f"revision {plan.revision} of {plan.job} is written twice")
-                self._book(plan.reservations)
+                self._reserve(plan.reservations)
         for key in delete if revision else ():
             if key.startswith(LIVE):
-                self._book(Reservations(key.removeprefix(LIVE)))
+                self._reserve(Reservations(key.removeprefix(LIVE)))
             elif key.startswith(JOB) and not self.records[key.removeprefix(JOB)].ended:
                 self._flag("archive", f"{key} is archived before it has ended")
             elif key.startswith(SEGMENT) and before[key]:
@@ -122,33 +124,33 @@ class Invariants:
         return revision
 
     def _watch_pruning(self, segment: int) -> None:
-        """A disk may be lost just after it said that it had the segment. That counts as one of the two."""
+        """Check that most sites have had a segment before it is pruned. One may have lost its disk since."""
         sites = self._world.fleet.sites
         self._note_holders()
-        if 2 * sum(self._most_segments[site] >= segment for site in sites) <= len(sites):
+        if 2 * sum(self._max_segments[site] >= segment for site in sites) <= len(sites):
             self._flag("archive", f"segment {segment} leaves the records before most sites have had it")
 
     def _note_holders(self) -> None:
         for site in self._world.fleet.sites:
             count = self._world.machines[site].core.archive.count
-            self._most_segments[site] = max(self._most_segments[site], count)
+            self._max_segments[site] = max(self._max_segments[site], count)
 
-    def _book(self, reservations: Reservations) -> None:
+    def _reserve(self, reservations: Reservations) -> None:
         self._changes += 1
         job, rows = reservations.owner, self._ledger.unpack(reservations)
         # Bytes that are in a store already are reserved whether or not they fit.
         if not self._ledger.fits([self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0])]):
-            self._flag("double-booking", f"{job} is committed to capacity that another job holds")
+            self._flag("over-reservation", f"{job} is committed to capacity that another job holds")
         self._ledger.apply([reservations])
 
 
 def has_intact_segments(archive: Archive) -> bool:
-    sealed = (archive.lend(number) or b"" for number in range(1, archive.count + 1))
-    return all(hashlib.sha256(segment[32:]).digest() == segment[:32] for segment in sealed)
+    segments = (archive.lend(number) or b"" for number in range(1, archive.count + 1))
+    return all(hashlib.sha256(segment[32:]).digest() == segment[:32] for segment in segments)
 
 
 def leftovers(world: World) -> Iterator[str]:
-    """All that remembers a job, but for archives and products. Once faults stop, that must come to nothing."""
+    """Yield all state about jobs outside the archives and products. None may remain after the last fault."""
     for prefix in (LIVE, JOB, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
             yield f"the records have {entry.key}"
@@ -159,7 +161,7 @@ def leftovers(world: World) -> Iterator[str]:
         elif machine.running and not has_intact_segments(machine.core.archive):
             yield f"the archive of {site} has a damaged segment"
     for name, machine in world.machines.items():
-        if machine.running and name not in world.air.blacked_out:
+        if machine.running and name not in world.radios.blacked_out:
             for what, things in _memory(machine).items():
                 if things:
                     yield f"{name} still has {what}: {str(list(things)[:3])[:120]}"
@@ -179,9 +181,9 @@ def _memory(machine: Machine) -> dict[str, object]:
         return memory | {"tasks": core._camera.pending | core._processor.pending}
     memory["mentions"] = core._mentioned_s
     if isinstance(core, SiteCore) and core.leader:
-        books = core.leader.committer.ledger.timelines
+        timelines = core.leader.committer.ledger.timelines
         memory["admissions"] = core.leader.admissions.submissions.open
-        memory["reservations"] = ["in the ledger"] * bool(books.busy.any() or books.level.any())
+        memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())
     return memory
 
 

@@ -1,4 +1,4 @@
-"""What a seed stands for: a fleet, a workload, faults and noise. One seed gives one result, in any process."""
+"""Turns a seed into a fleet, a workload, faults and noise. One seed gives one result, in any process."""
 
 import hashlib
 import tempfile
@@ -8,7 +8,7 @@ from random import Random
 from typing import NamedTuple
 
 from overfly.simulation.noise import Noise
-from overfly.simulation.run import rare_collection
+from overfly.simulation.run import infrequent_gc
 from tests.swarm.fleets import SHAPES
 from tests.swarm.jobs import random_workload
 from tests.swarm.nemesis import Nemesis
@@ -24,31 +24,31 @@ class Result(NamedTuple):
     problems: list[str]
     figures: dict[str, float | None]
     digest: str
-    """Of every event."""
+    """A hash of all events."""
 
 
 def play(seed: int, folder: Path | None = None) -> Result:
-    """The record is kept only if there is a folder for it."""
+    """Play and check one seed. Its record is kept only if a folder is given."""
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
-    chance = Random(seed)
+    rng = Random(seed)
     shape = list(SHAPES)[seed % len(SHAPES)]
-    weather = chance.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
-    noise = _noise(chance) if "noise" in weather else None
-    trial = Trial(folder, shape, random_workload(chance, JOBS_SPAN_S), seed, noise)
-    if "faults" in weather:
-        Nemesis(trial, chance, FAULTS_SPAN_S)
+    conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
+    noise = _noise(rng) if "noise" in conditions else None
+    trial = Trial(folder, shape, random_workload(rng, JOBS_SPAN_S), seed, noise)
+    if "faults" in conditions:
+        Nemesis(trial, rng, FAULTS_SPAN_S)
     try:
-        with rare_collection():
+        with infrequent_gc():
             outcome = trial.judge()
         problems, figures = outcome.problems, outcome.figures
     except Exception as error:
         problems, figures = [f"crash: {error!r} at {trial.now_s:.1f} s\n{traceback.format_exc(-4)}"], {}
     digest = hashlib.sha256(repr(trial.events).encode()).hexdigest()[:16]
-    return Result(seed, f"{shape} fleet, {weather}", problems, figures, digest)
+    return Result(seed, f"{shape} fleet, {conditions}", problems, figures, digest)
 
 
-def _noise(chance: Random) -> Noise:
-    lose, repeat, delay = (chance.choice((0, 0.01, 0.05, 0.2)) for _ in range(3))
-    return Noise(lose, repeat, delay, longest_delay_s=chance.choice((2, 15, 50)), until_s=FAULTS_SPAN_S)
+def _noise(rng: Random) -> Noise:
+    lose, repeat, delay = (rng.choice((0, 0.01, 0.05, 0.2)) for _ in range(3))
+    return Noise(lose, repeat, delay, longest_delay_s=rng.choice((2, 15, 50)), until_s=FAULTS_SPAN_S)

@@ -10,7 +10,7 @@ from tests.swarm.nemesis import Nemesis
 
 def test_it_erases_no_second_site_of_three_until_the_first_has_caught_up(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
-    nemesis = Nemesis(stage, Random(0), span_s=1e12)  # Its own faults lie far beyond this story.
+    nemesis = Nemesis(stage, Random(0), span_s=1e12)  # Its own faults lie far beyond this test.
     stage.run(10)
     paused, first, second = stage.world.fleet.sites
     stage.strike("pause", paused, for_s=7200)

@@ -1,7 +1,7 @@
-"""One simulated run under watch: faults can be aimed while it goes, and at the end everything is judged.
+"""One simulated run whose faults can be chosen while it goes, and which is checked at the end.
 
-A trial is stricter than `overfly simulate`. It goes on until every fault has ended and no node remembers
-anything of any job, and it must get there.
+A trial is stricter than `overfly simulate`. It goes on until every fault has ended and no node has any state about
+any job, and it fails if that never happens.
 """
 
 import math
@@ -25,7 +25,7 @@ from tests.swarm.fleets import SHAPES, contacts_of
 from tests.swarm.invariants import Invariants, leftovers
 
 SETTLING_S = 14 * 3600
-"""After the last job and the last fault: the longest deadline, the six hours after it, and a little more."""
+"""The time allowed after the last job and fault: the longest deadline, the six hours after it, and a margin."""
 
 Event = dict[str, Any]
 
@@ -46,7 +46,7 @@ class Trial:
         noise: Noise | None = None,
         policy: str = "",
     ) -> None:
-        """`policy` has lines for the `[policy]` table of the fleet file."""
+        """Start a run on one of the swarm's fleets. `policy` has lines for the fleet file's `[policy]` table."""
         folder.mkdir(parents=True, exist_ok=True)
         scenario = Scenario(folder / "fleet.toml", folder / "workload.jsonl", None, folder / "record")
         scenario.fleet_path.write_text(SHAPES[shape].text() + (policy and f"\n[policy]\n{policy}\n"))
@@ -61,7 +61,7 @@ class Trial:
         """No job comes and no fault ends after this."""
         self._invariants = Invariants(self.world)
         self._write = self.world.events.write
-        self.world.events.write = self._overhear
+        self.world.events.write = self._on_event
         self._simulation.start()
 
     @property
@@ -74,7 +74,7 @@ class Trial:
         self._simulation.injector.add(fault)
 
     def is_free(self, node: str) -> bool:
-        """Faults on one node may not overlap."""
+        """Tell whether the node has no fault now or later. Faults on one node may not overlap."""
         return all(
             fault.at + (math.inf if fault.for_s is None else fault.for_s) < self.now_s
             for fault in self.faults
@@ -88,7 +88,7 @@ class Trial:
             self._invariants.watch()
 
     def judge(self) -> Outcome:
-        """Play to the end."""
+        """Play to the end, and return the broken invariants and promises."""
         while self.now_s < self.busy_until_s + SETTLING_S and not self._is_quiet():
             self.run(STRIDE_S)
         problems = [
@@ -107,8 +107,8 @@ class Trial:
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         if not self.faults and not self._noise:
-            upsets = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
-            problems += [f"calm: with no fault, {event}" for event in upsets]
+            failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
+            problems += [f"calm: with no fault, {event}" for event in failures]
         return Outcome(problems, verdict.figures)
 
     # What the records say just now
@@ -118,7 +118,7 @@ class Trial:
         return entry.value.decode() if entry else self.world.fleet.sites[0]
 
     def records(self) -> list[JobRecord]:
-        """Archived or not."""
+        """Return the latest record of every job, archived or not."""
         return list(self._invariants.records.values())
 
     def record(self, key: str) -> JobRecord:
@@ -130,7 +130,7 @@ class Trial:
     def _is_quiet(self) -> bool:
         return self.now_s > self.busy_until_s and self._simulation.settled and not any(leftovers(self.world))
 
-    def _overhear(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
+    def _on_event(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
         self._write(t, node, event, fields)
         self.events.append({"t": t, "node": node, "event": event, **fields})
         for listener in self.listeners:

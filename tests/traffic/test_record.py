@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from overfly.model.errors import InputError
-from overfly.traffic.events import EventLog, skim
+from overfly.traffic.events import EventLog, read_events
 from overfly.traffic.generate import make_workload
 from overfly.traffic.record import Record
 from overfly.traffic.summary import nearest_rank
@@ -65,7 +65,7 @@ def test_contacts_carry_their_control_traffic(record):
 def test_a_torn_line_is_skipped_by_readers_and_dropped_by_the_next_writer(tmp_path, whole, padding):
     path = tmp_path / "node.jsonl"
     path.write_text('{"t":1,"event":"failed"}\n' * whole + '{"t":2,"event":"failed","job":"' + "x" * padding)
-    assert len(list(skim(tmp_path, ["failed"]))) == whole
+    assert len(list(read_events(tmp_path, ["failed"]))) == whole
     EventLog(path).write(3, "node", "started", {})
     assert [json.loads(line)["t"] for line in path.read_text().splitlines()] == [1] * whole + [3]
 
@@ -75,7 +75,7 @@ def test_skimming_finds_every_event_across_blocks_and_no_lookalike(tmp_path):
     for t in range(6000):
         log.write(t, "node", "stored" if t % 3 else "failed", {"job": '"event":"failed"' + "x" * 1000})
     log.close()
-    assert [event["t"] for event in skim(tmp_path, ["failed"])] == list(range(0, 6000, 3))
+    assert [event["t"] for event in read_events(tmp_path, ["failed"])] == list(range(0, 6000, 3))
 
 
 def test_percentiles_are_by_nearest_rank():

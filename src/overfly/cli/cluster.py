@@ -96,8 +96,8 @@ def play(
     from overfly.cli import display
     from overfly.runtime.cluster.play import play as drive
 
-    with display.progress() as on_pulse:
-        tally = drive(folder, workload, out, linger, on_pulse)
+    with display.progress() as on_status:
+        tally = drive(folder, workload, out, linger, on_status)
     if as_json:
         return display.print_json(tally)
     print(f"Of {tally.lines:,} lines, {tally.admitted:,} were admitted and {tally.delivered:,} delivered.")

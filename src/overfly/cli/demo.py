@@ -85,7 +85,7 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
         flush=True,
     )
     scenario = Scenario(fleet_path, workload_path, faults_path, out / "record", products)
-    play(lambda on_pulse: run(scenario, show.speed, on_pulse))
+    play(lambda on_status: run(scenario, show.speed, on_status))
     pictures = _draw_quicklooks(products)
     print(f"{'Products':<10}{products}: GeoTIFFs, and {pictures} quick-look PNGs to open")
     print(f"{'Record':<10}{scenario.out}\n", flush=True)

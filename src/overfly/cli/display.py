@@ -12,7 +12,7 @@ from rich.progress_bar import ProgressBar
 from rich.text import Text
 
 from overfly.model.job import JobRecord, Quote
-from overfly.traffic.scenario import Pulse, Tally
+from overfly.traffic.scenario import RunStatus, Tally
 from overfly.traffic.summary import Summary
 
 REDRAW_WALL_S = 0.2
@@ -24,13 +24,13 @@ def print_json(value: object) -> None:
 
 
 @contextmanager
-def progress(console: Console | None = None) -> Iterator[Callable[[Pulse], None]]:
+def progress(console: Console | None = None) -> Iterator[Callable[[RunStatus], None]]:
     """A bar on a terminal; anywhere else, a plain line now and then."""
     console = console or Console(stderr=True)
     period_s = REDRAW_WALL_S if console.is_terminal else LOG_LINE_WALL_S
-    next_s, shown = 0.0, Pulse(-1, Tally())
+    next_s, shown = 0.0, RunStatus(-1, Tally())
 
-    def on_pulse(pulse: Pulse) -> None:
+    def on_status(pulse: RunStatus) -> None:
         nonlocal next_s, shown
         if pulse == shown or (time.monotonic() < next_s and pulse.note == shown.note):
             return
@@ -47,7 +47,7 @@ def progress(console: Console | None = None) -> Iterator[Callable[[Pulse], None]
         console=console, auto_refresh=False, transient=True, redirect_stdout=False, redirect_stderr=False
     )
     with live:
-        yield on_pulse
+        yield on_status
 
 
 def summary_text(summary: Summary) -> str:
@@ -110,7 +110,7 @@ def quote_line(quote: Quote) -> str:
     )
 
 
-def _pulse_line(pulse: Pulse) -> str:
+def _pulse_line(pulse: RunStatus) -> str:
     tally = pulse.tally
     hours, minutes = divmod(int(pulse.now_s // 60), 60)
     parts = [f"{tally.answered:,}/{tally.lines:,} sent"]

@@ -11,7 +11,7 @@ from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson, FleetFile, Seed, Speed
 
 if TYPE_CHECKING:
-    from overfly.traffic.scenario import Pulse
+    from overfly.traffic.scenario import RunStatus
     from overfly.traffic.summary import Summary
 
 DEFAULT_SPEED = 120.0
@@ -39,7 +39,7 @@ def run(
 
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
-    play(lambda on_pulse: drive(scenario, speed, on_pulse, tls=tls), as_json=as_json)
+    play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
     _point_to(out)
 
 
@@ -58,7 +58,7 @@ def simulate(
 
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
-    play(lambda on_pulse: drive(scenario, seed, on_pulse), as_json=as_json)
+    play(lambda on_status: drive(scenario, seed, on_status), as_json=as_json)
     _point_to(out)
 
 
@@ -107,12 +107,12 @@ def up(
     drive(fleet, data, speed, announce, tls=tls)
 
 
-def play(driver: Callable[[Callable[["Pulse"], None]], "Summary"], *, as_json: bool = False) -> None:
+def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_json: bool = False) -> None:
     """Show a driver's progress, and then its summary."""
     from overfly.cli import display
 
-    with display.progress() as on_pulse:
-        summary = driver(on_pulse)
+    with display.progress() as on_status:
+        summary = driver(on_status)
     if as_json:
         display.print_json(summary.to_json())
     else:

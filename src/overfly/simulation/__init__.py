@@ -1,1 +1,1 @@
-"""The simulated driver: the same cores on virtual time, from a seed."""
+"""The simulated driver, which runs the nodes' own code on virtual time and from a seed."""

@@ -1,4 +1,4 @@
-"""A disk in memory that forgets, in a crash, what was not synced."""
+"""A disk in memory, which loses its unsynced writes in a crash."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -48,7 +48,7 @@ class MemoryDisk:
         return bool(self._shelves[PIECES])
 
     def after_crash(self) -> "MemoryDisk":
-        """A copy of what is durable."""
+        """Return a copy that holds only the synced writes."""
         disk = MemoryDisk()
         disk._shelves.update((shelf, dict(blobs)) for shelf, blobs in self._shelves.items())
         for shelf, key, blob in reversed(self._undo):
@@ -58,8 +58,8 @@ class MemoryDisk:
                 disk._shelves[shelf][key] = blob
         return disk
 
-    def after_damage(self, chance: Random) -> "MemoryDisk":
-        """What a node finds after rows on any of its shelves were flipped, cut or lost.
+    def after_damage(self, rng: Random) -> "MemoryDisk":
+        """Return the disk as its node would find it after random rows were flipped, cut short or lost.
 
         The rows pass through the checksums of a real disk, and are salvaged by the same rule.
         """
@@ -69,9 +69,9 @@ class MemoryDisk:
             for key, (label, data) in sorted(blobs.items())
         ]
         total = sum(row.checksum for row, _ in stored)
-        for _ in range(chance.choice((1, 1, 3, 10))):
+        for _ in range(rng.choice((1, 1, 3, 10))):
             if stored:
-                _spoil(stored, chance)
+                _damage_row(stored, rng)
         try:
             Inventory((row for row, _ in stored), total)
         except Damaged as finding:
@@ -82,41 +82,41 @@ class MemoryDisk:
             disk._shelves[row.shelf][row.key] = row.label, data
         return disk
 
-    def corrupt(self, chance: Random) -> bool:
-        """Flip a byte in one piece of job data. False if there is none."""
+    def corrupt(self, rng: Random) -> bool:
+        """Flip a byte in one piece of job data. Return False if the disk holds none."""
         places = [
             (s, key) for s in (PIECES, PRODUCTS, PARTS) for key, (_, data) in self._shelves[s].items() if data
         ]
         if not places:
             return False
-        shelf, key = chance.choice(places)
+        shelf, key = rng.choice(places)
         label, data = self._shelves[shelf][key]
-        self._shelves[shelf][key] = label, _flipped(data, chance)
+        self._shelves[shelf][key] = label, _flipped(data, rng)
         return True
 
 
-def _spoil(stored: list[tuple[Row, bytes]], chance: Random) -> None:
-    """Each shelf is as likely to be struck as another, however few its rows."""
-    shelf = chance.choice(sorted({row.shelf for row, _ in stored}))
-    place = chance.choice([place for place, (row, _) in enumerate(stored) if row.shelf == shelf])
+def _damage_row(stored: list[tuple[Row, bytes]], rng: Random) -> None:
+    """Damage a random row. Every shelf is equally likely to be hit, however few rows it has."""
+    shelf = rng.choice(sorted({row.shelf for row, _ in stored}))
+    place = rng.choice([place for place, (row, _) in enumerate(stored) if row.shelf == shelf])
     row, data = stored[place]
-    match chance.choice(("key", "label", "data", "cut", "row", "page")):
+    match rng.choice(("key", "label", "data", "cut", "row", "page")):
         case "key":
             stored[place] = row._replace(key=row.key[:-1] + chr(ord(row.key[-1]) ^ 1)), data
         case "label":
-            stored[place] = row._replace(label=_flipped(row.label, chance)), data
+            stored[place] = row._replace(label=_flipped(row.label, rng)), data
         case "data":
-            stored[place] = row, _flipped(data, chance)
+            stored[place] = row, _flipped(data, rng)
         case "cut":
-            stored[place] = row, data[: chance.choice((0, len(data) // 2))]
+            stored[place] = row, data[: rng.choice((0, len(data) // 2))]
         case "row":
             del stored[place]
         case "page":
-            del stored[place : place + chance.randint(2, 20)]
+            del stored[place : place + rng.randint(2, 20)]
 
 
-def _flipped(data: bytes, chance: Random) -> bytes:
+def _flipped(data: bytes, rng: Random) -> bytes:
     flipped = bytearray(data)
     if data:
-        flipped[chance.randrange(len(data))] ^= 0xFF
+        flipped[rng.randrange(len(data))] ^= 0xFF
     return bytes(flipped)

@@ -1,4 +1,4 @@
-"""The contract's eight faults and disk damage, on virtual time."""
+"""Injects the contract's eight kinds of fault, and disk damage, on virtual time."""
 
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -22,7 +22,7 @@ class Injector:
     def add(self, fault: Fault) -> None:
         if fault.age_s is not None:
             self._timeline.at(fault.at - fault.age_s, partial(self._snapshot, fault))
-        # An earlier fault on the node may end at this very time, and its end is set later than this.
+        # The extra step lets an earlier fault on the node end first, if it ends at this very time.
         self._timeline.at(fault.at, partial(self._timeline.after, 0, partial(self._begin, fault)))
 
     def stores_are_empty(self) -> bool:
@@ -36,7 +36,7 @@ class Injector:
         self._log(fault, "begin")
         node = str(fault.node)
         if fault.kind == "miss":
-            self._world.air.misses.setdefault(node, []).append(partial(self._log, fault, "end"))
+            self._world.radios.misses.setdefault(node, []).append(partial(self._log, fault, "end"))
         elif fault.kind == "corrupt":
             self._corrupt(fault, node)
         else:
@@ -48,22 +48,22 @@ class Injector:
                 self._timeline.at(fault.at + fault.for_s, partial(self._end, fault, lift))
 
     def _impose(self, fault: Fault, node: str) -> Callable[[], None]:
-        """Gives what lifts it."""
+        """Apply the fault, and return a function that lifts it."""
         world = self._world
         if fault.kind == "isolate":
             world.terrestrial.isolated.append(frozenset(fault.nodes))
             return partial(world.terrestrial.isolated.remove, frozenset(fault.nodes))
         machine = world.machines[node]
-        world.air.cut(node, frozen=fault.kind == "pause")
+        world.radios.cut(node, frozen=fault.kind == "pause")
         if fault.kind == "blackout":
-            world.air.blacked_out.add(node)
-            return partial(world.air.blacked_out.discard, node)
+            world.radios.blacked_out.add(node)
+            return partial(world.radios.blacked_out.discard, node)
         if fault.kind == "pause":
             machine.pause()
             return machine.resume
         machine.kill()
         if fault.kind == "damage":
-            machine.disk = machine.disk.after_damage(world.luck.chance)
+            machine.disk = machine.disk.after_damage(world.randomness.rng)
         elif fault.kind != "reboot":
             machine.disk = self._snapshots.pop(fault, MemoryDisk())
         return partial(world.restart, node, machine.disk)
@@ -74,7 +74,7 @@ class Injector:
         self._world.cluster.settle()
 
     def _corrupt(self, fault: Fault, node: str) -> None:
-        if self._world.machines[node].disk.corrupt(self._world.luck.chance):
+        if self._world.machines[node].disk.corrupt(self._world.randomness.rng):
             self._log(fault, "end")
         else:
             self._timeline.after(CORRUPT_RETRY_S, partial(self._corrupt, fault, node))

@@ -1,4 +1,4 @@
-"""One incarnation of one node: the host that its core runs on."""
+"""The simulated host that a node's core runs on, from one start until it is killed."""
 
 from collections.abc import Callable
 from functools import partial
@@ -38,7 +38,7 @@ class Machine:
         self.speed = timeline.speed
         self.alive = True
         self.running = True
-        """Alive, and not paused."""
+        """Whether the machine is alive and not paused."""
         self.frozen_s = self._paused_s = 0.0
 
     def now(self) -> float:
@@ -54,7 +54,7 @@ class Machine:
         self.log("rejected", door=door, caller=caller, why=why)
 
     def call(self, callback: Callable[[], None]) -> None:
-        """Run it now, on waking if this machine is paused, or never if it is dead."""
+        """Run the callback now. A paused machine runs it when it resumes, and a dead one never does."""
         if self.running:
             callback()
         elif self.alive:

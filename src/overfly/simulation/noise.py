@@ -1,4 +1,4 @@
-"""Messages that are lost, repeated or delayed, beyond what the contract's faults do."""
+"""Network noise: messages that are lost, repeated or delayed, in addition to the contract's faults."""
 
 from random import Random
 
@@ -20,25 +20,23 @@ class Noise(Struct, frozen=True):
     until_s: float
 
 
-class Luck:
-    """All that is random in one world."""
+class Randomness:
+    """The source of all random choices in one simulated world."""
 
     def __init__(self, timeline: Timeline, seed: int, noise: Noise | None) -> None:
         self._timeline = timeline
         self._noise = noise
-        self.chance = Random(seed)
+        self.rng = Random(seed)
 
     def delays_s(self) -> list[float] | None:
-        """How late each copy of a message arrives. None if messages are left alone."""
-        noise, chance = self._noise, self.chance
+        """Return the extra delay of each copy of a message, or None if there is no noise now."""
+        noise, rng = self._noise, self.rng
         if noise is None or self._timeline.now_s > noise.until_s:
             return None
-        if chance.random() < noise.lose:
+        if rng.random() < noise.lose:
             return []
-        copies = 2 if chance.random() < noise.repeat else 1
-        return [
-            chance.uniform(0, noise.longest_delay_s) * (chance.random() < noise.delay) for _ in range(copies)
-        ]
+        copies = 2 if rng.random() < noise.repeat else 1
+        return [rng.uniform(0, noise.longest_delay_s) * (rng.random() < noise.delay) for _ in range(copies)]
 
     def records_delays_s(self) -> list[float] | None:
-        return self.delays_s() if self._noise and self.chance.random() < _RECORDS_SHARE else None
+        return self.delays_s() if self._noise and self.rng.random() < _RECORDS_SHARE else None

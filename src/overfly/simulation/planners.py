@@ -11,10 +11,10 @@ from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 
 PLANNING_S = 4.2
-"""As long as it can be without making the leader plan further ahead. The simulation waits if it gets here first."""
+"""The mission time that a plan takes. A longer one would make the leader plan further ahead."""
 
 
-class TimedPlanners:
+class SimulatedPlanners:
     def __init__(self, machine: Machine, fleet: Fleet, replicas: Replicas, plan_ms: list[float]) -> None:
         self.workers = workers_wanted(fleet)
         self._machine = machine
@@ -41,7 +41,7 @@ class TimedPlanners:
         return future
 
     def _pace(self) -> float:
-        """A real run slows its clock while the planners are behind, so that a plan takes less mission time."""
+        """Return the factor by which planning time shrinks, as a real run slows its clock for busy planners."""
         site = self._machine.core
         assert isinstance(site, SiteCore)
         tolerated_s = site.fleet.policy.queue.slow_clock_backlog_s

@@ -13,19 +13,19 @@ from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.simulation.timeline import Timeline
 
-MOST_AT_ONCE = 8
-"""Each may use its whole limit of memory."""
+MAX_AT_ONCE = 8
+"""The most plug-in processes that run together, since each may use all of its memory limit."""
 
 
-class PunctualPlugIns:
+class SimulatedPlugIns:
     def __init__(self, fleet: Fleet, timeline: Timeline) -> None:
         self._imager = Imager(fleet)
         self._timeline = timeline
-        self._most = min(MOST_AT_ONCE, os.cpu_count() or 1)
+        self._max_running = min(MAX_AT_ONCE, os.cpu_count() or 1)
         self._running: dict[Future[bytes], PlugInProcess] = {}
 
     def run(self, call: PlugInCall, due_s: float) -> Future[bytes]:
-        if len(self._running) >= self._most:
+        if len(self._running) >= self._max_running:
             self._collect(next(iter(self._running)))
         output: Future[bytes] = Future()
         self._running[output] = self._imager.start_plug_in(call)

@@ -1,8 +1,8 @@
-"""What etcd promises, without etcd: one linearizable store that answers only on the side of a majority.
+"""A model of etcd: one linearizable store that answers only on the side of a majority.
 
-The real members are tested on real processes. This keeps the parts that the cores must cope with: calls take
-time, a failed write may have happened, and a site that was away cannot answer until it has caught up. If the
-majority is lost altogether, nothing answers until every site is back.
+The real members are tested on real processes. This model keeps what the cores must cope with: calls take time, a
+failed write may have happened, and a site that was away cannot answer until it has caught up. If the majority is
+lost altogether, no site answers until every site is back.
 """
 
 from bisect import bisect_right
@@ -14,7 +14,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
 from overfly.simulation.machine import Machine
-from overfly.simulation.noise import Luck
+from overfly.simulation.noise import Randomness
 from overfly.simulation.terrestrial import Terrestrial
 from overfly.simulation.timeline import Timeline
 
@@ -42,7 +42,7 @@ class Cluster:
         self._restarted.add(site)
 
     def settle(self) -> None:
-        """After any change: let restarted sites begin to catch up, if they may."""
+        """Let each restarted site begin to catch up, if it can reach a majority. Call this after every fault."""
         sites = self._sites
         for site in sorted(self._restarted):
             peers = self._peers(site)
@@ -86,10 +86,12 @@ class Cluster:
 
 
 class SiteRecords:
-    def __init__(self, cluster: Cluster, machine: Machine, timeline: Timeline, luck: Luck) -> None:
+    def __init__(
+        self, cluster: Cluster, machine: Machine, timeline: Timeline, randomness: Randomness
+    ) -> None:
         self._cluster = cluster
         self._timeline = timeline
-        self._luck = luck
+        self._randomness = randomness
         self._machine = machine
 
     def get(self, key: str) -> Future[Entry | None]:
@@ -113,7 +115,7 @@ class SiteRecords:
         machine = self._machine
         future: Future[T] = Future()
         reaches = self._cluster.answers(machine.name)
-        delays_s = self._luck.records_delays_s()
+        delays_s = self._randomness.records_delays_s()
 
         def apply() -> None:
             result = operation()

@@ -1,7 +1,7 @@
-"""Where a simulation's plans are worked out: in its own process, or in others while it carries on.
+"""The planners of a simulation, which run in its own process or in others while it carries on.
 
-A plan follows from the request and the reservations made before it, and from nothing else. So a seed gives the same
-result with any number of processes.
+A plan depends only on its request and on the reservations made before it. So a seed gives the same result with any
+number of processes.
 """
 
 import time
@@ -13,7 +13,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
-from overfly.simulation.aide import Aide
+from overfly.simulation.worker import Worker
 
 
 class Change(NamedTuple):
@@ -28,12 +28,12 @@ class Result(NamedTuple):
 
 
 class Replicas(Protocol):
-    """Of each control site's ledger."""
+    """The planners' replicas of each control site's ledger."""
 
     def change(self, change: Change) -> None: ...
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        """Gives what waits for the result."""
+        """Start planning, and return a function that waits for the result."""
 
 
 class InlineReplicas:
@@ -55,28 +55,28 @@ class InlineReplicas:
 
 
 class ForkedReplicas:
-    """Requests go to the processes in turn, each with the changes that it has not had yet."""
+    """Replicas in worker processes, which take requests in turn, each with the changes that it has missed."""
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan, processes: int) -> None:
         answer = partial(_catch_up_and_plan, InlineReplicas(fleet, contacts))
-        self._workers = [(Aide(answer), list[Change]()) for _ in range(processes)]
+        self._workers = [(Worker(answer), list[Change]()) for _ in range(processes)]
 
     def change(self, change: Change) -> None:
         for _, changes in self._workers:
             changes.append(change)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        aide, changes = self._workers.pop(0)
-        self._workers.append((aide, []))
-        return aide.ask((changes, site, request))
+        worker, changes = self._workers.pop(0)
+        self._workers.append((worker, []))
+        return worker.ask((changes, site, request))
 
     def close(self) -> None:
-        for aide, _ in self._workers:
-            aide.close()
+        for worker, _ in self._workers:
+            worker.close()
 
 
-def _catch_up_and_plan(replicas: InlineReplicas, errand: tuple[list[Change], str, PlanRequest]) -> Result:
-    changes, site, request = errand
+def _catch_up_and_plan(replicas: InlineReplicas, task: tuple[list[Change], str, PlanRequest]) -> Result:
+    changes, site, request = task
     for change in changes:
         replicas.change(change)
     return replicas.start(site, request)()

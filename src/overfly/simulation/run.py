@@ -1,4 +1,4 @@
-"""`overfly simulate`: a workload against a whole fleet, on virtual time."""
+"""`overfly simulate`, which plays a workload against a whole fleet on virtual time."""
 
 import gc
 import os
@@ -17,27 +17,29 @@ from overfly.imaging.registry import not_installed
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
-from overfly.simulation.aide import Aide
 from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.replicas import ForkedReplicas
+from overfly.simulation.worker import Worker
 from overfly.simulation.world import World
 from overfly.traffic.analysts import Analysts
 from overfly.traffic.faults import read_faults
 from overfly.traffic.record import Record
-from overfly.traffic.scenario import Pulse, Scenario
+from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
 from overfly.traffic.workload import read_workload
 
 STRIDE_S = 120
 LONGEST_TAIL_S = 12 * 3600
 CONTACTS_AHEAD_S = 3 * 3600
-MOST_PLANNING_PROCESSES = 4
+MAX_PLANNING_PROCESSES = 4
 """These keep up with the one process that runs every node."""
 
 
-def simulate(scenario: Scenario, seed: int, on_pulse: Callable[[Pulse], None] = lambda _: None) -> Summary:
-    with TemporaryDirectory(prefix="overfly-") as cache, rare_collection():
+def simulate(
+    scenario: Scenario, seed: int, on_status: Callable[[RunStatus], None] = lambda _: None
+) -> Summary:
+    with TemporaryDirectory(prefix="overfly-") as cache, infrequent_gc():
         contacts = ContactPlan(load_fleet(scenario.fleet_path), Path(cache))
         simulation = Simulation(scenario, seed, contacts=contacts)
         timeline = simulation.world.timeline
@@ -45,37 +47,37 @@ def simulate(scenario: Scenario, seed: int, on_pulse: Callable[[Pulse], None] = 
             simulation.start()
             while timeline.now_s < simulation.limit_s and not simulation.settled:
                 timeline.run_until(timeline.now_s + STRIDE_S)
-                on_pulse(Pulse(timeline.now_s, simulation.analysts.tally))
+                on_status(RunStatus(timeline.now_s, simulation.analysts.tally))
         return simulation.finish()
 
 
 @contextmanager
 def _on_other_cores(simulation: "Simulation") -> Iterator[None]:
-    """Contacts and plans are worked out on other cores, where there are some and processes can be forked."""
+    """Compute contacts and plans on other cores, if there are any and processes can be forked."""
     spare_cores = len(os.sched_getaffinity(0)) - 1 if sys.platform == "linux" else 0
     if not spare_cores:
         yield
         return
     warm_up()
     world = simulation.world
-    processes = min(spare_cores, workers_wanted(world.fleet), MOST_PLANNING_PROCESSES)
+    processes = min(spare_cores, workers_wanted(world.fleet), MAX_PLANNING_PROCESSES)
     with (
-        closing(Aide(partial(_plan_contacts, world.contacts))) as almanac,
+        closing(Worker(partial(_plan_contacts, world.contacts))) as contact_worker,
         closing(ForkedReplicas(world.fleet, world.contacts, processes)) as world.replicas,
     ):
-        almanac.ask(simulation.last_submission_s + CONTACTS_AHEAD_S)
+        contact_worker.ask(simulation.last_submission_s + CONTACTS_AHEAD_S)
         yield
 
 
 def _plan_contacts(contacts: ContactPlan, until_s: float) -> None:
-    """Into the cache, where the other processes then find them."""
+    """Fill the contact-plan cache, which the other processes then read."""
     at_s = 0.0
     while at_s < until_s:
         at_s = contacts.near(at_s).renew_s
 
 
 class Simulation:
-    """A run that its owner moves along the world's timeline. Many runs of one fleet can share `contacts`."""
+    """A run that the caller advances through the world's timeline. Runs of one fleet can share `contacts`."""
 
     def __init__(
         self, scenario: Scenario, seed: int, noise: Noise | None = None, contacts: ContactPlan | None = None
@@ -111,7 +113,7 @@ class Simulation:
         last_round = self.analysts.last_round()
         while not last_round.done:
             timeline.run_until(timeline.now_s + 1)
-        self.record.write_contacts(world.contacts.rows(0, timeline.now_s), world.air.control_bytes)
+        self.record.write_contacts(world.contacts.rows(0, timeline.now_s), world.radios.control_bytes)
         wall_s = time.monotonic() - self._began_s
         return self.record.finish(
             speed=timeline.now_s / wall_s,
@@ -126,13 +128,13 @@ class Simulation:
 
 
 def _cpu_s() -> float:
-    """This process's, and that of its children that have ended."""
+    """Return the CPU time of this process and of its children that have ended."""
     return sum(os.times()[:4])
 
 
 @contextmanager
-def rare_collection() -> Iterator[None]:
-    """Millions of short-lived objects over a large steady heap make the default thresholds costly."""
+def infrequent_gc() -> Iterator[None]:
+    """Collect garbage less often. A simulation makes millions of short-lived objects over a large heap."""
     thresholds = gc.get_threshold()
     gc.set_threshold(200_000, 20, 100)
     try:

@@ -1,4 +1,4 @@
-"""Virtual time."""
+"""The event queue that gives a simulation its virtual time."""
 
 import heapq
 from collections import defaultdict
@@ -15,7 +15,8 @@ _Event = tuple[float, int, Callable[[], None]]
 class Timeline:
     """Runs callbacks in order of time, and those of one time in the order in which they were set.
 
-    Only the present page of time is kept as a heap, since a large fleet has too many timers for a quick one.
+    This is a calendar queue: only the next few seconds are kept as a heap, because a large fleet has so many timers
+    that one heap would be slow.
     """
 
     speed = NOMINAL_SPEED

@@ -12,15 +12,15 @@ from overfly.model.job import Answer
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.core import SatelliteCore
-from overfly.simulation.air import Air
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
-from overfly.simulation.noise import Luck, Noise
-from overfly.simulation.planners import TimedPlanners
-from overfly.simulation.plug_ins import PunctualPlugIns
+from overfly.simulation.noise import Noise, Randomness
+from overfly.simulation.planners import SimulatedPlanners
+from overfly.simulation.plug_ins import SimulatedPlugIns
+from overfly.simulation.radios import Radios
 from overfly.simulation.records import Cluster, SiteRecords
 from overfly.simulation.replicas import InlineReplicas, Replicas
-from overfly.simulation.terrestrial import SLOWEST_S, Terrestrial
+from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 from overfly.simulation.timeline import Timeline
 from overfly.traffic.calls import Call
 from overfly.traffic.events import EventLog
@@ -36,13 +36,13 @@ class World:
         self.contacts = contacts
         self.events = events
         self.timeline = Timeline()
-        self.luck = Luck(self.timeline, seed, noise)
+        self.randomness = Randomness(self.timeline, seed, noise)
         self.machines: dict[str, Machine] = {}
         self.plan_ms: list[float] = []
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
-        self.plug_ins = PunctualPlugIns(fleet, self.timeline)
-        self.air = Air(fleet, contacts, self.timeline, self.machines, self.luck)
-        self.terrestrial = Terrestrial(self.timeline, self.machines, self.luck)
+        self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
+        self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness)
+        self.terrestrial = Terrestrial(self.timeline, self.machines, self.randomness)
         self.cluster = Cluster(fleet.sites, self.timeline, self.machines, self.terrestrial)
 
     def start(self) -> None:
@@ -50,7 +50,7 @@ class World:
             self._build(name, MemoryDisk())
         for machine in self.machines.values():
             machine.core.start()
-        self.air.start()
+        self.radios.start()
 
     def restart(self, name: str, disk: MemoryDisk) -> None:
         machine = self._build(name, disk)
@@ -59,7 +59,7 @@ class World:
         machine.core.start()
 
     def call(self, site: str, call: Call) -> Future[Answer | None]:
-        """A client's request, which reaches either side of a partition."""
+        """Make a client's request at a site. Clients reach both sides of a partition."""
         machine = self.machines[site]
         answer: Future[Answer | None] = Future()
 
@@ -76,19 +76,21 @@ class World:
                 if call.kind == "submit"
                 else handlers[call.kind](call.key, FIRST_OPERATOR)
             )
-            served.when_done(lambda: self.timeline.after(SLOWEST_S, partial(answer.resolve, served.result())))
+            served.when_done(
+                lambda: self.timeline.after(MAX_DELAY_S, partial(answer.resolve, served.result()))
+            )
 
-        machine.at(self.timeline.now_s + SLOWEST_S, serve)
-        self.timeline.after(CLIENT_TIMEOUT_S if machine.alive else SLOWEST_S, partial(answer.resolve, None))
+        machine.at(self.timeline.now_s + MAX_DELAY_S, serve)
+        self.timeline.after(CLIENT_TIMEOUT_S if machine.alive else MAX_DELAY_S, partial(answer.resolve, None))
         return answer
 
     def _build(self, name: str, disk: MemoryDisk) -> Machine:
-        transmit, tell = partial(self.air.transmit, name), partial(self.terrestrial.tell, name)
+        transmit, tell = partial(self.radios.transmit, name), partial(self.terrestrial.tell, name)
         machine = Machine(name, disk, self.timeline, self.events, transmit=transmit, tell=tell)
         self.machines[name] = machine
         if name in self.fleet.sites:
-            machine.records = SiteRecords(self.cluster, machine, self.timeline, self.luck)
-            machine.planners = TimedPlanners(machine, self.fleet, self.replicas, self.plan_ms)
+            machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
+            machine.planners = SimulatedPlanners(machine, self.fleet, self.replicas, self.plan_ms)
             machine.core = SiteCore(machine, self.fleet, self.contacts)
         elif self.fleet.is_station(name):
             machine.core = StationCore(machine, self.fleet, self.contacts)
@@ -99,7 +101,7 @@ class World:
 
 
 def _whole_product(service: JobService, key: str, who: Principal) -> Future[Answer]:
-    """What the API would stream."""
+    """Return the product in one piece, where the API would stream it."""
 
     async def gather() -> Answer:
         answer = await service.product(key, who)

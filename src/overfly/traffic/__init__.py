@@ -1,1 +1,1 @@
-"""What a run is fed and what it leaves: workloads, faults, the clients and the record."""
+"""The inputs and outputs of a run: workloads, faults, the clients that play them, and the record."""

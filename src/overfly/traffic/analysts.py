@@ -23,8 +23,8 @@ from overfly.traffic.workload import Submission
 MIN_POLL_S = 90
 MAX_OVERDUE_POLL_S = 600
 LAST_ROUND_CLIENTS = 16
-LAST_ROUND_PATIENCE_WALL_S = 30
-"""With no final answer to anyone for this long, ground control is taken to be gone for good."""
+LAST_ROUND_TIMEOUT_WALL_S = 30
+"""If no client gets a final answer for this long, the last round gives up on ground control."""
 
 
 class Analysts:
@@ -47,7 +47,7 @@ class Analysts:
         self._fetched: set[str] = set()
         self._counts: Counter[str] = Counter()
         self._waits_s: list[float] = []
-        self._errands = 0
+        self._tasks = 0
         self._closing = False
         self._last_answer_s = 0.0
 
@@ -56,8 +56,8 @@ class Analysts:
 
     @property
     def settled(self) -> bool:
-        """Every line is answered, every admitted job has been seen to end, and its product is fetched."""
-        return self._errands == 0 and self._counts["answered"] == len(self._workload)
+        """Tell whether every line is answered, every admitted job has ended, and every product is fetched."""
+        return self._tasks == 0 and self._counts["answered"] == len(self._workload)
 
     @property
     def tally(self) -> Tally:
@@ -74,18 +74,18 @@ class Analysts:
         self._closing = True
         return spawn(self._ask_for_all())
 
-    def _run(self, errand: Coroutine[object, None, None]) -> None:
+    def _run(self, task: Coroutine[object, None, None]) -> None:
         def done() -> None:
-            self._errands -= 1
+            self._tasks -= 1
 
-        self._errands += 1
-        spawn(errand).when_done(done)
+        self._tasks += 1
+        spawn(task).when_done(done)
 
     def _is_closing(self) -> bool:
         return self._closing
 
     async def _until(self, time_s: float) -> bool:
-        """Whether the run is still on by then."""
+        """Sleep until the given time, and return whether the run is still going on."""
         if time_s > self._clock.now():
             reached: Future[None] = Future()
             self._clock.at(time_s, lambda: reached.resolve(None))
@@ -103,7 +103,7 @@ class Analysts:
         key = key_of(submission.job) or ""
         if key:
             self._asked[key] = None
-        answer = await self._caller.insist(
+        answer = await self._caller.ask_until_final(
             client, Call("submit", key, submission.job, line), self._is_closing
         )
         if answer is None:
@@ -116,7 +116,7 @@ class Analysts:
             self._admitted.add(key)
             self._run(self._follow(client, answer.record))
         if submission.cancel_at_s is not None and await self._until(submission.cancel_at_s):
-            await self._caller.insist(f"{client}-cancel", Call("cancel", key), self._is_closing)
+            await self._caller.ask_until_final(f"{client}-cancel", Call("cancel", key), self._is_closing)
 
     async def _follow(self, client: str, job: JobRecord) -> None:
         site = None
@@ -130,7 +130,7 @@ class Analysts:
         self._counts[job.status] += 1
         if job.status == "delivered":
             bisect.insort(self._waits_s, (job.ended_s or self._clock.now()) - job.start_s)
-            answer = await self._caller.insist(client, Call("product", job.key), self._is_closing)
+            answer = await self._caller.ask_until_final(client, Call("product", job.key), self._is_closing)
             self._keep(job.key, answer.body if answer else None)
 
     def _keep(self, key: str, product: bytes | None) -> None:
@@ -152,20 +152,25 @@ class Analysts:
 
     async def _ask_for(self, client: str, keys: Iterator[str]) -> None:
         for key in keys:
-            answer = await self._caller.insist(client, Call("status", key), self._ground_is_gone)
+            answer = await self._caller.ask_until_final(client, Call("status", key), self._ground_timed_out)
             if answer is None:
                 continue
             self._last_answer_s = self._clock.now()
             if answer.record and answer.record.status == "delivered" and key not in self._fetched:
-                answer = await self._caller.insist(client, Call("product", key), self._ground_is_gone)
+                answer = await self._caller.ask_until_final(
+                    client, Call("product", key), self._ground_timed_out
+                )
                 self._keep(key, answer.body if answer else None)
 
-    def _ground_is_gone(self) -> bool:
-        return self._clock.now() - self._last_answer_s > LAST_ROUND_PATIENCE_WALL_S * self._clock.speed
+    def _ground_timed_out(self) -> bool:
+        return self._clock.now() - self._last_answer_s > LAST_ROUND_TIMEOUT_WALL_S * self._clock.speed
 
 
 def _poll_gap_s(remaining_s: float) -> float:
-    """Close in on the expected time, then back off: about ten polls for a job that takes an hour."""
+    """Return the time until the next poll, which is shortest around the job's expected delivery.
+
+    A job that takes an hour is polled about ten times.
+    """
     if remaining_s > 0:
         return max(remaining_s / 3, MIN_POLL_S)
     return min(max(-remaining_s / 2, MIN_POLL_S), MAX_OVERDUE_POLL_S)

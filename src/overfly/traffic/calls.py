@@ -1,4 +1,4 @@
-"""One analyst's call to a control site: where it goes, how it is repeated, and its line in the history."""
+"""An analyst's calls to the control sites: the choice of a site, retries, and the lines of the history."""
 
 import hashlib
 import random
@@ -10,26 +10,26 @@ from msgspec import Struct
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import Clock, sleep
-from overfly.traffic.history import Exchange
+from overfly.traffic.history import HistoryEntry
 from overfly.traffic.record import Record
 
 FIRST_BACKOFF_WALL_S = 0.03
 MAX_BACKOFF_WALL_S = 0.8
-SHUN_WALL_S = 5.0
-"""A site that did not answer is left alone this long: each call to a frozen one costs a whole timeout."""
+AVOID_WALL_S = 5.0
+"""A site that did not answer is avoided for this long, because each call to a frozen one costs a timeout."""
 
 
 class Call(Struct, frozen=True):
     kind: Literal["submit", "status", "product", "cancel"]
     key: str
-    """Empty for a submission that has no usable key."""
+    """The job's key, which is empty for a submission that has no usable one."""
     job: object = None
     line: int | None = None
     """A submission's position in the workload, from 0."""
 
 
 Transport = Callable[[str, Call], Future[Answer | None]]
-"""Makes a call at a site. None stands for a timeout or a refused connection."""
+"""A function that makes a call at a site. None stands for a timeout or a refused connection."""
 
 
 class Caller:
@@ -40,11 +40,11 @@ class Caller:
         self._transport = transport
         self._record = record
         self._random = random.Random(seed)
-        self._shunned_until_s = dict.fromkeys(sites, -1.0)
+        self._avoided_until_s = dict.fromkeys(sites, -1.0)
         self.in_flight = 0
 
     async def ask(self, client: str, call: Call, *, not_at: str | None = None) -> tuple[str, Answer | None]:
-        """Call once, at another site than `not_at` if there is one."""
+        """Make the call once, at a site other than `not_at` if there is one. Return the site and its answer."""
         site = self._pick_site(not_at)
         sent_s = self._clock.now()
         self.in_flight += 1
@@ -52,12 +52,12 @@ class Caller:
         self.in_flight -= 1
         returned_s = self._clock.now()
         if answer is None:
-            self._shunned_until_s[site] = returned_s + SHUN_WALL_S * self._clock.speed
-        self._record.history(_exchange(client, call, site, sent_s, returned_s, answer))
+            self._avoided_until_s[site] = returned_s + AVOID_WALL_S * self._clock.speed
+        self._record.history(_entry(client, call, site, sent_s, returned_s, answer))
         return site, answer
 
-    async def insist(self, client: str, call: Call, give_up: Callable[[], bool]) -> Answer | None:
-        """Call from site to site until the answer is final, or `give_up` says so after a try."""
+    async def ask_until_final(self, client: str, call: Call, give_up: Callable[[], bool]) -> Answer | None:
+        """Repeat the call at changing sites until its answer is final. Return None once `give_up()` is true."""
         site = None
         backoff_wall_s = FIRST_BACKOFF_WALL_S
         while True:
@@ -71,25 +71,25 @@ class Caller:
 
     def _pick_site(self, not_at: str | None) -> str:
         now_s = self._clock.now()
-        others = [site for site in self._shunned_until_s if site != not_at] or list(self._shunned_until_s)
-        return self._random.choice([s for s in others if self._shunned_until_s[s] <= now_s] or others)
+        others = [site for site in self._avoided_until_s if site != not_at] or list(self._avoided_until_s)
+        return self._random.choice([s for s in others if self._avoided_until_s[s] <= now_s] or others)
 
 
 def _is_final(call: Call, answer: Answer) -> bool:
-    """A product is only asked for once it is delivered, so nothing but its bytes will do."""
+    """Tell whether the answer ends the retries. A product is delivered when it is asked for, so it must come."""
     return answer.code == 200 if call.kind == "product" else answer.code < 500
 
 
-def _exchange(
+def _entry(
     client: str, call: Call, site: str, sent_s: float, returned_s: float, answer: Answer | None
-) -> Exchange:
+) -> HistoryEntry:
     code = None if answer is None else answer.code
-    exchange = Exchange(client, call.kind, call.key or None, site, sent_s, returned_s, code, line=call.line)
+    entry = HistoryEntry(client, call.kind, call.key or None, site, sent_s, returned_s, code, line=call.line)
     if answer is not None:
-        exchange.reason = answer.reason
+        entry.reason = answer.reason
         if answer.record is not None:
-            exchange.status = answer.record.status
-            exchange.reason = answer.reason or answer.record.reason
+            entry.status = answer.record.status
+            entry.reason = answer.reason or answer.record.reason
         if answer.body is not None:
-            exchange.sha256 = hashlib.sha256(answer.body).hexdigest()
-    return exchange
+            entry.sha256 = hashlib.sha256(answer.body).hexdigest()
+    return entry

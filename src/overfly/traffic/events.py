@@ -1,4 +1,4 @@
-"""Event files: one writer each, a line an event."""
+"""Writes and reads event files, which have one writer each and one JSON line for each event."""
 
 import os
 import re
@@ -15,7 +15,7 @@ _BUFFER_BYTES = 1 << 16
 
 
 def _plain_number(value: Any) -> object:
-    """Times and sizes often come straight out of numpy arrays."""
+    """Convert a numpy number for the JSON encoder. Times and sizes often come straight out of arrays."""
     return value.tolist()
 
 
@@ -23,9 +23,10 @@ encode_event = msgspec.json.Encoder(enc_hook=_plain_number).encode
 
 
 class EventLog:
-    """Unless it is buffered, an event is with the kernel when `write` returns, and outlives a kill.
+    """Appends events to one file.
 
-    If it is `synced` it outlives a power cut too. Given an `archive`, the file is moved there whenever it is full.
+    Unless the log is `buffered`, an event has reached the kernel when `write` returns, and so survives a kill. If
+    it is `synced`, the event survives a power cut too. A full file is moved into `archive`, if that is given.
     """
 
     def __init__(
@@ -54,13 +55,14 @@ class EventLog:
         self._bytes = self._file.tell()
 
 
-def skim(folder: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
-    """Those events only. A day has millions of others, so lines are picked out before they are parsed."""
+def read_events(folder: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
+    """Yield the events of the given kinds from all files in a folder."""
     for path in sorted(folder.glob("*.jsonl")):
-        yield from skim_file(path, events)
+        yield from read_event_file(path, events)
 
 
-def skim_file(path: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
+def read_event_file(path: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
+    """Yield the events of the given kinds. A day has millions of others, so lines are matched before parsing."""
     wanted = re.compile(f'"event":"(?:{"|".join(events)})"'.encode())
     with path.open("rb") as file:
         while block := file.read(_BLOCK_BYTES) + file.readline():
@@ -71,7 +73,7 @@ def skim_file(path: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
 
 
 def _drop_torn_line(path: Path) -> None:
-    """Readers forgive a torn line only at the end, and the next write would bury it."""
+    """Cut off an incomplete last line. Readers ignore a torn line only at the end of a file."""
     with path.open("a+b") as file:
         end = file.seek(0, os.SEEK_END)
         while end > 0:

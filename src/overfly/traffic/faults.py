@@ -14,7 +14,7 @@ from overfly.traffic.lines import Seconds, read_timed, write_timed
 
 Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt", "damage"]
 STRIKES: tuple[Kind, ...] = ("miss", "corrupt")
-"""These have no duration: they wait for their moment and strike once."""
+"""The kinds of fault that have no duration, and strike once when they can."""
 
 
 class Fault(Struct, frozen=True):
@@ -23,10 +23,10 @@ class Fault(Struct, frozen=True):
     at: Seconds
     kind: Kind
     node: str | None = None
-    """None only for `isolate`, which has `nodes`."""
+    """The node that is hit. An `isolate` fault has `nodes` instead."""
     nodes: tuple[str, ...] = ()
     for_s: Seconds | None = None
-    """None: for good."""
+    """How long the fault lasts, or None if it lasts for good."""
     age_s: Seconds | None = None
 
     def line(self) -> dict[str, object]:

@@ -1,8 +1,8 @@
-"""Seeded workloads and churn, of the kind that the reference day has.
+"""Generates seeded workloads and churn like those of the reference day.
 
-Jobs arrive on a daily curve that peaks at 14:00. Half go to 300 hot places by Zipf's law and the rest
-anywhere on land, where land is a few continents that each seed draws afresh. A job is a grid of 1 to 12
-tiles, each masked and rectified, and then joined in one of three ways.
+Jobs arrive on a daily curve that peaks at 14:00. Half go to 300 popular places by Zipf's law, and the rest go
+anywhere on a few continents that each seed draws afresh. A job is a grid of 1 to 12 tiles, which are masked,
+rectified, and then merged in one of three ways.
 """
 
 import itertools
@@ -74,7 +74,7 @@ def make_workload(
     max_lat_deg: float = 78,
     deadline_s: float = DEFAULT_DEADLINE_S,
 ) -> list[Submission]:
-    """`max_lat_deg` bounds each job's first tile; the others lie within a degree of it."""
+    """Return a random workload. `max_lat_deg` bounds each job's first tile; the others lie within a degree."""
     if not (hours > 0 and 1 <= max_tiles <= 100 and 0 < max_lat_deg <= 85):
         raise InputError("a workload needs hours above 0, 1 to 100 tiles, and a latitude limit of up to 85")
     rng = random.Random(f"workload {seed}")
@@ -95,7 +95,7 @@ def make_workload(
 
 
 def make_churn(fleet: Fleet, seed: int, hours: float, rate: float = 0.05) -> list[Fault]:
-    """Each hour `rate` of the satellites go down: three in four reboot, and one in four drops out."""
+    """Return faults that take down `rate` of the satellites each hour: three in four reboot, one drops out."""
     if not (0 < hours < math.inf and 0 < rate <= 1):
         raise InputError("churn needs hours above 0, and a rate above 0 and at most 1 (0.05 is 5% an hour)")
     rng = random.Random(f"churn {seed}")
@@ -133,11 +133,11 @@ def _steps(rng: random.Random, corner: Place, tiles: int) -> list[dict[str, obje
             _step(f"mask{tile}", "cloud_mask", f"cap{tile}"),
             _step(f"ortho{tile}", "orthorectify", f"mask{tile}"),
         ]
-    steps += _join(rng.random(), [f"ortho{tile}" for tile in range(tiles)])
+    steps += _merge_steps(rng.random(), [f"ortho{tile}" for tile in range(tiles)])
     return [*steps, _step("downlink", "downlink", str(steps[-1]["id"]))]
 
 
-def _join(draw: float, tiles: list[str]) -> list[dict[str, object]]:
+def _merge_steps(draw: float, tiles: list[str]) -> list[dict[str, object]]:
     if len(tiles) == 1:
         return [_step("change", "change", *tiles)]
     if draw < MOSAIC_ONLY_SHARE:

@@ -1,18 +1,18 @@
-"""A line of history.jsonl: one call, as its client saw it."""
+"""The format of history.jsonl, which has a line for each call as its client saw it."""
 
 from msgspec import Struct
 
 
-class Exchange(Struct, omit_defaults=True):
+class HistoryEntry(Struct, omit_defaults=True):
     client: str
     call: str
     key: str | None
-    """None for a submission that has no usable key."""
+    """The job's key, or None for a submission that has no usable one."""
     site: str
     sent: float
     returned: float
     code: int | None
-    """None on a timeout."""
+    """The HTTP status, or None after a timeout."""
     status: str | None = None
     reason: str | None = None
     sha256: str | None = None

@@ -14,8 +14,8 @@ import msgspec
 
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.traffic.events import EventLog, skim
-from overfly.traffic.history import Exchange
+from overfly.traffic.events import EventLog, read_events
+from overfly.traffic.history import HistoryEntry
 from overfly.traffic.lines import read_plain, write_plain
 from overfly.traffic.summary import EVENTS, Cost, Summary, summarize
 from overfly.traffic.workload import read_workload
@@ -55,7 +55,7 @@ class Record:
         return cls(out)
 
     def events_path(self, name: str) -> Path:
-        """For a writer in another process, which opens its own EventLog."""
+        """Return the path of an event file, for a writer in another process that opens its own log."""
         return self.folder / EVENTS_FOLDER / f"{name}.jsonl"
 
     def events(self, name: str, *, buffered: bool = False) -> EventLog:
@@ -63,8 +63,8 @@ class Record:
             self._logs[name] = EventLog(self.events_path(name), buffered=buffered)
         return self._logs[name]
 
-    def history(self, exchange: Exchange) -> None:
-        self._history.write(msgspec.json.encode(exchange) + b"\n")
+    def history(self, entry: HistoryEntry) -> None:
+        self._history.write(msgspec.json.encode(entry) + b"\n")
 
     def write_contacts(
         self,
@@ -101,9 +101,10 @@ class Record:
         summary = summarize(
             load_fleet(self.folder / FLEET),
             read_workload(self.folder / WORKLOAD),
-            msgspec.json.Decoder(Exchange).decode_lines((self.folder / HISTORY).read_bytes()),
+            msgspec.json.Decoder(HistoryEntry).decode_lines((self.folder / HISTORY).read_bytes()),
             chain(
-                skim(self.folder / EVENTS_FOLDER, EVENTS), ({"event": "planned", "ms": ms} for ms in plan_ms)
+                read_events(self.folder / EVENTS_FOLDER, EVENTS),
+                ({"event": "planned", "ms": ms} for ms in plan_ms),
             ),
             Cost(speed, wall_s, cpu_s, peak_memory_mb),
             more,

@@ -1,4 +1,4 @@
-"""What a driver is given to play, and what it says of its progress."""
+"""The inputs that a driver plays, and the progress that it reports."""
 
 from pathlib import Path
 
@@ -15,7 +15,7 @@ class Scenario(Struct, frozen=True):
 
 
 class Tally(Struct, frozen=True):
-    """What the analysts have seen so far. They poll, so it trails the truth; the summary does not."""
+    """The counts that the analysts have seen so far. They poll, so these lag behind the summary's."""
 
     lines: int = 0
     answered: int = 0
@@ -27,14 +27,14 @@ class Tally(Struct, frozen=True):
     cancelled: int = 0
     wait_p50_s: float | None = None
     wait_p95_s: float | None = None
-    """Of the jobs delivered so far."""
+    """Both percentiles are over the jobs delivered so far."""
 
     @property
     def under_way(self) -> int:
         return self.admitted - self.delivered - self.failed - self.cancelled
 
 
-class Pulse(Struct, frozen=True):
+class RunStatus(Struct, frozen=True):
     now_s: float
     tally: Tally
     note: str = ""

@@ -1,8 +1,8 @@
-"""The figures of a run, from what clients and nodes logged.
+"""Computes the figures of a run from what the clients and nodes logged.
 
-A job is a distinct valid key. Its start is its first submission plus `not_before_s`, and its wait ends at
-the first `delivered` event. A job that was not delivered waits for ever, which is written as None. Where
-several lines share a key, the job is the first of them to be admitted, as a refusal leaves the key free.
+A job is a distinct valid key. Its start is its first submission plus `not_before_s`, and its latency runs from
+there to the first `delivered` event. A job that was not delivered has infinite latency, which is written as None.
+Where several lines share a key, the job is the first of them to be admitted, since a refusal leaves the key free.
 """
 
 import math
@@ -16,11 +16,11 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 from overfly.model.job_format import parse_job
-from overfly.traffic.history import Exchange
+from overfly.traffic.history import HistoryEntry
 from overfly.traffic.workload import Submission
 
 EVENTS = ("delivered", "failed", "planned")
-"""The only ones that a summary needs."""
+"""The kinds of event that a summary reads."""
 
 
 class Summary(Struct, frozen=True, kw_only=True):
@@ -37,7 +37,7 @@ class Summary(Struct, frozen=True, kw_only=True):
     wait_p99_s: float | None
     plan_ms_p50: float | None
     plan_ms_p99: float | None
-    """Of first plans, refusals included, and not of repairs."""
+    """Both percentiles cover first plans and refusals, but not repairs."""
     speed: float
     wall_s: float
     cpu_s: float
@@ -52,7 +52,7 @@ class Summary(Struct, frozen=True, kw_only=True):
 
 
 class Cost(Struct, frozen=True):
-    """What the run took of its host."""
+    """The time and memory that the run took on its host."""
 
     speed: float
     wall_s: float
@@ -67,7 +67,7 @@ class _Line(Struct):
 
 
 def nearest_rank(ordered: Sequence[float], percent: int) -> float | None:
-    """None if there are no values, or the value is infinite."""
+    """Return a percentile by nearest rank, or None if there are no values or it is infinite."""
     if not ordered:
         return None
     value = ordered[-(-len(ordered) * percent // 100) - 1]
@@ -77,7 +77,7 @@ def nearest_rank(ordered: Sequence[float], percent: int) -> float | None:
 def summarize(
     fleet: Fleet,
     workload: Sequence[Submission],
-    history: Sequence[Exchange],
+    history: Sequence[HistoryEntry],
     events: Iterable[Mapping[str, Any]],
     cost: Cost,
     more: Mapping[str, object],
@@ -127,8 +127,10 @@ def summarize(
     )
 
 
-def _valid_lines(fleet: Fleet, workload: Sequence[Submission], history: Sequence[Exchange]) -> list[_Line]:
-    """Each line that holds a valid job, with the time of its first submission and its last answer."""
+def _valid_lines(
+    fleet: Fleet, workload: Sequence[Submission], history: Sequence[HistoryEntry]
+) -> list[_Line]:
+    """Return each line that holds a valid job, with the time of its first submission and its last answer."""
     first_sent_s: dict[int | None, float] = {}
     last_code: dict[int | None, int | None] = {}
     for call in history:

@@ -1,4 +1,4 @@
-"""Workload files. A broken line is an error, but a line that holds an invalid job is a fair test."""
+"""Reads and writes workload files. A broken line is an error, but an invalid job is submitted as it is."""
 
 from collections.abc import Iterable
 from pathlib import Path

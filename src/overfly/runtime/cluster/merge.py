@@ -18,9 +18,9 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.kits import FLEET, Kit
 from overfly.runtime.cluster.mishaps import read_mishaps
 from overfly.runtime.host.janitor import files_of, read_meters, whole_lines
-from overfly.traffic.events import skim
+from overfly.traffic.events import read_events
 from overfly.traffic.faults import Fault
-from overfly.traffic.history import Exchange
+from overfly.traffic.history import HistoryEntry
 from overfly.traffic.record import EVENTS_FOLDER, FAULTS, HISTORY, WORKLOAD, Record
 from overfly.traffic.summary import Summary
 
@@ -45,9 +45,9 @@ def merge(
 
     starts_s: defaultdict[str, list[float]] = defaultdict(list)
     cpu_s, memory_mb = 0.0, Counter[str]()
-    calls = msgspec.json.Decoder(Exchange).decode_lines((out / HISTORY).read_bytes())
+    calls = msgspec.json.Decoder(HistoryEntry).decode_lines((out / HISTORY).read_bytes())
     end_s = max((call.returned for call in calls), default=0.0)
-    for event in skim(out / EVENTS_FOLDER, ("started", "usage")):
+    for event in read_events(out / EVENTS_FOLDER, ("started", "usage")):
         end_s = max(end_s, event["t"])
         if event["event"] == "started":
             starts_s[event["node"]].append(event["t"])

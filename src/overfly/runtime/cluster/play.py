@@ -18,14 +18,14 @@ from overfly.runtime.launch.local import raise_file_limit, until_signalled
 from overfly.runtime.launch.run import PATIENCE_S
 from overfly.runtime.layout import Deployment, Folders
 from overfly.traffic.record import EVENTS_FOLDER, Record
-from overfly.traffic.scenario import Pulse, Tally
+from overfly.traffic.scenario import RunStatus, Tally
 from overfly.traffic.workload import read_workload
 
 _PULSE_WALL_S = 0.25
 
 
 def play(
-    kit_folder: Path, workload_path: Path, out: Path, linger_s: float, on_pulse: Callable[[Pulse], None]
+    kit_folder: Path, workload_path: Path, out: Path, linger_s: float, on_status: Callable[[RunStatus], None]
 ) -> Tally:
     """Raises KeyboardInterrupt if a signal stops it."""
     kit, workload = Kit.open(kit_folder), read_workload(workload_path)
@@ -34,7 +34,7 @@ def play(
 
     async def pulse_until(done: Callable[[], bool], note: str) -> None:
         while not done():
-            on_pulse(Pulse(clock.now(), clients.tally, note))
+            on_status(RunStatus(clock.now(), clients.tally, note))
             await asyncio.sleep(_PULSE_WALL_S)
 
     async def attend() -> None:

@@ -24,7 +24,7 @@ from overfly.aio.bridge import awaited
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.node.disk import copy_synced, corrupt, damage, holds
-from overfly.traffic.events import EventLog, skim_file
+from overfly.traffic.events import EventLog, read_event_file
 from overfly.traffic.faults import Fault
 
 _STRIKE_POLL_WALL_S = 0.01
@@ -52,7 +52,7 @@ class Injector:
         """For a host that starts late, or again: drop the faults that are over, and keep down who should be."""
         phases = {
             (event["at"], event["kind"], event["node"]): event["phase"]
-            for event in skim_file(self._events.path, ("fault",))
+            for event in read_event_file(self._events.path, ("fault",))
         }
         now_s = self._supervisor.clock.now()
         for number, fault in list(self._faults.items()):

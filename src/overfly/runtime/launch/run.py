@@ -25,7 +25,7 @@ from overfly.runtime.launch.up import write_endpoints
 from overfly.runtime.layout import Folders
 from overfly.traffic.faults import read_faults
 from overfly.traffic.record import EVENTS_FOLDER, Record
-from overfly.traffic.scenario import Pulse, Scenario
+from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
 from overfly.traffic.workload import read_workload
 
@@ -33,18 +33,25 @@ PATIENCE_S = 12 * 3600
 _PULSE_WALL_S = 0.25
 
 
-def run(scenario: Scenario, speed: float, on_pulse: Callable[[Pulse], None], *, tls: bool = False) -> Summary:
+def run(
+    scenario: Scenario, speed: float, on_status: Callable[[RunStatus], None], *, tls: bool = False
+) -> Summary:
     """Raises KeyboardInterrupt if a signal stops it."""
     with ExitStack() as held:
-        return _Run(scenario, speed, on_pulse, held, tls).play()
+        return _Run(scenario, speed, on_status, held, tls).play()
 
 
 class _Run:
     def __init__(
-        self, scenario: Scenario, speed: float, on_pulse: Callable[[Pulse], None], held: ExitStack, tls: bool
+        self,
+        scenario: Scenario,
+        speed: float,
+        on_status: Callable[[RunStatus], None],
+        held: ExitStack,
+        tls: bool,
     ):
         self._usage = Usage()
-        self._on_pulse = on_pulse
+        self._on_status = on_status
         self._fleet = fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
@@ -69,7 +76,7 @@ class _Run:
     def play(self) -> Summary:
         if not until_signalled(self._play_with_pulses()):
             raise KeyboardInterrupt
-        self._on_pulse(Pulse(self._end_s, self._clients.tally, "writing the record"))
+        self._on_status(RunStatus(self._end_s, self._clients.tally, "writing the record"))
         contacts = ContactPlan(self._fleet, self._folders.contacts)
         self._record.write_contacts(contacts.rows(0, self._end_s), read_meters([self._folders.work]))
         return self._record.finish(
@@ -125,7 +132,7 @@ class _Run:
 
     async def _pulse(self) -> None:
         while True:
-            self._on_pulse(Pulse(self._supervisor.clock.now(), self._clients.tally, self._note))
+            self._on_status(RunStatus(self._supervisor.clock.now(), self._clients.tally, self._note))
             await asyncio.sleep(_PULSE_WALL_S)
 
     def _tidy(self) -> None:

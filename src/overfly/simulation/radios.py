@@ -1,4 +1,4 @@
-"""Every contact of the fleet, opened, paced and cut as the real radios do it."""
+"""The radios of the whole fleet, which open, pace and cut contacts as the real ones do."""
 
 import math
 from collections import defaultdict
@@ -13,7 +13,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.simulation.machine import Machine
-from overfly.simulation.noise import Luck
+from overfly.simulation.noise import Randomness
 from overfly.simulation.timeline import Timeline
 
 # These delays are about what real processes show at the nominal speed.
@@ -30,6 +30,8 @@ ContactKey = tuple[str, str, float]
 
 @dataclass(slots=True, eq=False)
 class End:
+    """One node's side of a contact."""
+
     machine: Machine
     contact: Contact
     key: ContactKey
@@ -37,27 +39,27 @@ class End:
     pacer: Pacer | None = None
     wake_s: float = math.inf
     carrying: bool = True
-    told: bool = False
+    reported_down: bool = False
 
 
-class Air:
+class Radios:
     def __init__(
         self,
         fleet: Fleet,
         contacts: ContactPlan,
         timeline: Timeline,
         machines: Mapping[str, Machine],
-        luck: Luck,
+        randomness: Randomness,
     ) -> None:
         self._fleet = fleet
         self._contacts = contacts
         self._timeline = timeline
         self._machines = machines
-        self._luck = luck
+        self._randomness = randomness
         self._ends: dict[str, dict[str, End]] = {name: {} for name in fleet.names}
         self.blacked_out: set[str] = set()
         self.misses: dict[str, list[Callable[[], None]]] = {}
-        """For each node with a miss in store, whom to tell when it strikes."""
+        """For each node with pending `miss` faults, the callbacks to run when they strike."""
         self.control_bytes: defaultdict[ContactKey, int] = defaultdict(int)
 
     def start(self, from_s: float = 0.0) -> None:
@@ -75,18 +77,18 @@ class Air:
         if isinstance(bundle, DataBundle):
             end.pacer.offer_data_bundle(bundle, ready_s)
             if self.misses and end.carrying:
-                self._strike_miss(end, sender, peer)
+                self._apply_miss(end, sender, peer)
         else:
             end.pacer.offer_control(bundle, size_bytes, ready_s)
         self._wake(end, end.pacer)
 
     def cut(self, node: str, *, frozen: bool = False) -> None:
-        """The node's open contacts carry nothing more. A frozen node leaves its peers waiting for a while."""
+        """Stop the node's open contacts. The peers of a frozen node notice only after a timeout."""
         for end in list(self._ends[node].values()):
             self._sever(end, FROZEN_PEER_S if frozen else HANDLING_S)
 
     def _open(self, a: str, b: str, start_s: float, end_s: float, mbps: float, first: bool = True) -> None:
-        """A contact that does not come up is reported broken, but may yet. One that was cut never comes back."""
+        """Bring a contact up if both ends can take part, or else report it as broken and try again later."""
         fleet, machines, key = self._fleet, self._machines, (a, b, start_s)
         back_mbps = fleet.ground_link.up_mbps if fleet.is_station(b) else mbps
         near = End(machines[a], Contact(b, start_s, end_s, mbps), key)
@@ -98,7 +100,7 @@ class Air:
         ):
             for end in (near, far):
                 if first and end.machine.running:
-                    end.machine.at(start_s + NEVER_UP_S, partial(self._tell_down, end, broken=True))
+                    end.machine.at(start_s + NEVER_UP_S, partial(self._report_down, end, broken=True))
             if (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, a, b, start_s, end_s, mbps, first=False))
             return
@@ -112,25 +114,25 @@ class Air:
     def _close(self, near: End) -> None:
         near.carrying = near.far.carrying = False
         for end in (near, near.far):
-            end.machine.call(partial(self._tell_down, end, broken=False))
-        del near.far.far  # or the pair would wait for the garbage collector
+            end.machine.call(partial(self._report_down, end, broken=False))
+        del near.far.far  # This breaks the cycle, so that the pair need not wait for the garbage collector.
 
     def _sever(self, near: End, notice_s: float) -> None:
         if near.carrying:
             near.carrying = near.far.carrying = False
             for end in (near, near.far):
-                end.machine.at(self._timeline.now_s + notice_s, partial(self._tell_down, end, broken=True))
+                end.machine.at(self._timeline.now_s + notice_s, partial(self._report_down, end, broken=True))
 
-    def _tell_down(self, end: End, *, broken: bool) -> None:
-        if end.told:
+    def _report_down(self, end: End, *, broken: bool) -> None:
+        if end.reported_down:
             return
-        end.told = True
+        end.reported_down = True
         ends = self._ends[end.machine.name]
         if ends.get(end.contact.peer) is end:
             del ends[end.contact.peer]
         end.machine.core.link_down(end.contact, end.pacer.unsent() if end.pacer else (), broken=broken)
 
-    def _strike_miss(self, end: End, *nodes: str) -> None:
+    def _apply_miss(self, end: End, *nodes: str) -> None:
         for node in nodes:
             if node in self.misses:
                 self._sever(end, HANDLING_S)
@@ -150,7 +152,7 @@ class Air:
         sender, receiver = end.machine.name, end.far.machine.core
         for taken in pacer.take(wake_s):
             bundle = taken.loaded() if isinstance(taken, DataBundle) else taken
-            if (delays_s := self._luck.delays_s()) is None:
+            if (delays_s := self._randomness.delays_s()) is None:
                 receiver.receive(sender, bundle)
             elif isinstance(bundle, DataBundle):
                 # A data bundle that came twice or late would not fit its contact, so it is only ever lost.

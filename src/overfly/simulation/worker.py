@@ -1,7 +1,7 @@
-"""A forked process that works out answers while the simulation carries on.
+"""A forked process that computes answers while the simulation carries on.
 
-It is sent nothing while it works, so its pipe cannot fill both ways. It ends when that pipe closes, however the
-simulation ends. A younger one holds the pipes of its elders open, so they go one after the other.
+The worker is sent nothing while it computes, so its pipe cannot fill in both directions. It exits when that pipe
+closes, however the simulation ends. A later worker inherits the pipes of the earlier ones, so they exit in turn.
 """
 
 import gc
@@ -16,9 +16,9 @@ Q = TypeVar("Q")
 A = TypeVar("A")
 
 
-class Aide(Generic[Q, A]):
+class Worker(Generic[Q, A]):
     def __init__(self, answer: Callable[[Q], A]) -> None:
-        self._line, theirs = multiprocessing.Pipe()
+        self._pipe, theirs = multiprocessing.Pipe()
         context = multiprocessing.get_context("fork")
         self._process = context.Process(target=self._serve, args=(answer, theirs), daemon=True)
         self._process.start()
@@ -26,14 +26,14 @@ class Aide(Generic[Q, A]):
         self._collect: Callable[[], object] = lambda: None
 
     def ask(self, question: Q) -> Callable[[], A]:
-        """Gives what waits for the answer."""
+        """Send a question, and return a function that waits for its answer."""
         self._collect()
-        self._line.send(question)
+        self._pipe.send(question)
         answers: list[A] = []
 
         def collect() -> A:
             if not answers:
-                answers.append(self._line.recv())
+                answers.append(self._pipe.recv())
             return answers[0]
 
         self._collect = collect
@@ -42,12 +42,12 @@ class Aide(Generic[Q, A]):
     def close(self) -> None:
         self._process.kill()
         self._process.join()
-        self._line.close()
+        self._pipe.close()
 
-    def _serve(self, answer: Callable[[Q], A], line: Connection) -> None:
+    def _serve(self, answer: Callable[[Q], A], pipe: Connection) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         gc.freeze()
-        self._line.close()
+        self._pipe.close()
         with suppress(EOFError, ConnectionError):
             while True:
-                line.send(answer(line.recv()))
+                pipe.send(answer(pipe.recv()))

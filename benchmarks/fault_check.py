@@ -35,7 +35,7 @@ from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import deploy_locally, renew_credentials
 from overfly.runtime.layout import Folders
-from overfly.runtime.vitals import Vital
+from overfly.runtime.stats import Stat
 from overfly.traffic.events import EventLog, read_event_file
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_churn, make_workload
@@ -45,7 +45,7 @@ from overfly.traffic.workload import Submission, write_workload
 SMALL = Path(__file__).parents[1] / "examples" / "small.toml"
 SPEED, HOURS, JOBS, POLLERS = 120, 7, 800, 6
 ACTS = ("reboot", "pause", "isolate", "dropout", "all", "isolate two", "rollback", "two")
-PARTS = ("overfly porter", "site", "etcd", "overfly planner", "overfly recruiter")
+PARTS = ("overfly api", "site", "etcd", "overfly planner", "overfly forks")
 
 
 class Clients:
@@ -156,7 +156,7 @@ async def leader_at(supervisor: Supervisor, clients: Clients, share_of_run: floa
     """Waits until then, and until every site serves."""
     sites, events = list(clients.urls), supervisor.deployment.folders.events
     await clients.until(share_of_run * HOURS * 3600)
-    while not all(supervisor.vitals[site, Vital.SERVING] for site in sites):
+    while not all(supervisor.stats[site, Stat.SERVING] for site in sites):
         await asyncio.sleep(0.1)
     reservations = (e for site in sites for e in read_event_file(events / f"{site}.jsonl", ("booked",)))
     return str(max(reservations, key=lambda event: event["t"])["node"])
@@ -183,7 +183,7 @@ async def attack_parts(supervisor: Supervisor, clients: Clients, log: EventLog) 
 def orphans_among(family: dict[psutil.Process, str], sites: int) -> list[str]:
     """Once the fleet has stopped. The fork server adopts orphans, so `family` had them all just before."""
     names = Counter(name[:15] for name in family.values())
-    surplus = [name for name in ("overfly porter", "etcd", "overfly recruit") if names[name] != sites]
+    surplus = [name for name in ("overfly api", "etcd", "overfly forks") if names[name] != sites]
     return [*(f"{names[name]} of {name}" for name in surplus), *(str(p) for p in family if p.is_running())]
 
 

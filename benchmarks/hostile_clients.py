@@ -1,7 +1,7 @@
 """Floods at the leader of the small fleet.
 
 For each kind of flood it prints what the flood was answered, how long an operator's call that needs the leader's
-loop took meanwhile, how many elections there were, and the most memory that the site and its porter have had.
+loop took meanwhile, how many elections there were, and the most memory that the site and its API process have had.
 """
 
 import argparse
@@ -98,7 +98,7 @@ def measure(folder: Path) -> None:
         with Client.from_folder(data) as operator:
             token = operator.add_token(Principal("mallory", "analyst"))
         site = next(process for process in family(launcher) if process.name() == SITE)
-        porter = next(process for process in site.children() if "porter" in process.name())
+        api = next(process for process in site.children() if "overfly api" in process.name())
         url, headers = endpoints["urls"][0], {"Authorization": f"Bearer {endpoints['token']}"}
         with httpx.Client(base_url=url, headers=headers, timeout=60) as probe:
             for name, kind in floods().items():
@@ -109,7 +109,7 @@ def measure(folder: Path) -> None:
                 print(
                     f"{name}: {dict(flooding.get())}; {np.median(took_ms):.0f} ms at the median and "
                     f"{max(took_ms):.0f} at most; {len(events(data, 'elected'))} elections so far; "
-                    f"site {peak_mb(site.pid)} MB, porter {peak_mb(porter.pid)} MB"
+                    f"site {peak_mb(site.pid)} MB, API process {peak_mb(api.pid)} MB"
                 )
 
 

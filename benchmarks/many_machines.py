@@ -2,11 +2,11 @@
 
 python -m benchmarks many_machines inputs DIR --fleet FLEET --jobs 2250 --hours 6     anywhere
 python -m benchmarks many_machines warm DATA --fleet FLEET --hours 4                  on each host
-overfly cluster init KITS --fleet FLEET --ground ADDRESS ... --host ADDRESS ... --speed 30 --start-in 60
-overfly host KITS/hosts/NAME --data DATA --faults DIR/churn.jsonl --sync-events      on each host
-overfly play KITS --workload DIR/workload.jsonl.gz --out PLAYED
-overfly merge KITS PLAYED RECORD ... --mishaps FILE --out OUT && overfly check OUT
-python -m benchmarks many_machines report KITS OUT
+overfly cluster init BUNDLES --fleet FLEET --ground ADDRESS ... --host ADDRESS ... --speed 30 --start-in 60
+overfly host BUNDLES/hosts/NAME --data DATA --faults DIR/churn.jsonl --sync-events      on each host
+overfly play BUNDLES --workload DIR/workload.jsonl.gz --out PLAYED
+overfly merge BUNDLES PLAYED RECORD ... --host-faults FILE --out OUT && overfly check OUT
+python -m benchmarks many_machines report BUNDLES OUT
 """
 
 import argparse
@@ -19,7 +19,7 @@ from typing import Any
 from benchmarks.harness import add_fleet, add_hours, add_seed, print_table
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
-from overfly.runtime.cluster.kits import Kit
+from overfly.runtime.cluster.bundles import HostBundle
 from overfly.runtime.host import kernels
 from overfly.traffic.events import read_events
 from overfly.traffic.faults import write_faults
@@ -41,9 +41,9 @@ def warm(fleet: Path, data: Path, hours: float) -> None:
     print(f"{time.monotonic() - began_s:.0f} s")
 
 
-def report(kits: Path, record: Path) -> None:
+def report(bundles: Path, record: Path) -> None:
     """What each host used from mission time 0 on, and how often its nodes said that they were behind."""
-    cluster = Kit.open(kits).cluster
+    cluster = HostBundle.open(bundles).cluster
     usage: defaultdict[str, list[dict[str, Any]]] = defaultdict(list)
     overruns: Counter[str] = Counter()
     failures: Counter[str] = Counter()
@@ -75,7 +75,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         add_hours(command, hours)
     writing.add_argument("--jobs", type=int, default=2250)
     add_seed(writing, 0)
-    reporting.add_argument("kits", type=Path)
+    reporting.add_argument("bundles", type=Path)
     reporting.add_argument("record", type=Path)
 
 
@@ -85,5 +85,5 @@ def run(args: argparse.Namespace) -> bool:
     elif args.command == "warm":
         warm(args.fleet, args.folder, args.hours)
     else:
-        report(args.kits, args.record)
+        report(args.bundles, args.record)
     return True

@@ -132,5 +132,5 @@ def test_every_command_takes_json_and_gives_a_wrong_option_back_in_it(words):
 
 def test_a_new_cluster_is_told_in_json(tmp_path):
     hosts = [f"--host=127.0.0.{number}" for number in range(2, 7)]
-    result = overfly("cluster", "init", tmp_path / "kits", "--fleet", SMALL, *hosts, "--json")
+    result = overfly("cluster", "init", tmp_path / "bundles", "--fleet", SMALL, *hosts, "--json")
     assert sum(len(host["nodes"]) for host in json.loads(result.stdout)["hosts"]) == 46

@@ -14,7 +14,7 @@ from overfly.cli.app import app
 from overfly.client import Client
 from overfly.model.errors import NoAnswer
 from overfly.model.job import Quote
-from overfly.runtime.node.notable import NOTABLE, NotableLog
+from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
 JOB = str(EXAMPLES / "job.json")
@@ -211,10 +211,10 @@ def test_a_wait_that_times_out_says_how_to_go_on(site):
 
 
 def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_path):
-    log = NotableLog(tmp_path / NOTABLE, "svalbard", lambda: 60)
+    log = OperatorLog(tmp_path / OPERATOR_LOG, "svalbard", lambda: 60)
     for key, reason in (("k", "no look"), ("k", "no processor"), ("other", "no store")):
         log.note("refused", {"job": key, "priority": "routine", "reason": reason})
-    with (tmp_path / NOTABLE).open("a") as torn:
+    with (tmp_path / OPERATOR_LOG).open("a") as torn:
         torn.write('{"event":"refused","job":"k","rea')
     site.script += [(404, {"reason": "never admitted"})] * 2
     assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was booked")

@@ -31,7 +31,7 @@ def _resume(process: psutil.Process) -> None:
 
 class Hosts:
     def __init__(self, folder: Path, held: ExitStack) -> None:
-        self.folder, self.kits, self._held = folder, folder / "kits", held
+        self.folder, self.bundles, self._held = folder, folder / "bundles", held
         self.fleet = three_site_fleet(folder)
         self._running: dict[str, subprocess.Popen[str]] = {}
 
@@ -39,10 +39,10 @@ class Hosts:
         net = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
         hosts = [f"--host={name}={net}.{i + 1}" for i, name in enumerate(NAMES)]
         timing = ("--speed", speed, "--start-in", start_in_s, "--first-port", 9000)
-        command("cluster", "init", self.kits, "--fleet", self.fleet, *hosts, *timing)
+        command("cluster", "init", self.bundles, "--fleet", self.fleet, *hosts, *timing)
 
     def arguments(self, name: str) -> tuple[object, ...]:
-        return ("host", self.kits / "hosts" / name, "--data", self.folder / name)
+        return ("host", self.bundles / "hosts" / name, "--data", self.folder / name)
 
     def start(self, *names: str, options: tuple[object, ...] = ()) -> None:
         for name in names:
@@ -84,7 +84,7 @@ class Hosts:
         shutil.rmtree(self.folder / name)
 
     def client(self) -> Client:
-        return Client.from_folder(self.kits, patience_s=PATIENCE_WALL_S)
+        return Client.from_folder(self.bundles, patience_s=PATIENCE_WALL_S)
 
 
 @contextmanager

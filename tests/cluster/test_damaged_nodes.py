@@ -143,7 +143,7 @@ def test_damage_to_the_launchers_own_files_loses_neither_the_fleet_nor_its_time(
     stopped_s = float((stopped.data / "resume_s").read_text())
     (stopped.data / "state.json").unlink()
     (stopped.data / "resume_s").write_text("1")
-    (stopped.data / "disks" / "vitals").write_bytes(b"\x7f" * 4000)
+    (stopped.data / "disks" / "stats").write_bytes(b"\x7f" * 4000)
     for table in stopped.data.glob("disks/contacts/*/*.table"):
         flip(table, 6)
     with running(stopped.fleet, stopped.data) as fleet:

@@ -127,13 +127,13 @@ def test_junk_at_any_port_crashes_nothing(fleet: Fleet) -> None:
     ]
     junk += [random.Random(size).randbytes(size) for size in (1, 50, 5000, 2_000_000)]
     doors = [(service, SITE) for service in ("api", "radio", "terrestrial")]
-    for door in (*doors, ("terrestrial", "singapore"), ("radio", "a-000")):
+    for service in (*doors, ("terrestrial", "singapore"), ("radio", "a-000")):
         for data in junk:
-            with fleet.dial(*door) as line, suppress(ConnectionError):
+            with fleet.dial(*service) as line, suppress(ConnectionError):
                 line.sendall(data)
 
 
-def test_only_a_sites_own_porter_is_heard_at_its_relay_socket(fleet: Fleet, tmp_path: Path) -> None:
+def test_only_a_sites_own_api_process_is_heard_at_its_relay_socket(fleet: Fleet, tmp_path: Path) -> None:
     [path] = {
         line.laddr for line in fleet.process(SITE).net_connections("unix") if line.laddr.endswith("relay")
     }

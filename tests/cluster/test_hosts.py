@@ -12,7 +12,7 @@ from overfly.audit.check import check
 from overfly.audit.verdict import render
 from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
-from overfly.runtime.cluster.kits import Kit
+from overfly.runtime.cluster.bundles import HostBundle
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_workload
 from overfly.traffic.workload import Submission, write_workload
@@ -64,7 +64,7 @@ def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts,
     hosts.erase("h2")
     hosts.start("h1", "h2")
     hosts.status("h1"), hosts.status("h2")
-    with Client.from_folder(hosts.kits, patience_s=5) as client, pytest.raises(NoAnswer):
+    with Client.from_folder(hosts.bundles, patience_s=5) as client, pytest.raises(NoAnswer):
         client.status("first")
     hosts.start("h0")
     with hosts.client() as client:
@@ -83,14 +83,14 @@ def test_a_backup_of_a_serving_cluster_restores_it_and_shuts_the_lost_one_out(
     hosts: Hosts, tmp_path: Path
 ) -> None:
     hosts.start(*NAMES)
-    first, old_token = deliver(hosts, "first"), Kit.open(hosts.kits).token
+    first, old_token = deliver(hosts, "first"), HostBundle.open(hosts.bundles).token
     with hosts.client() as client:
         client.submit(JOB | {"key": "under way", "not_before_s": 30_000})
-    command("backup", tmp_path / "backup", "--data", hosts.kits)
+    command("backup", tmp_path / "backup", "--data", hosts.bundles)
     hosts.await_serving()
     hosts.stop(*NAMES, kill=True)
 
-    command("restore", tmp_path / "backup", "--kits", hosts.kits, "--data", tmp_path / "restored")
+    command("restore", tmp_path / "backup", "--bundles", hosts.bundles, "--data", tmp_path / "restored")
     assert "move the folder aside" in command(*hosts.arguments("h0"), fails=True)
     for name in NAMES:
         hosts.erase(name)
@@ -99,7 +99,10 @@ def test_a_backup_of_a_serving_cluster_restores_it_and_shuts_the_lost_one_out(
     assert product(hosts, "first") == first
     with hosts.client() as client:
         assert client.status("under way").status == "failed"
-    with Client.from_folder(hosts.kits, token=old_token) as client, pytest.raises(InputError, match="token"):
+    with (
+        Client.from_folder(hosts.bundles, token=old_token) as client,
+        pytest.raises(InputError, match="token"),
+    ):
         client.status("first")
     second = deliver(hosts, "second")
 
@@ -120,20 +123,20 @@ def test_the_fleet_changes_between_jobs(hosts: Hosts, tmp_path: Path) -> None:
 
     with hosts.client() as client:
         client.submit(JOB | {"key": "waiting", "not_before_s": 30_000})
-    sites = set(Kit.open(hosts.kits).fleet.sites)
+    sites = set(HostBundle.open(hosts.bundles).fleet.sites)
     leader = eventually(lambda: next((n for n in NAMES if sites & set(hosts.status(n)["busy"])), None))
     hosts.stop(leader, *(name for name in NAMES if name != leader))
-    shutil.copytree(hosts.kits, tmp_path / "earlier")
-    command("cluster", "update", hosts.kits, "--fleet", changed)
+    shutil.copytree(hosts.bundles, tmp_path / "earlier")
+    command("cluster", "update", hosts.bundles, "--fleet", changed)
     assert "jobs were under way" in command(*hosts.arguments(leader), fails=True)
 
-    shutil.copytree(tmp_path / "earlier", hosts.kits, dirs_exist_ok=True)
+    shutil.copytree(tmp_path / "earlier", hosts.bundles, dirs_exist_ok=True)
     hosts.start(*NAMES)
     with hosts.client() as client:
         client.cancel("waiting")
     eventually(lambda: not any(hosts.status(name)["busy"] for name in NAMES))
     hosts.stop(*NAMES)
-    command("cluster", "update", hosts.kits, "--fleet", changed)
+    command("cluster", "update", hosts.bundles, "--fleet", changed)
     hosts.start(*NAMES)
     assert product(hosts, "first") == first
     assert deliver(hosts, "second")
@@ -142,8 +145,8 @@ def test_the_fleet_changes_between_jobs(hosts: Hosts, tmp_path: Path) -> None:
 
 
 def test_a_node_starts_alone(hosts: Hosts, tmp_path: Path) -> None:
-    kit = Kit.open(hosts.kits)
-    node, foreign = kit.cluster.hosts[0].nodes[-1], kit.cluster.hosts[1].nodes[-1]
+    bundle = HostBundle.open(hosts.bundles)
+    node, foreign = bundle.cluster.hosts[0].nodes[-1], bundle.cluster.hosts[1].nodes[-1]
     assert "is not on h0" in command(*hosts.arguments("h0"), "--node", foreign, fails=True)
     hosts.start("h0", options=("--node", node))
     hosts.status("h0")
@@ -151,30 +154,34 @@ def test_a_node_starts_alone(hosts: Hosts, tmp_path: Path) -> None:
 
 
 def test_a_played_run_with_a_replaced_host_passes_the_check(hosts: Hosts, tmp_path: Path) -> None:
-    kit, faults, workload = Kit.open(hosts.kits), tmp_path / "faults.jsonl", tmp_path / "workload.jsonl"
+    bundle, faults, workload = (
+        HostBundle.open(hosts.bundles),
+        tmp_path / "faults.jsonl",
+        tmp_path / "workload.jsonl",
+    )
     hosts.start(*NAMES)
     hosts.await_serving()
     hosts.stop(*NAMES)
     for name in NAMES:  # That only warmed their caches.
         shutil.rmtree(tmp_path / name / "record")
 
-    from_s = round(kit.cluster.mission_s(time.time())) + 15 * SPEED
-    on_h1 = kit.cluster.hosts[1].nodes[-1]
+    from_s = round(bundle.cluster.mission_s(time.time())) + 15 * SPEED
+    on_h1 = bundle.cluster.hosts[1].nodes[-1]
     write_faults(faults, [Fault(from_s, "dropout", on_h1, for_s=9000), Fault(from_s + 1, "miss", "a-001")])
     jobs = make_workload(1, 12, 1, max_tiles=2, deadline_s=30_000)
     write_workload(workload, [Submission(from_s + line.at_s, line.job) for line in jobs])
     options = ("--faults", faults, "--sync-events")
     hosts.start(*NAMES, options=options)
-    mishaps = []
-    with overfly("play", hosts.kits, "--workload", workload, "--out", tmp_path / "played") as player:
+    host_faults = []
+    with overfly("play", hosts.bundles, "--workload", workload, "--out", tmp_path / "played") as player:
         eventually(lambda: hosts.status("h1")["mission_s"] > from_s + 900, player)
         hosts.stop("h1", kill=True)
-        mishaps.append({"kind": "reboot", "host": "h1", "from": time.time()})
+        host_faults.append({"kind": "reboot", "host": "h1", "from": time.time()})
         hosts.start("h1", options=options)
-        assert hosts.status("h1")["down"] == [on_h1] or kit.cluster.mission_s(time.time()) > from_s + 9000
+        assert hosts.status("h1")["down"] == [on_h1] or bundle.cluster.mission_s(time.time()) > from_s + 9000
         hosts.await_serving()
         hosts.stop("h2", kill=True)
-        mishaps.append({"kind": "dropout", "host": "h2", "from": time.time()})
+        host_faults.append({"kind": "dropout", "host": "h2", "from": time.time()})
         shutil.move(tmp_path / "h2/record", tmp_path / "old-h2")
         hosts.erase("h2")
         hosts.start("h2", options=options)
@@ -182,11 +189,11 @@ def test_a_played_run_with_a_replaced_host_passes_the_check(hosts: Hosts, tmp_pa
     eventually(lambda: not any(hosts.status(name)["busy"] for name in NAMES))
     hosts.stop(*NAMES)
 
-    (tmp_path / "mishaps.jsonl").write_text("\n".join(map(json.dumps, mishaps)))
+    (tmp_path / "host_faults.jsonl").write_text("\n".join(map(json.dumps, host_faults)))
     parts = [tmp_path / "old-h2", *(tmp_path / name / "record" for name in NAMES)]
-    merging = ("merge", hosts.kits, tmp_path / "played", "--out", tmp_path / "run")
+    merging = ("merge", hosts.bundles, tmp_path / "played", "--out", tmp_path / "run")
     assert "host h0" in command(*merging, parts[0], fails=True)
-    command(*merging, *parts, "--mishaps", tmp_path / "mishaps.jsonl")
+    command(*merging, *parts, "--host-faults", tmp_path / "host_faults.jsonl")
     verdict = check(tmp_path / "run")
     assert verdict.ok, render(verdict)
     assert json.loads((tmp_path / "run/summary.json").read_text())["delivered"] > 0

@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from overfly.model.errors import Refused
-from overfly.runtime.cluster.kits import Kit
+from overfly.runtime.cluster.bundles import HostBundle
 from overfly.traffic.generate import make_workload
 from tests.cluster.fleets import events, eventually
 from tests.cluster.hosts import NAMES, Hosts, hosts_in
@@ -61,7 +61,9 @@ def test_lenders_plan_and_may_be_frozen_or_killed_under_load(tmp_path: Path) -> 
 
     with hosts_in(tmp_path) as hosts, on_two_cores(), ThreadPoolExecutor(CLIENTS) as clients:
         hosts.init(SPEED)
-        host_of = {node: host.name for host in Kit.open(hosts.kits).cluster.hosts for node in host.nodes}
+        host_of = {
+            node: host.name for host in HostBundle.open(hosts.bundles).cluster.hosts for node in host.nodes
+        }
         hosts.start(*NAMES)
         hosts.await_serving()
         enough = threading.Event()

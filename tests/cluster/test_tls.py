@@ -37,7 +37,7 @@ def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
         return subprocess.run(command, capture_output=True, text=True, check=True).stdout
 
     def rejected(words: str) -> set[str]:
-        return {e["door"] for e in events(data, "rejected") if e["node"] == "oregon" and words in e["why"]}
+        return {e["service"] for e in events(data, "rejected") if e["node"] == "oregon" and words in e["why"]}
 
     with overfly(
         "up", *options, "--fleet", three_site_fleet(tmp_path), "--data", data, "--speed", 200
@@ -67,11 +67,11 @@ def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
 
         ports = json.loads((data / "state.json").read_text())["layout"]["ports"]["oregon"]
         keys, ignore = data / "disks" / "credentials", Rejections(lambda *_, **__: None)
-        for door in ("radio", "terrestrial", "etcd peer", "etcd gate", *(["api"] if options else [])):
-            knock(ports[door], None)
+        for service in ("radio", "terrestrial", "etcd peer", "etcd gate", *(["api"] if options else [])):
+            knock(ports[service], None)
         eventually(lambda: rejected("") >= {"contact", "terrestrial", "etcd peer", "etcd gate"}, launcher)
-        for door in ("etcd peer", "etcd gate"):
-            knock(ports[door], Identity(keys, "singapore", ignore).calling)
+        for service in ("etcd peer", "etcd gate"):
+            knock(ports[service], Identity(keys, "singapore", ignore).calling)
         eventually(lambda: rejected("singapore has no business") == {"etcd peer", "etcd gate"}, launcher)
 
         for etcd in (process for process in family(launcher) if process.name() == "etcd"):

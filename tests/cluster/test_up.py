@@ -168,13 +168,13 @@ def test_it_outlasts_odd_jobs_and_the_death_of_its_processes(tmp_path: Path) -> 
         assert [event["node"] for event in events(tmp_path / "data", "started")].count("a-001") == 2
 
 
-def test_a_site_whose_porter_dies_starts_again_with_its_jobs(tmp_path: Path) -> None:
+def test_a_site_whose_api_process_dies_starts_again_with_its_jobs(tmp_path: Path) -> None:
     with up(three_site_fleet(tmp_path), tmp_path / "data") as fleet:
         assert fleet.ask("POST", "", JOB).status_code in (200, 201)
-        porters = fleet.named("overfly porter")
-        for porter in porters:
-            porter.send_signal(signal.SIGKILL)
-        psutil.wait_procs(porters)
+        api_processes = fleet.named("overfly api")
+        for process in api_processes:
+            process.send_signal(signal.SIGKILL)
+        psutil.wait_procs(api_processes)
         assert fleet.product("rotterdam").startswith(b"II")
         crashes = [event for event in events(tmp_path / "data", "failure") if event["kind"] == "crash"]
-        assert len({event["node"] for event in crashes}) == len(porters) == 3
+        assert len({event["node"] for event in crashes}) == len(api_processes) == 3

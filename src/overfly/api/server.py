@@ -20,7 +20,7 @@ from uvicorn.server import ServerState
 
 from overfly.api.access import ON_TOKEN
 from overfly.api.replies import BODY_BYTES, TOO_LARGE
-from overfly.security.crowd import Crowd, accept_for_ever
+from overfly.security.connections import ConnectionLimit, accept_for_ever
 from overfly.security.identity import HANDSHAKE_WALL_S, Identity
 
 HEAD_BYTES = 32 * 1024
@@ -46,7 +46,7 @@ async def serve(
 ) -> None:
     """Until cancelled. With an identity, in TLS."""
     loop, state = asyncio.get_running_loop(), ServerState()
-    strangers, holders = Crowd(MOST_STRANGERS), Crowd(MOST_WITH_TOKENS)
+    strangers, holders = ConnectionLimit(MOST_STRANGERS), ConnectionLimit(MOST_WITH_TOKENS)
     tls = identity.for_clients() if identity else None
     config = uvicorn.Config(
         api,

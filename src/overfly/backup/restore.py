@@ -39,7 +39,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Job, JobRecord
-from overfly.runtime.cluster import kits
+from overfly.runtime.cluster import bundles
 from overfly.runtime.cluster.host import host_folders
 from overfly.runtime.launch.up import prepare_restored
 from overfly.runtime.node.disk import SqliteDisk
@@ -76,26 +76,28 @@ def restore_fleet(
 
 
 def restore_cluster(
-    backup: Backup, kits_folder: Path, data: Path, keep_tokens: Collection[str], aftermath: Aftermath
+    backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], aftermath: Aftermath
 ) -> Restored:
-    """Write a folder under `data` for each host of a control site, and issue all kits again."""
-    kit = kits.Kit.open(kits_folder)
-    if not (kits_folder / ENDPOINTS).exists():
+    """Write a folder under `data` for each host of a control site, and issue all bundles again."""
+    bundle = bundles.HostBundle.open(bundles_folder)
+    if not (bundles_folder / ENDPOINTS).exists():
         raise InputError(
-            f"--kits: {kits_folder} is a host's kit; name the folder that `overfly cluster init` wrote"
+            f"--bundles: {bundles_folder} is a host's bundle; name the folder that `overfly cluster init` wrote"
         )
-    _check_fleet(backup, kit.fleet, kits_folder)
-    now_s = kit.cluster.mission_s(time.time())
+    _check_fleet(backup, bundle.fleet, bundles_folder)
+    now_s = bundle.cluster.mission_s(time.time())
     if now_s < backup.manifest.mission_s:
         raise InputError(
-            f"{kits_folder / kits.CLUSTER}: mission time would go back from {backup.manifest.mission_s:.0f} s to "
+            f"{bundles_folder / bundles.CLUSTER}: mission time would go back from {backup.manifest.mission_s:.0f} s to "
             f"{now_s:.0f} s; check this machine's clock, and give `speed` and `starts` their earlier values"
         )
-    hosts = {node: host.name for host in kit.cluster.hosts for node in host.nodes if node in kit.fleet.sites}
+    hosts = {
+        node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites
+    }
     with new_private_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
-        restored = _fill(backup, kit.fleet, sites, now_s, keep_tokens, aftermath)
-        kits.renew_for_restore(kits_folder)
+        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, aftermath)
+        bundles.renew_for_restore(bundles_folder)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
 
 

@@ -43,8 +43,9 @@ def restore(
     folder: Annotated[Path, typer.Argument(help="The backup.")],
     data: Annotated[Path | None, typer.Option(help="A new folder for the restored fleet.")] = None,
     fleet: Annotated[Path | None, typer.Option(help="The fleet file, to restore for `overfly up`.")] = None,
-    kits: Annotated[
-        Path | None, typer.Option(help="The operator's kit, to restore a cluster. All kits are issued again.")
+    bundles: Annotated[
+        Path | None,
+        typer.Option(help="The operator's bundle, to restore a cluster. All bundles are issued again."),
     ] = None,
     events: Annotated[
         list[Path] | None,
@@ -67,14 +68,14 @@ def restore(
 
     if verify:
         return _show_verified(Backup.verified(folder), as_json)
-    if data is None or (fleet is None) == (kits is None):
+    if data is None or (fleet is None) == (bundles is None):
         raise InputError(
-            "give --data a new folder, and either --fleet (for `overfly up`) or --kits (for a cluster); "
+            "give --data a new folder, and either --fleet (for `overfly up`) or --bundles (for a cluster); "
             "or give --verify to check the backup only"
         )
     source, aftermath = Backup.verified(folder), read_aftermath(events or ())
-    if kits is not None:
-        restored = restore_cluster(source, kits, data, keep_token or (), aftermath)
+    if bundles is not None:
+        restored = restore_cluster(source, bundles, data, keep_token or (), aftermath)
     else:
         assert fleet is not None
         restored = restore_fleet(source, fleet, data, keep_token or (), aftermath)
@@ -82,7 +83,7 @@ def restore(
         return print_json(restored)
     _print_section("Restored:", [*_contents(source), *_what_was_done(restored)])
     _print_section("\nWhat a restore cannot undo:", _what_is_lost(restored, had_logs=bool(events)))
-    _print_section("\nNext:", _next_steps(restored, data, fleet, kits))
+    _print_section("\nNext:", _next_steps(restored, data, fleet, bundles))
 
 
 def _show_verified(verified: "Backup", as_json: bool) -> None:
@@ -156,13 +157,13 @@ def _what_is_lost(restored: "Restored", *, had_logs: bool) -> Iterator[str]:
         )
 
 
-def _next_steps(restored: "Restored", data: Path, fleet: Path | None, kits: Path | None) -> Iterator[str]:
-    if kits is None:
+def _next_steps(restored: "Restored", data: Path, fleet: Path | None, bundles: Path | None) -> Iterator[str]:
+    if bundles is None:
         yield "Make sure that the lost fleet is stopped, and never start it again."
         yield f"Run `overfly up --fleet {fleet} --data {data}`. Its endpoints.json has the new token."
         return
     yield "Stop every host, also those of satellites, and move its --data folder aside."
-    yield f"Copy every host its new kit from {kits / 'hosts'}. The new token is in {kits / 'endpoints.json'}."
+    yield f"Copy every host its new bundle from {bundles / 'hosts'}. The new token is in {bundles / 'endpoints.json'}."
     yield f"Copy {data / 'HOST'} to be the --data folder of each of these hosts: {', '.join(restored.hosts)}."
     yield "Start all hosts."
 

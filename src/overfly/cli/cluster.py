@@ -11,15 +11,15 @@ from overfly.cli.fleet import Faults, Out, Workload
 from overfly.cli.options import AsJson, FleetFile, Speed, positive
 
 if TYPE_CHECKING:
+    from overfly.runtime.cluster.bundles import HostBundle
     from overfly.runtime.cluster.file import Host
-    from overfly.runtime.cluster.kits import Kit
 
 OperatorsKit = Annotated[Path, typer.Argument(help="The folder that `overfly cluster init` wrote.")]
 _HOST = "[NAME=]ADDRESS"
 
 
 def init(
-    folder: Annotated[Path, typer.Argument(help="A new folder, for the cluster file and the kits.")],
+    folder: Annotated[Path, typer.Argument(help="A new folder, for the cluster file and the bundles.")],
     fleet: FleetFile,
     host: Annotated[list[str], typer.Option(metavar=_HOST, help="A host for nodes of any kind. Repeat it.")],
     ground: Annotated[
@@ -35,10 +35,10 @@ def init(
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Place a fleet's nodes on hosts, and write each host's kit: the cluster file, keys and certificates."""
+    """Place a fleet's nodes on hosts, and write each host's bundle: the cluster file, keys and certificates."""
     from overfly.model.errors import InputError
     from overfly.model.fleet_file import load_fleet
-    from overfly.runtime.cluster import kits
+    from overfly.runtime.cluster import bundles
     from overfly.runtime.cluster.file import Cluster
     from overfly.runtime.cluster.placement import place
 
@@ -47,7 +47,7 @@ def init(
     loaded = load_fleet(fleet)
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
-    _announce(kits.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)
+    _announce(bundles.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)
 
 
 def update(
@@ -55,14 +55,14 @@ def update(
     fleet: Annotated[Path | None, typer.Option(help="A fleet file with nodes added or retired.")] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Issue every kit again, with new keys, after a change to the fleet or the cluster file."""
-    from overfly.runtime.cluster import kits
+    """Issue every bundle again, with new keys, after a change to the fleet or the cluster file."""
+    from overfly.runtime.cluster import bundles
 
-    _announce(kits.update(folder, fleet), as_json)
+    _announce(bundles.update(folder, fleet), as_json)
 
 
 def host(
-    kit: Annotated[Path, typer.Argument(help="This host's kit.")],
+    bundle: Annotated[Path, typer.Argument(help="This host's bundle.")],
     data: Annotated[Path, typer.Option(help="The folder for the nodes' disks and this host's record.")],
     node: Annotated[list[str] | None, typer.Option(help="Start only this node. Repeat it for more.")] = None,
     faults: Faults = None,
@@ -82,7 +82,7 @@ def host(
             return print_json(status)
         print(f"{status.nodes} nodes are started, at mission time {status.mission_s:.0f} s.", flush=True)
 
-    drive(kit, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
+    drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
 
 
 def play(
@@ -109,14 +109,16 @@ def merge(
     parts: Annotated[list[Path], typer.Argument(help="The record/ folder of each host's --data.")],
     out: Out,
     faults: Annotated[Path | None, typer.Option(help="The fault file that the hosts were given.")] = None,
-    mishaps: Annotated[Path | None, typer.Option(help="What was done to whole machines: JSON Lines.")] = None,
+    host_faults: Annotated[
+        Path | None, typer.Option(help="What was done to whole machines: JSON Lines.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Join the clients' and the hosts' records into one, for `overfly check`."""
     from overfly.cli import display
     from overfly.runtime.cluster.merge import merge as join
 
-    summary = join(folder, played, parts, out, faults, mishaps)
+    summary = join(folder, played, parts, out, faults, host_faults)
     if as_json:
         display.print_json(summary.to_json())
     else:
@@ -131,12 +133,14 @@ def _hosts(given: list[str], first_port: int) -> list["Host"]:
     return [Host(name or address, address, first_port) for name, _, address in pairs]
 
 
-def _announce(kit: "Kit", as_json: bool) -> None:
+def _announce(bundle: "HostBundle", as_json: bool) -> None:
     from overfly.cli.display import print_json
 
     if as_json:
-        return print_json(kit.cluster)
-    for each in kit.cluster.hosts:
-        sites = [node for node in each.nodes if node in kit.fleet.sites]
+        return print_json(bundle.cluster)
+    for each in bundle.cluster.hosts:
+        sites = [node for node in each.nodes if node in bundle.fleet.sites]
         print(f"{each.name}: {len(each.nodes)} nodes" + "".join(f", control site {site}" for site in sites))
-    print(f"Copy {kit.folder / 'hosts' / 'NAME'} to each host, and there run: overfly host KIT --data DIR")
+    print(
+        f"Copy {bundle.folder / 'hosts' / 'NAME'} to each host, and there run: overfly host BUNDLE --data DIR"
+    )

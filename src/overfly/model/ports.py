@@ -108,7 +108,7 @@ class Host(NodeClock, Protocol):
     def signing_key(self) -> bytes | None:
         """For `dtn/signatures.py`. None in a simulation, and at a plain station."""
 
-    def reject(self, door: str, caller: str, why: str, /) -> None:
+    def reject(self, service: str, caller: str, why: str, /) -> None:
         """Log that something was turned away."""
 
     def transmit(self, peer: str, bundle: Bundle) -> None:

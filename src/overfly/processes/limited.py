@@ -29,7 +29,7 @@ import psutil
 from overfly.model.errors import OverflyError
 from overfly.processes.forks import adopt_orphans, fork, outlive_parent
 
-MOST_PROCESSES = 32
+MAX_PROCESSES = 32
 """The worker and the programs that it runs, at any one time."""
 
 _TICK_WALL_S = 0.1
@@ -200,8 +200,8 @@ class _Watch:
 
     def _measure(self, worker: int, tick_s: float) -> None:
         processes = self._monitor.children(recursive=True)
-        if len(processes) > MOST_PROCESSES:
-            raise Misbehaved(f"ran more than {MOST_PROCESSES} processes at once")
+        if len(processes) > MAX_PROCESSES:
+            raise Misbehaved(f"ran more than {MAX_PROCESSES} processes at once")
         cpu_s, used_bytes, is_asleep = sum(os.times()[2:4]) - self._earlier_cpu_s, 0, True
         for process in processes:
             with contextlib.suppress(psutil.Error, ProcessLookupError):

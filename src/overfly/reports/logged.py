@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from overfly.reports.account import Account
-from overfly.runtime.node.notable import NOTABLE
+from overfly.runtime.node.operator_log import OPERATOR_LOG
 
 
 class _Refusal(Struct):
@@ -19,7 +19,7 @@ class _Refusal(Struct):
 def account_of_refusal(data: Path, key: str) -> Account | None:
     """The key's latest, if the log in the folder can be read and still has it."""
     latest = None
-    for name in (f"{NOTABLE}.1", NOTABLE):
+    for name in (f"{OPERATOR_LOG}.1", OPERATOR_LOG):
         with suppress(OSError), (data / name).open("rb") as log:
             for line in (line for line in log if b'"event":"refused"' in line):
                 with suppress(msgspec.DecodeError):  # torn, or still being written

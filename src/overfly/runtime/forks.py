@@ -7,18 +7,18 @@ from pathlib import Path
 
 from msgspec import Struct
 
-ALMANAC = "_almanac"
+CONTACT_CACHE = "_contact_cache"
 """The one child of the fork server that is not a node."""
 
 _FAVOURED_NICENESS = -10
 
 
-class Born(Struct, frozen=True):
+class Started(Struct, frozen=True):
     name: str
     pid: int
 
 
-class Gone(Struct, frozen=True):
+class Exited(Struct, frozen=True):
     name: str
     code: int
 
@@ -28,7 +28,7 @@ def signal_group(leader: int, number: signal.Signals) -> None:
         os.killpg(leader, number)
 
 
-def go_first() -> None:
+def raise_priority() -> None:
     """Be given a processor ahead of others, with all later children, if this process is allowed to ask."""
     with contextlib.suppress(OSError):
         os.nice(_FAVOURED_NICENESS)

@@ -87,12 +87,12 @@ class Folders(Struct, frozen=True):
         return self.work / "clock"
 
     @property
-    def ether(self) -> Path:
-        return self.work / "ether"
+    def link_faults(self) -> Path:
+        return self.work / "link_faults"
 
     @property
-    def vitals(self) -> Path:
-        return self.work / "vitals"
+    def stats(self) -> Path:
+        return self.work / "stats"
 
 
 class Deployment(Struct, frozen=True):

@@ -13,13 +13,13 @@ from pathlib import Path
 from urllib.parse import unquote
 
 from overfly.model.errors import InputError
-from overfly.security.crowd import Crowd, accept_for_ever
+from overfly.security.connections import ConnectionLimit, accept_for_ever
 from overfly.security.rejections import Rejections
 from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bundle_key
 
 HANDSHAKE_WALL_S = 5.0
 _STREAM_BYTES = 2**20
-MOST_HANDSHAKES = 128
+MAX_HANDSHAKES = 128
 """At one port at a time."""
 
 Address = tuple[str, int]
@@ -52,34 +52,34 @@ class Identity:
         context.verify_mode = ssl.CERT_NONE
         return context
 
-    async def call(self, door: str, peer: str, address: Address) -> Streams:
+    async def call(self, service: str, peer: str, address: Address) -> Streams:
         """Raises OSError unless it is `peer` that answers."""
         try:
             reader, writer = await asyncio.open_connection(
                 *address, ssl=self.calling, ssl_handshake_timeout=HANDSHAKE_WALL_S, limit=_STREAM_BYTES
             )
         except ssl.SSLCertVerificationError as error:
-            self.reject(door, address[0], f"answered for {peer}: {error.verify_message}")
+            self.reject(service, address[0], f"answered for {peer}: {error.verify_message}")
             raise
         if (name := peer_name(writer.get_extra_info("ssl_object"))) != peer:
             writer.transport.abort()
-            self.reject(door, address[0], f"{name} answered for {peer}")
+            self.reject(service, address[0], f"{name} answered for {peer}")
             raise ConnectionRefusedError(f"{name} answered for {peer}")
         return reader, writer
 
     async def answer(
-        self, door: str, listener: socket.socket, welcome: Collection[str], handle: Handler
+        self, service: str, listener: socket.socket, welcome: Collection[str], handle: Handler
     ) -> None:
         """Until cancelled, hand each connection from a node in `welcome` to `handle`."""
-        strangers = Crowd(MOST_HANDSHAKES)
-        await accept_for_ever(listener, strangers, partial(self._admit, door, welcome, handle, strangers))
+        strangers = ConnectionLimit(MAX_HANDSHAKES)
+        await accept_for_ever(listener, strangers, partial(self._admit, service, welcome, handle, strangers))
 
     async def _admit(
         self,
-        door: str,
+        service: str,
         welcome: Collection[str],
         handle: Handler,
-        strangers: Crowd,
+        strangers: ConnectionLimit,
         line: socket.socket,
         caller: str,
     ) -> None:
@@ -95,14 +95,14 @@ class Identity:
             )
         except OSError as error:
             line.close()
-            self.reject(door, caller, f"TLS: {error or 'it hung up'}")
+            self.reject(service, caller, f"TLS: {error or 'it hung up'}")
             return
         strangers.discard(line)
         try:
             if (name := peer_name(transport.get_extra_info("ssl_object"))) in welcome:
                 await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
             else:
-                self.reject(door, caller, f"{name} has no business here")
+                self.reject(service, caller, f"{name} has no business here")
         finally:
             transport.abort()
 

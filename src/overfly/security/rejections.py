@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 
 LINES_A_MINUTE = 60
-"""For each door. The rest are counted, and the next line says how many there were."""
+"""For each service. The rest are counted, and the next line says how many there were."""
 
 
 class Rejections:
@@ -15,12 +15,14 @@ class Rejections:
         self._logged: Counter[str] = Counter()
         self._unlogged: Counter[str] = Counter()
 
-    def __call__(self, door: str, caller: str, why: str) -> None:
+    def __call__(self, service: str, caller: str, why: str) -> None:
         if (minute := int(self._wall() // 60)) != self._minute:
             self._minute = minute
             self._logged.clear()
-        if self._logged[door] >= LINES_A_MINUTE:
-            self._unlogged[door] += 1
+        if self._logged[service] >= LINES_A_MINUTE:
+            self._unlogged[service] += 1
             return
-        self._logged[door] += 1
-        self._log("rejected", door=door, caller=caller, why=why[:200], unlogged=self._unlogged.pop(door, 0))
+        self._logged[service] += 1
+        self._log(
+            "rejected", service=service, caller=caller, why=why[:200], unlogged=self._unlogged.pop(service, 0)
+        )

@@ -50,8 +50,8 @@ class Machine:
     def log(self, event: str, **fields: object) -> None:
         self._events.write(self._timeline.now_s, self.name, event, fields)
 
-    def reject(self, door: str, caller: str, why: str) -> None:
-        self.log("rejected", door=door, caller=caller, why=why)
+    def reject(self, service: str, caller: str, why: str) -> None:
+        self.log("rejected", service=service, caller=caller, why=why)
 
     def call(self, callback: Callable[[], None]) -> None:
         """Run the callback now. A paused machine runs it when it resumes, and a dead one never does."""

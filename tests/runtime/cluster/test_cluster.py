@@ -1,4 +1,4 @@
-"""The cluster file, the kits, and the clock that hosts share."""
+"""The cluster file, the bundles, and the clock that hosts share."""
 
 import json
 import time
@@ -10,10 +10,10 @@ import pytest
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.cluster import kits
+from overfly.runtime.cluster import bundles
+from overfly.runtime.cluster.bundles import HostBundle
 from overfly.runtime.cluster.file import Cluster, Host
-from overfly.runtime.cluster.kits import Kit
-from overfly.runtime.cluster.mishaps import read_mishaps
+from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.cluster.placement import place
 from tests.fleets import SMALL
 
@@ -23,9 +23,9 @@ ORBIT = [Host(f"o{i}", f"192.0.2.{i + 1}") for i in range(2)]
 
 
 @pytest.fixture
-def kit(tmp_path: Path) -> Kit:
+def bundle(tmp_path: Path) -> HostBundle:
     cluster = Cluster(30, datetime.fromtimestamp(1000, UTC), place(FLEET, ORBIT, GROUND))
-    return kits.create(tmp_path / "kits", SMALL, cluster)
+    return bundles.create(tmp_path / "bundles", SMALL, cluster)
 
 
 def test_no_two_control_sites_share_a_host() -> None:
@@ -35,28 +35,28 @@ def test_no_two_control_sites_share_a_host() -> None:
         place(FLEET, ORBIT)
 
 
-def test_a_kit_has_only_its_own_secrets(kit: Kit) -> None:
-    assert not list(kit.credentials.glob("*.key"))
-    for host in kit.cluster.hosts:
-        folder = kit.folder / "hosts" / host.name
-        assert Kit.open(folder).host == host
+def test_a_bundle_has_only_its_own_secrets(bundle: HostBundle) -> None:
+    assert not list(bundle.credentials.glob("*.key"))
+    for host in bundle.cluster.hosts:
+        folder = bundle.folder / "hosts" / host.name
+        assert HostBundle.open(folder).host == host
         files = [path for path in folder.rglob("*") if path.is_file()]
         assert {path.stem for path in files if b"PRIVATE KEY" in path.read_bytes()} == set(host.nodes)
-        assert any(kit.token.encode() in path.read_bytes() for path in files) == host.name.startswith("g")
+        assert any(bundle.token.encode() in path.read_bytes() for path in files) == host.name.startswith("g")
 
 
-def test_an_update_moves_no_node_and_renews_every_key(kit: Kit, tmp_path: Path) -> None:
-    token, authority = kit.token, (kit.credentials / "ca.pem").read_bytes()
+def test_an_update_moves_no_node_and_renews_every_key(bundle: HostBundle, tmp_path: Path) -> None:
+    token, authority = bundle.token, (bundle.credentials / "ca.pem").read_bytes()
     grown = tmp_path / "grown.toml"
     grown.write_text(SMALL.read_text().replace("satellites = 20, planes = 4", "satellites = 24, planes = 4"))
-    updated = kits.update(kit.folder, grown)
-    assert kit.cluster.addresses.items() < updated.cluster.addresses.items()
+    updated = bundles.update(bundle.folder, grown)
+    assert bundle.cluster.addresses.items() < updated.cluster.addresses.items()
     assert [len(host.nodes) for host in updated.cluster.hosts[5:]] == [22, 22]
-    assert updated.token == token and (kit.credentials / "ca.pem").read_bytes() != authority
+    assert updated.token == token and (bundle.credentials / "ca.pem").read_bytes() != authority
 
     grown.write_text(SMALL.read_text().replace('"oregon"', '"ohio"'))
     with pytest.raises(InputError, match="control sites cannot change"):
-        kits.update(kit.folder, grown)
+        bundles.update(bundle.folder, grown)
 
 
 @pytest.mark.parametrize(
@@ -70,23 +70,25 @@ def test_an_update_moves_no_node_and_renews_every_key(kit: Kit, tmp_path: Path) 
         ("speed", "sped", "did you mean 'speed'"),
     ],
 )
-def test_a_wrong_cluster_file_is_explained(kit: Kit, old: str, new: str, complaint: str) -> None:
-    path = kit.folder / "cluster.toml"
+def test_a_wrong_cluster_file_is_explained(bundle: HostBundle, old: str, new: str, complaint: str) -> None:
+    path = bundle.folder / "cluster.toml"
     path.write_text(path.read_text().replace(old, new))
     with pytest.raises(InputError, match=complaint):
-        Kit.open(kit.folder)
+        HostBundle.open(bundle.folder)
 
 
-def test_a_power_cut_lasts_for_each_node_until_it_starts(kit: Kit, tmp_path: Path) -> None:
-    path, (first, second, *_) = tmp_path / "mishaps.jsonl", kit.cluster.hosts[5].nodes
+def test_a_power_cut_lasts_for_each_node_until_it_starts(bundle: HostBundle, tmp_path: Path) -> None:
+    path, (first, second, *_) = tmp_path / "host_faults.jsonl", bundle.cluster.hosts[5].nodes
     path.write_text(json.dumps({"kind": "reboot", "host": "o0", "from": 1010}))
-    faults = {fault.node: fault for fault in read_mishaps(path, kit, {first: [0, 500, 900], second: [0]})}
+    faults = {
+        fault.node: fault for fault in read_host_faults(path, bundle, {first: [0, 500, 900], second: [0]})
+    }
     assert len(faults) == 20 and faults[first].at == 300
     assert faults[first].for_s == pytest.approx(200, abs=0.01) and faults[second].for_s is None
 
     path.write_text(json.dumps({"kind": "isolate", "hosts": ["o0"], "from": 1010, "until": 1020}))
     with pytest.raises(InputError, match="line 1: only hosts that have stations"):
-        read_mishaps(path, kit, {})
+        read_host_faults(path, bundle, {})
 
 
 def test_the_clock_follows_a_step_forward_and_stands_through_a_step_back(

@@ -13,7 +13,7 @@ import pytest
 
 from overfly.model.inventory import Damaged
 from overfly.model.ports import DAMAGE
-from overfly.runtime.node.disk import LARGE_BYTES, Onlooker, SqliteDisk
+from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk
 
 Written = dict[tuple[str, str], bytes]
 SHELVES = ("jobs", "products")
@@ -105,7 +105,7 @@ def test_damage_to_a_running_disk_changes_no_answer(tmp_path: Path) -> None:
     for seed in range(int(os.environ.get("DAMAGE_SEEDS", "40"))):
         chance, folder = random.Random(seed), tmp_path / str(seed)
         with closing(SqliteDisk(folder)) as disk:
-            written, onlooker = fill(disk, chance), Onlooker(folder)
+            written, onlooker = fill(disk, chance), DiskReader(folder)
             damage(
                 folder, chance, but="disk.sqlite-shm"
             )  # Cutting a mapped file is a kill, of the test as well.
@@ -183,7 +183,7 @@ def test_an_onlooker_does_not_believe_a_changed_label(tmp_path: Path) -> None:
     disk.sync()
     with closing(sqlite3.connect(tmp_path / "disk.sqlite")) as db, db:
         db.execute("UPDATE blobs SET label = ?", (b"accepted",))
-    assert Onlooker(tmp_path).label("jobs", "port") is None
+    assert DiskReader(tmp_path).label("jobs", "port") is None
 
 
 def test_a_bad_header_costs_no_row_and_only_the_latest_damage_is_kept(

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.runtime.node.disk import LARGE_BYTES, Onlooker, SqliteDisk, copy_synced, corrupt, holds
+from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk, copy_synced, corrupt, holds
 
 SIZES = pytest.mark.parametrize("size", [100, LARGE_BYTES + 1])
 
@@ -41,7 +41,7 @@ def test_labels_come_in_order_of_key_whatever_the_keys_hold(tmp_path: Path) -> N
 def test_a_kill_keeps_exactly_what_was_synced(tmp_path: Path, size: int) -> None:
     script = f"""
 import os, pathlib
-from overfly.runtime.node.disk import Onlooker, SqliteDisk
+from overfly.runtime.node.disk import DiskReader, SqliteDisk
 disk = SqliteDisk(pathlib.Path({str(tmp_path)!r}))
 disk.put("a", "kept", b"old", b"1" * {size})
 disk.sync()
@@ -92,7 +92,7 @@ def test_a_copy_of_a_disk_in_use_has_just_what_was_synced(tmp_path: Path, size: 
 
 
 def test_an_onlooker_sees_a_label_once_it_is_synced(tmp_path: Path) -> None:
-    onlooker = Onlooker(tmp_path / "node")
+    onlooker = DiskReader(tmp_path / "node")
     assert onlooker.label("shelf", "key") is None
     disk = SqliteDisk(tmp_path / "node")
     disk.put("shelf", "key", b"label", b"")

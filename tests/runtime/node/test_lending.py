@@ -14,7 +14,7 @@ from overfly.model.plan import Plan, Refusal, Reservations
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node import lending
 from overfly.runtime.node.lending import Borrower, Lender
-from overfly.runtime.node.planners import PlannerPool, fork_recruiter
+from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.credentials import identity_of
 from tests.fleets import small
@@ -24,7 +24,7 @@ SPARE = 2
 
 
 class Sites:
-    def __init__(self, recruiter: socket.socket, held: ExitStack) -> None:
+    def __init__(self, fork_server: socket.socket, held: ExitStack) -> None:
         self.cut, self.heard = False, True
         self.events: list[str] = []
         self.welcome = ["oregon"]
@@ -33,11 +33,13 @@ class Sites:
             Terrestrial(name, addresses, lambda *_: False, identity_of(name))
             for name in ("oregon", "svalbard")
         )
-        lender = Lender(recruiter, self.welcome, SPARE, lambda _: self.cut, lambda *_: self._log("rejected"))
-        svalbard.on_hotline = lender.lend
+        lender = Lender(
+            fork_server, self.welcome, SPARE, lambda _: self.cut, lambda *_: self._log("rejected")
+        )
+        svalbard.on_stream = lender.lend
         svalbard.start(lambda _: None)
-        self.pool = PlannerPool(recruiter, self._log, lambda: None)
-        self.borrower = Borrower(self.pool, oregon.hotline, lambda _: self.heard, self._log)
+        self.pool = PlannerPool(fork_server, self._log, lambda: None)
+        self.borrower = Borrower(self.pool, oregon.open_stream, lambda _: self.heard, self._log)
 
     async def replicas(self) -> set[Plan | Refusal]:
         return {await awaited(answer) for answer in [self.pool.plan(request("k")) for _ in range(9)]}
@@ -53,13 +55,13 @@ async def until(condition: Callable[[], bool]) -> None:
 
 def with_sites(story: Callable[[Sites], Awaitable[None]]) -> None:
     async def main() -> None:
-        sites = Sites(recruiter, held)
+        sites = Sites(fork_server, held)
         borrowing = asyncio.create_task(sites.borrower.run(["svalbard"], SPARE + 1))
         await asyncio.wait_for(story(sites), 60)
         borrowing.cancel()
 
     planner: Any = Telltale()
-    with fork_recruiter(planner) as recruiter, ExitStack() as held:
+    with start_fork_server(planner) as fork_server, ExitStack() as held:
         uvloop.run(main())
 
 

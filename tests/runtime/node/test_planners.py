@@ -13,7 +13,7 @@ from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Progress, Refusal, Reservations
-from overfly.runtime.node.planners import PlannerPool, fork_recruiter
+from overfly.runtime.node.planners import PlannerPool, start_fork_server
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
 
@@ -39,13 +39,13 @@ def request(key: str, priority: Any = "routine", progress: Progress | None = Non
 
 def with_pool(workers: int, story: Callable[[PlannerPool], Awaitable[None]]) -> None:
     async def main() -> None:
-        pool = PlannerPool(recruiter, lambda *_, **__: None, lambda: None)
+        pool = PlannerPool(fork_server, lambda *_, **__: None, lambda: None)
         running = asyncio.create_task(pool.run(workers))
         await asyncio.wait_for(story(pool), 60)
         running.cancel()
 
     planner: Any = Telltale()
-    with fork_recruiter(planner) as recruiter:
+    with start_fork_server(planner) as fork_server:
         uvloop.run(main())
 
 

@@ -11,7 +11,7 @@ import uvloop
 
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
-from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
@@ -108,7 +108,11 @@ class Tap:
 
 class Bench:
     def __init__(self, folder: Path, windows: Windows) -> None:
-        self.folder, self.clock, self.ether = folder, HandClock(), Ether(folder / "ether", FLEET)
+        self.folder, self.clock, self.link_faults = (
+            folder,
+            HandClock(),
+            LinkFaults(folder / "link_faults", FLEET),
+        )
         self.errors: list[object] = []
         issue_credentials(FLEET, dict.fromkeys((A, B), "127.0.0.1"), folder / "credentials")
         self._windows = windows
@@ -136,7 +140,7 @@ class Bench:
             name,
             self._windows,
             self.clock,
-            self.ether,
+            self.link_faults,
             where,
             core.log,
             self.folder / name,

@@ -3,7 +3,7 @@ import asyncio
 from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.messages import END, START, Init, Segment
 from overfly.model.bundles import Bundle, CustodySignal
-from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.runtime.radio.bench import LOOPBACK_KEY, Bench, on_bench
@@ -178,10 +178,10 @@ async def test_a_blackout_carries_nothing_from_the_moment_it_is_set(bench: Bench
     await bench.run_to(31)
     passed = len(bench.tap.passed)
     a.radio.transmit(B, data_bundle(size_mb=1))
-    bench.ether.set_blackout(B, True)
+    bench.link_faults.set_blackout(B, True)
     await bench.run_to(242)
     assert (len(bench.tap.passed), b.received, a.unsent) == (passed, [], [data_bundle(size_mb=1)])
-    bench.ether.set_blackout(B, False)
+    bench.link_faults.set_blackout(B, False)
     await bench.run_to(310)
     assert a.story == b.story == [(10, "up"), (31, "broken"), (215, "broken"), (245, "up"), (302, "down")]
 
@@ -191,7 +191,7 @@ async def test_a_blackout_swallows_what_is_on_its_way(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(31)
     a.radio.transmit(B, control_bundle())
-    bench.ether.set_blackout(A, True)
+    bench.link_faults.set_blackout(A, True)
     await bench.run_to(110)
     assert control_bundle().body in bench.tap.passed[-1][1]
     assert (b.received, a.unsent, b.story[-1][1]) == ([], [control_bundle()], "broken")
@@ -201,7 +201,7 @@ async def test_a_blackout_swallows_what_is_on_its_way(bench: Bench) -> None:
 async def test_a_blackout_cuts_an_idle_link(bench: Bench) -> None:
     a, b = await bench.pair()
     await bench.run_to(31)
-    bench.ether.set_blackout(A, True)
+    bench.link_faults.set_blackout(A, True)
     await bench.run_to(110)
     assert a.story == b.story == [(10, "up"), (35, "broken")]
 
@@ -209,14 +209,14 @@ async def test_a_blackout_cuts_an_idle_link(bench: Bench) -> None:
 @on_bench((10, 100), (200, 300))
 async def test_a_miss_waits_for_job_data_and_spoils_one_contact(bench: Bench) -> None:
     a, b = await bench.pair()
-    bench.ether.arm_miss(B)
+    bench.link_faults.arm_miss(B)
     await bench.run_to(20)
     a.radio.transmit(B, control_bundle())
     await bench.run_to(30)
-    assert not bench.ether.struck(B)
+    assert not bench.link_faults.struck(B)
     a.radio.transmit(B, data_bundle(1))
     a.radio.transmit(B, control_bundle(b"too late"))
-    assert bench.ether.struck(B)
+    assert bench.link_faults.struck(B)
     assert a.story == [(10, "up")], "the core must not be called from inside its own call"
     await bench.run_to(210)
     a.radio.transmit(B, data_bundle(2))
@@ -229,13 +229,13 @@ async def test_a_miss_waits_for_job_data_and_spoils_one_contact(bench: Bench) ->
 @on_bench((10, 100))
 async def test_a_miss_strikes_data_from_another_host(bench: Bench) -> None:
     a = await bench.node(A)
-    bench.ether = Ether(bench.folder / "another ether", FLEET)
+    bench.link_faults = LinkFaults(bench.folder / "another link_faults", FLEET)
     b = await bench.node(B)
-    bench.ether.arm_miss(B)
+    bench.link_faults.arm_miss(B)
     await bench.run_to(30)
     a.radio.transmit(B, data_bundle(1))
     await bench.run_to(110)
-    assert bench.ether.struck(B) and b.received == []
+    assert bench.link_faults.struck(B) and b.received == []
     assert [word for _, word in a.story] == ["up", "broken"]
 
 

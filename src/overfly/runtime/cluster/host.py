@@ -22,17 +22,17 @@ from msgspec import Struct
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.runtime.clock import MissionClock
+from overfly.runtime.cluster.bundles import HostBundle
 from overfly.runtime.cluster.file import Cluster
-from overfly.runtime.cluster.kits import Kit
 from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.host.injector import Injector
-from overfly.runtime.host.janitor import tidy_for_ever
+from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import fleet_digest
 from overfly.runtime.layout import Deployment, Folders
-from overfly.runtime.vitals import Vital
+from overfly.runtime.stats import Stat
 from overfly.traffic.events import EventLog
 from overfly.traffic.faults import read_faults
 
@@ -67,22 +67,22 @@ class Status(Struct, frozen=True):
     """As in the cluster file."""
 
 
-def host(kit_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
+def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
     """Until SIGINT or SIGTERM."""
-    kit, data = Kit.open(kit_folder), data.absolute()
-    own = kit.host
+    bundle, data = HostBundle.open(bundle_folder), data.absolute()
+    own = bundle.host
     for node in set(options.nodes) - set(own.nodes):
         raise InputError(f"--node: {node!r} is not on {own.name}; {suggestion(node, own.nodes)}")
-    names = [node for node in kit.fleet.names if node in (options.nodes or own.nodes)]
-    faults = read_faults(options.faults_path, kit.fleet)
+    names = [node for node in bundle.fleet.names if node in (options.nodes or own.nodes)]
+    faults = read_faults(options.faults_path, bundle.fleet)
     folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
         claim(data, folders, held)
-        start_s = max(_left_at_s(data / STATUS, kit), kit.cluster.mission_s(time.time()))
-        deployment = _deploy(kit, folders, names)
-        supervisor = Supervisor(deployment, names, kit.cluster.speed, start_s)
+        start_s = max(_left_at_s(data / STATUS, bundle), bundle.cluster.mission_s(time.time()))
+        deployment = _deploy(bundle, folders, names)
+        supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
-        duties = _Duties(kit, supervisor, data, folders.open_events(f"_host.{own.name}"))
+        duties = _Duties(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(duties.run(injector, options.keep_mb, on_ready))
 
 
@@ -98,14 +98,14 @@ async def follow_wall_clock(clock: MissionClock, cluster: Cluster) -> None:
         await asyncio.sleep(_FOLLOW_WALL_S)
 
 
-def _deploy(kit: Kit, folders: Folders, names: Sequence[str]) -> Deployment:
-    fleet, etcd = kit.fleet, prepare_machine(kit.fleet)
-    token = kit.token if set(names) & set(fleet.sites) else ""
+def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deployment:
+    fleet, etcd = bundle.fleet, prepare_machine(bundle.fleet)
+    token = bundle.token if set(names) & set(fleet.sites) else ""
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
-    return Deployment(fleet, kit.cluster.layout(fleet), folders, token, etcd, workers, kit.credentials)
+    return Deployment(fleet, bundle.cluster.layout(fleet), folders, token, etcd, workers, bundle.credentials)
 
 
-def _left_at_s(path: Path, kit: Kit) -> float:
+def _left_at_s(path: Path, bundle: HostBundle) -> float:
     """The mission time of the last status, if the host may carry on from it."""
     mend_from_spare(path)
     if not path.exists():
@@ -114,28 +114,28 @@ def _left_at_s(path: Path, kit: Kit) -> float:
         status = msgspec.json.decode(path.read_bytes(), type=Status)
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: is damaged ({error}); delete it") from None
-    if status.restored != kit.cluster.restored:
+    if status.restored != bundle.cluster.restored:
         raise InputError(
-            f"{path.parent}: this folder and the kit are from different sides of a restore, and its nodes may hold "
-            "data of jobs that the fleet has forgotten; use the newest kit, and move the folder aside"
+            f"{path.parent}: this folder and the bundle are from different sides of a restore, and its nodes may hold "
+            "data of jobs that the fleet has forgotten; use the newest bundle, and move the folder aside"
         )
-    if status.fleet_sha256 != fleet_digest(kit.fleet) and set(status.busy) & set(kit.fleet.sites):
+    if status.fleet_sha256 != fleet_digest(bundle.fleet) and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
-            f"{kit.folder}: the fleet has changed, but jobs were under way when this host stopped; "
-            "start all hosts with their earlier kits, and let the jobs end first"
+            f"{bundle.folder}: the fleet has changed, but jobs were under way when this host stopped; "
+            "start all hosts with their earlier bundles, and let the jobs end first"
         )
     return status.mission_s
 
 
 class _Duties:
-    def __init__(self, kit: Kit, supervisor: Supervisor, data: Path, events: EventLog) -> None:
-        self._kit, self._supervisor, self._data, self._events = kit, supervisor, data, events
-        self._fleet_sha256 = fleet_digest(kit.fleet)
+    def __init__(self, bundle: HostBundle, supervisor: Supervisor, data: Path, events: EventLog) -> None:
+        self._bundle, self._supervisor, self._data, self._events = bundle, supervisor, data, events
+        self._fleet_sha256 = fleet_digest(bundle.fleet)
         self._usage = Usage()
 
     async def run(self, injector: Injector, keep_mb: float, on_ready: Callable[[Status], None]) -> None:
         supervisor = self._supervisor
-        following = asyncio.create_task(follow_wall_clock(supervisor.clock, self._kit.cluster))
+        following = asyncio.create_task(follow_wall_clock(supervisor.clock, self._bundle.cluster))
         with contextlib.ExitStack() as stack:
             stack.callback(following.cancel)
             stack.callback(self._usage.stop_sampling)
@@ -143,7 +143,7 @@ class _Duties:
             async with supervisor.started(founding=False) as tasks:
                 self._usage.start_sampling()
                 tasks.create_task(injector.play())
-                tasks.create_task(tidy_for_ever(supervisor.deployment.folders, keep_mb))
+                tasks.create_task(rotate_for_ever(supervisor.deployment.folders, keep_mb))
                 tasks.create_task(self._log_usage())
                 on_ready(self._status())
                 while True:
@@ -152,20 +152,20 @@ class _Duties:
                     await asyncio.to_thread(write_with_spare, self._data / STATUS, status)
 
     def _status(self) -> Status:
-        supervisor, vitals = self._supervisor, self._supervisor.vitals
+        supervisor, stats = self._supervisor, self._supervisor.stats
         names = supervisor.names
         down = [name for name in names if supervisor.pid(name) is None]
-        serving = [name for name in names if vitals[name, Vital.SERVING] and name not in down]
+        serving = [name for name in names if stats[name, Stat.SERVING] and name not in down]
         # A site that is down may have led, and its jobs are still in the records.
-        counted = [name for name in names if name not in down or name in self._kit.fleet.sites]
-        busy = [name for name in counted if vitals[name, Vital.JOBS]]
+        counted = [name for name in names if name not in down or name in self._bundle.fleet.sites]
+        busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
-        crashes, restored = supervisor.crashes, self._kit.cluster.restored
+        crashes, restored = supervisor.crashes, self._bundle.cluster.restored
         return Status(now_s, self._fleet_sha256, len(names), down, serving, busy, crashes, restored)
 
     async def _log_usage(self) -> None:
         """Each line has the processor time since the one before, so they add up across restarts."""
-        supervisor, name, before_s = self._supervisor, self._kit.host.name, 0.0
+        supervisor, name, before_s = self._supervisor, self._bundle.host.name, 0.0
         while True:
             cpu_s = max(before_s, await asyncio.to_thread(live_cpu_s))
             used = {"cpu_s": round(cpu_s - before_s, 2), "peak_memory_mb": round(self._usage.peak_memory_mb)}

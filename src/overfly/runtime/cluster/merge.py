@@ -15,9 +15,9 @@ import msgspec
 
 from overfly.model.errors import InputError
 from overfly.orbits.contacts import ContactPlan
-from overfly.runtime.cluster.kits import FLEET, Kit
-from overfly.runtime.cluster.mishaps import read_mishaps
-from overfly.runtime.host.janitor import files_of, read_meters, whole_lines
+from overfly.runtime.cluster.bundles import FLEET, HostBundle
+from overfly.runtime.cluster.host_faults import read_host_faults
+from overfly.runtime.host.rotation import files_of, read_meters, whole_lines
 from overfly.traffic.events import read_events
 from overfly.traffic.faults import Fault
 from overfly.traffic.history import HistoryEntry
@@ -26,20 +26,20 @@ from overfly.traffic.summary import Summary
 
 
 def merge(
-    kit_folder: Path,
+    bundle_folder: Path,
     played: Path,
     parts: Sequence[Path],
     out: Path,
     faults_path: Path | None,
-    mishaps_path: Path | None,
+    host_faults_path: Path | None,
 ) -> Summary:
-    kit = Kit.open(kit_folder)
+    bundle = HostBundle.open(bundle_folder)
     for part in parts:
         if not (part / EVENTS_FOLDER).is_dir():
             raise InputError(f"{part}: has no {EVENTS_FOLDER}/; name the record/ folder of a host's --data")
     if not (played / HISTORY).is_file() or played.resolve() == out.resolve():
         raise InputError(f"{played}: must be the --out folder of `overfly play`, and not this --out")
-    record = Record.create(out, kit.folder / FLEET, played / WORKLOAD, faults_path)
+    record = Record.create(out, bundle.folder / FLEET, played / WORKLOAD, faults_path)
     shutil.copyfile(played / HISTORY, out / HISTORY)
     _join_events(parts, out / EVENTS_FOLDER)
 
@@ -54,16 +54,16 @@ def merge(
         else:
             cpu_s += event["cpu_s"] if event["t"] > 0 else 0
             memory_mb[event["node"]] = max(memory_mb[event["node"]], event["peak_memory_mb"])
-    for host in kit.cluster.hosts:
+    for host in bundle.cluster.hosts:
         if host.nodes and not starts_s.keys() & set(host.nodes):
             raise InputError(f"None of the parts is from host {host.name}; name its record/ folder too")
-    if mishaps_path is not None:
-        _declare(record, read_mishaps(mishaps_path, kit, starts_s))
-    if mishaps_path is not None or faults_path is None:
+    if host_faults_path is not None:
+        _declare(record, read_host_faults(host_faults_path, bundle, starts_s))
+    if host_faults_path is not None or faults_path is None:
         (out / FAULTS).unlink()
 
-    record.write_contacts(ContactPlan(kit.fleet).rows(0, end_s), read_meters(parts))
-    speed = kit.cluster.speed
+    record.write_contacts(ContactPlan(bundle.fleet).rows(0, end_s), read_meters(parts))
+    speed = bundle.cluster.speed
     return record.finish(
         speed=speed, wall_s=end_s / speed, cpu_s=cpu_s, peak_memory_mb=memory_mb.total(), hosts=len(memory_mb)
     )

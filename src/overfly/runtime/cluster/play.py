@@ -11,8 +11,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from overfly.runtime.clock import MissionClock
+from overfly.runtime.cluster.bundles import FLEET, HostBundle
 from overfly.runtime.cluster.host import follow_wall_clock
-from overfly.runtime.cluster.kits import FLEET, Kit
 from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import raise_file_limit, until_signalled
 from overfly.runtime.launch.run import PATIENCE_S
@@ -25,10 +25,14 @@ _PULSE_WALL_S = 0.25
 
 
 def play(
-    kit_folder: Path, workload_path: Path, out: Path, linger_s: float, on_status: Callable[[RunStatus], None]
+    bundle_folder: Path,
+    workload_path: Path,
+    out: Path,
+    linger_s: float,
+    on_status: Callable[[RunStatus], None],
 ) -> Tally:
     """Raises KeyboardInterrupt if a signal stops it."""
-    kit, workload = Kit.open(kit_folder), read_workload(workload_path)
+    bundle, workload = HostBundle.open(bundle_folder), read_workload(workload_path)
     limit_s = max((line.at_s for line in workload), default=0) + PATIENCE_S
     raise_file_limit()
 
@@ -39,7 +43,7 @@ def play(
 
     async def attend() -> None:
         async with asyncio.TaskGroup() as tasks:
-            following = tasks.create_task(follow_wall_clock(clock, kit.cluster))
+            following = tasks.create_task(follow_wall_clock(clock, bundle.cluster))
             await asyncio.sleep(0)
             await pulse_until(lambda: clock.now() > 0, "waiting for mission time to start")
             playing = tasks.create_task(clients.play())
@@ -52,12 +56,12 @@ def play(
 
     with tempfile.TemporaryDirectory() as temporary:
         folders = Folders(Path(temporary), out / EVENTS_FOLDER, Path(temporary))
-        layout = kit.cluster.layout(kit.fleet)
-        deployment = Deployment(kit.fleet, layout, folders, kit.token, Path(), 0, kit.credentials)
+        layout = bundle.cluster.layout(bundle.fleet)
+        deployment = Deployment(bundle.fleet, layout, folders, bundle.token, Path(), 0, bundle.credentials)
         clock = MissionClock.create(
-            folders.clock, kit.cluster.speed, max(0, kit.cluster.mission_s(time.time()))
+            folders.clock, bundle.cluster.speed, max(0, bundle.cluster.mission_s(time.time()))
         )
-        record = Record.create(out, kit.folder / FLEET, workload_path, None)
+        record = Record.create(out, bundle.folder / FLEET, workload_path, None)
         clients = Clients(deployment, workload, record, None)
         finished = until_signalled(attend())
     record.close()

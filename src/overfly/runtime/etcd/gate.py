@@ -21,7 +21,7 @@ ASK_EVERY_S = 0.1
 SILENT_AFTER_S = 2.0
 FETCH_STALLED_AFTER_S = 5.0
 _PART_BYTES = 1 << 18
-_DOOR = "etcd gate"
+_SERVICE = "etcd gate"
 
 
 class Question(Struct, frozen=True):
@@ -58,7 +58,7 @@ class Gate:
 
     async def _listen(self) -> None:
         listener = socket.create_server((self._me.host, self._me.gate_port))
-        await self._identity.answer(_DOOR, listener, self._others, self._serve)
+        await self._identity.answer(_SERVICE, listener, self._others, self._serve)
 
     async def fetch_records(self, site: str) -> bytes:
         """On a connection of its own, since it may take a while. Raises `Unavailable` if the site goes quiet."""
@@ -79,7 +79,9 @@ class Gate:
         return b"".join(parts)
 
     async def _call(self, site: str) -> Streams:
-        return await self._identity.call(_DOOR, site, (self._others[site].host, self._others[site].gate_port))
+        return await self._identity.call(
+            _SERVICE, site, (self._others[site].host, self._others[site].gate_port)
+        )
 
     async def ask(self, sites: Iterable[str], generation: int = 0) -> dict[str, Card]:
         """Cards written after this call began."""

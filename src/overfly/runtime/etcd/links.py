@@ -26,7 +26,7 @@ from overfly.security.identity import Identity, Streams
 
 CHECK_EVERY_S = 0.02
 FOLDER_PREFIX = "overfly-links-"
-_DOOR = "etcd peer"
+_SERVICE = "etcd peer"
 _CHUNK_BYTES = 1 << 18
 _SNAPSHOT_REQUEST = b"POST /raft/snapshot HTTP/1.1\r\n"
 
@@ -85,7 +85,7 @@ async def guard_peers(
             await _splice((reader, writer), etcd, passes)
 
     listener = socket.create_server((me.host, me.peer_port))
-    await identity.answer(_DOOR, listener, {other.name for other in others}, let_through)
+    await identity.answer(_SERVICE, listener, {other.name for other in others}, let_through)
 
 
 async def _splice(caller: Streams, called: Streams, passes: Callable[[bytes], bool] = bool) -> None:
@@ -128,7 +128,7 @@ class _Link:
 
     async def _tunnel(self, near: Streams) -> None:
         with suppress(OSError):
-            far = await self._identity.call(_DOOR, self._to.name, (self._to.host, self._to.peer_port))
+            far = await self._identity.call(_SERVICE, self._to.name, (self._to.host, self._to.peer_port))
             await _splice(near, far)
 
     def close(self) -> None:

@@ -1,7 +1,7 @@
 """The fork server: imports and warms everything once, and forks each node of a host from that.
 
 - It is a process of its own with no threads, so forking is safe, and nodes share its memory.
-- Each child leads its own process group. A child is `Gone` only when its whole group is, so its folder is
+- Each child leads its own process group. A child is `Exited` only when its whole group is, so its folder is
   then safe to erase.
 - When the supervisor's line closes it ends every child, and if it is killed itself the kernel does.
 """
@@ -21,9 +21,9 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.forks import ALMANAC, Born, Gone, signal_group
+from overfly.runtime.forks import CONTACT_CACHE, Exited, Started, signal_group
 from overfly.runtime.host import kernels
-from overfly.runtime.host.almanac import FIRST_AHEAD_S, keep_almanac
+from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.process import NodeProcess
 from overfly.runtime.overrun import guarded_for
@@ -76,7 +76,7 @@ class ForkServer:
                 pid = fork(name, partial(self._become, name, founding, cord))
             self._children[pid] = name
             ours.recv(1)  # Until the child has a group to be signalled by.
-        self._line.send(Born(name, pid))
+        self._line.send(Started(name, pid))
 
     def _become(self, name: str, founding: bool, cord: socket.socket) -> None:
         # A session, not just a group: where Linux shares processors out by session, a fleet in one would
@@ -91,8 +91,8 @@ class ForkServer:
             os.dup2(log.fileno(), 2)
         # Little of a node's garbage is cyclic, and a full collection stalls it for mission seconds.
         gc.set_threshold(20_000, 20, 100)
-        if name == ALMANAC:
-            keep_almanac(self._contacts, MissionClock.open(self._deployment.folders.clock))
+        if name == CONTACT_CACHE:
+            maintain_contact_cache(self._contacts, MissionClock.open(self._deployment.folders.clock))
         else:
             NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)
 
@@ -103,7 +103,7 @@ class ForkServer:
                 if pid in self._children:
                     signal_group(pid, signal.SIGKILL)
                     _wait_for_all(-pid)
-                    self._line.send(Gone(self._children.pop(pid), os.waitstatus_to_exitcode(status)))
+                    self._line.send(Exited(self._children.pop(pid), os.waitstatus_to_exitcode(status)))
 
 
 def _wait_for_all(which: int) -> None:

@@ -34,7 +34,7 @@ class Injector:
     def __init__(self, supervisor: Supervisor, faults: Sequence[Fault], events: EventLog) -> None:
         self._supervisor = supervisor
         self._folders = supervisor.deployment.folders
-        self._ether = supervisor.ether
+        self._link_faults = supervisor.link_faults
         self._own = set(supervisor.names)
         self._faults = {n: f for n, f in enumerate(faults) if f.node in self._own or f.kind == "isolate"}
         self._begun: set[Fault] = set()
@@ -93,8 +93,8 @@ class Injector:
         elif fault.kind == "miss":
             self._log(fault, "begin")
             async with self._turn[f"miss {node}"]:
-                self._ether.arm_miss(node)
-                await self._strike(fault, partial(self._ether.struck, node))
+                self._link_faults.arm_miss(node)
+                await self._strike(fault, partial(self._link_faults.struck, node))
         elif fault.kind == "corrupt":
             self._log(fault, "begin")
             await self._strike(fault, partial(self._corrupt, node))
@@ -136,18 +136,18 @@ class Injector:
             self._supervisor.signal(node, signal.SIGCONT)
 
     async def _black_out(self, fault: Fault, node: str) -> None:
-        self._ether.set_blackout(node, True)
+        self._link_faults.set_blackout(node, True)
         self._log(fault, "begin")
         await self._last(fault)
-        self._ether.set_blackout(node, False)
+        self._link_faults.set_blackout(node, False)
 
     async def _isolate(self, fault: Fault) -> None:
         self._isolated.append(fault.nodes)
-        self._ether.set_isolated(*self._isolated)
+        self._link_faults.set_isolated(*self._isolated)
         self._log(fault, "begin")
         await self._last(fault)
         self._isolated.remove(fault.nodes)
-        self._ether.set_isolated(*self._isolated)
+        self._link_faults.set_isolated(*self._isolated)
 
     async def _last(self, fault: Fault) -> None:
         """Return when it is time to lift the fault, if ever."""

@@ -18,12 +18,12 @@ from multiprocessing import Pipe
 
 from overfly.model.errors import OverflyError
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
-from overfly.runtime.forks import ALMANAC, Born, Gone, signal_group
+from overfly.runtime.forks import CONTACT_CACHE, Exited, Started, signal_group
 from overfly.runtime.layout import Deployment
-from overfly.runtime.node.notable import NOTABLE, NotableLog
+from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
-from overfly.runtime.radio.ether import Ether
-from overfly.runtime.vitals import Vital, Vitals
+from overfly.runtime.radio.link_faults import LinkFaults
+from overfly.runtime.stats import NodeStats, Stat
 
 READY_WALL_S = 180
 FIRST_RESTART_WALL_S = 0.05
@@ -52,20 +52,20 @@ class Supervisor:
         fleet, folders = deployment.fleet, deployment.folders
         for folder in (folders.work, folders.logs, folders.events, folders.meters, folders.contacts):
             folder.mkdir(parents=True, exist_ok=True)
-        folders.ether.unlink(missing_ok=True)
-        folders.vitals.unlink(missing_ok=True)
+        folders.link_faults.unlink(missing_ok=True)
+        folders.stats.unlink(missing_ok=True)
         self.deployment = deployment
         self.clock = MissionClock.create(folders.clock, speed, start_s)
-        self.ether = Ether(folders.ether, fleet)
-        self.vitals = Vitals(folders.vitals, fleet)
+        self.link_faults = LinkFaults(folders.link_faults, fleet)
+        self.stats = NodeStats(folders.stats, fleet)
         self.names = names
-        self._children = {name: _Child() for name in (*names, ALMANAC)}
+        self._children = {name: _Child() for name in (*names, CONTACT_CACHE)}
         self._governor = Governor(speed, len(fleet.names))
         self._crashes = 0
         self._holds = 0
         self._forking = asyncio.Lock()
-        self._news: asyncio.Queue[Born | Gone | None] = asyncio.Queue()
-        self._births: asyncio.Queue[Born] = asyncio.Queue()
+        self._news: asyncio.Queue[Started | Exited | None] = asyncio.Queue()
+        self._births: asyncio.Queue[Started] = asyncio.Queue()
         self._launched = False
 
     @contextlib.asynccontextmanager
@@ -112,7 +112,7 @@ class Supervisor:
     @property
     def crashes(self) -> int:
         """Processes that died unbidden."""
-        return self._crashes + int(sum(self.vitals.of_all(Vital.WORKER_CRASHES)))
+        return self._crashes + int(sum(self.stats.of_all(Stat.WORKER_CRASHES)))
 
     def cannot_start(self, name: str) -> bool:
         """Whether the fleet has given up waiting for it to be ready."""
@@ -123,7 +123,7 @@ class Supervisor:
         print(reason, file=sys.stderr, flush=True)
         if (record := self.deployment.folders.record) is not None:
             fields = {"kind": kind, "about": about, "jobs": [], "reason": reason}
-            NotableLog(record / NOTABLE, "_supervisor", self.clock.now).note("failure", fields)
+            OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).note("failure", fields)
 
     def pid(self, name: str) -> int | None:
         """Of the node and of its process group, while it lives."""
@@ -191,7 +191,7 @@ class Supervisor:
     async def _follow_fork_server(self) -> None:
         while news := await self._news.get():
             child = self._children[news.name]
-            if isinstance(news, Born):
+            if isinstance(news, Started):
                 child.pid, child.born_wall_s = news.pid, time.monotonic()
                 child.gone.clear()
                 self._births.put_nowait(news)
@@ -230,7 +230,7 @@ class Supervisor:
         give_up = time.monotonic() + READY_WALL_S
         for name in self.names:
             while self._children[name].wanted and not (
-                self.vitals[name, Vital.READY] or self.cannot_start(name)
+                self.stats[name, Stat.READY] or self.cannot_start(name)
             ):
                 if time.monotonic() > give_up:
                     raise self._failure(name, f"was not ready within {READY_WALL_S} s")
@@ -240,7 +240,7 @@ class Supervisor:
     async def _govern(self) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            speed = self._governor.round(self.vitals.of_all(Vital.LAGS))
+            speed = self._governor.round(self.stats.of_all(Stat.LAGS))
             if not self._holds:
                 self.clock.run(speed)
 

@@ -16,7 +16,7 @@ from overfly.imaging.registry import not_installed
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector
-from overfly.runtime.host.janitor import read_meters
+from overfly.runtime.host.rotation import read_meters
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage
 from overfly.runtime.launch.clients import Clients

@@ -22,11 +22,11 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
-from overfly.runtime.host.janitor import tidy_for_ever
+from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
-from overfly.runtime.vitals import Vital, Vitals
+from overfly.runtime.stats import NodeStats, Stat
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 
@@ -106,7 +106,7 @@ async def _stay_up(
     resume_from(clock.now())
     try:
         async with supervisor.started(founding=founding) as tasks:
-            tasks.create_task(tidy_for_ever(deployment.folders))
+            tasks.create_task(rotate_for_ever(deployment.folders))
             state = _State(fleet_digest(deployment.fleet), deployment.layout, deployment.token)
             write_with_spare(data / _STATE, msgspec.json.encode(state))
             resume_from(clock.now() + _LEAD_WALL_S * speed)
@@ -116,12 +116,12 @@ async def _stay_up(
                 await asyncio.sleep(_RENEW_WALL_S)
                 resume_from(clock.now() + _LEAD_WALL_S * speed)
                 sites = [site for site in deployment.fleet.sites if not supervisor.cannot_start(site)]
-                if not announced and sites and all(supervisor.vitals[site, Vital.SERVING] for site in sites):
+                if not announced and sites and all(supervisor.stats[site, Stat.SERVING] for site in sites):
                     on_ready(write_endpoints(deployment, data))
                     announced = True
     finally:
         resume_from(clock.now())
-        deployment.folders.vitals.unlink()
+        deployment.folders.stats.unlink()
 
 
 def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
@@ -164,7 +164,7 @@ def _clear(data: Path, folders: Folders) -> None:
 def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
     # The nodes run on while their launcher is stopped, so they may have seen a later time than it wrote.
     # Every node that was up shows a time ahead of the clock. The median is one of those, whatever bytes are wrong.
-    shown_s = [time_s for time_s in Vitals(folders.vitals, fleet).of_all(Vital.BEFORE_S) if time_s > 0]
+    shown_s = [time_s for time_s in NodeStats(folders.stats, fleet).of_all(Stat.BEFORE_S) if time_s > 0]
     seen_s = statistics.median_low(shown_s) if len(shown_s) > 2 else 0.0
     try:
         written_s = float((data / _RESUME).read_bytes())

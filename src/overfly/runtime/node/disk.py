@@ -9,7 +9,7 @@
 - SQLite's own structure has no checksums: its links between pages, and the table's copy of each key, which a
   read by the index never sees. `PRAGMA integrity_check` covers those, at opening and repeatedly after that.
 - The database is not locked exclusively, so it can be looked at, and damaged, from outside while its node
-  runs. `Onlooker`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
+  runs. `DiskReader`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
 import errno
@@ -47,7 +47,7 @@ from overfly.runtime.node.salvage import add_checksums, salvage
 
 __all__ = [
     "LARGE_BYTES",
-    "Onlooker",
+    "DiskReader",
     "SqliteDisk",
     "copy_synced",
     "corrupt",
@@ -352,7 +352,7 @@ def _note_damage(folder: Path, error: Exception) -> str:
     return finding
 
 
-class Onlooker:
+class DiskReader:
     """Reads the synced labels of a disk that another process has open. It cannot be sure that one is absent."""
 
     def __init__(self, folder: Path) -> None:

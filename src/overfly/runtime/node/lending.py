@@ -98,13 +98,13 @@ class Borrower:
 class Lender:
     def __init__(
         self,
-        recruiter: socket.socket,
+        fork_server: socket.socket,
         sites: Collection[str],
         most: int,
         is_cut_from: Callable[[str], bool],
         reject: Callable[[str, str, str], None],
     ) -> None:
-        self._recruiter, self._sites, self._most = recruiter, sites, most
+        self._fork_server, self._sites, self._most = fork_server, sites, most
         self._is_cut_from, self._reject = is_cut_from, reject
         self._loans: Counter[str] = Counter()
         """By borrower, so that a leader that has vanished does not keep its successor waiting."""
@@ -115,7 +115,7 @@ class Lender:
         if self._loans[site] >= self._most:
             return
         self._loans[site] += 1
-        (from_worker, to_worker), kill = await hire(self._recruiter)
+        (from_worker, to_worker), kill = await hire(self._fork_server)
         if not writer.is_closing():
             writer.write(frame(b"yes"))
         await asyncio.gather(self._relay(site, reader, to_worker), self._relay(site, from_worker, writer))

@@ -2,7 +2,7 @@
 
 - Changes and requests go down one stream per worker, so a plan sees every change made before it started.
 - A worker is given one request at a time. The rest wait here: repairs, then urgent jobs, then the others.
-- Workers are forked, warm, by a recruiter that the site forks before it has threads. One that dies or hangs is
+- Workers are forked, warm, by a fork_server that the site forks before it has threads. One that dies or hangs is
   replaced, and the new one is told all that is booked. An idle worker only sleeps on its socket.
 - A new job on which the planner raises is refused. Told to ask again, its client would do so for ever.
 - A worker may be another site's: see `lending.py`. The site's own are asked first.
@@ -53,8 +53,8 @@ class _Errand(NamedTuple):
     outcome: Future[Plan | Refusal]
 
 
-def fork_recruiter(planner: Planner) -> socket.socket:
-    """Each socket sent to the recruiter gets a worker."""
+def start_fork_server(planner: Planner) -> socket.socket:
+    """Each socket sent to the fork_server gets a worker."""
     ours, theirs = socket.socketpair()
 
     def recruit() -> None:
@@ -65,7 +65,7 @@ def fork_recruiter(planner: Planner) -> socket.socket:
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass
 
-    fork("overfly recruiter", recruit)
+    fork("overfly forks", recruit)
     theirs.close()
     return ours
 
@@ -94,12 +94,12 @@ def _work(planner: Planner, line: socket.socket) -> None:
             line.sendall(frame(_encode(result)))
 
 
-async def hire(recruiter: socket.socket) -> tuple[Streams, Callable[[], None]]:
+async def hire(fork_server: socket.socket) -> tuple[Streams, Callable[[], None]]:
     """The stream to a new worker, and what kills it."""
     while True:
         ours, theirs = socket.socketpair()
         with theirs:
-            socket.send_fds(recruiter, [b"w"], [theirs.fileno()])
+            socket.send_fds(fork_server, [b"w"], [theirs.fileno()])
         reader, writer = await asyncio.open_unix_connection(sock=ours)
         if pid := await read_frame(reader):
             return (reader, writer), partial(_kill, int(pid))
@@ -144,10 +144,10 @@ class Worker:
 
 class PlannerPool:
     def __init__(
-        self, recruiter: socket.socket, log: Callable[..., None], on_crash: Callable[[], None]
+        self, fork_server: socket.socket, log: Callable[..., None], on_crash: Callable[[], None]
     ) -> None:
         self.workers = 0
-        self._recruiter = recruiter
+        self._fork_server = fork_server
         self._log = log
         self._on_crash = on_crash
         self._held: dict[str, Reservations] = {}
@@ -215,7 +215,7 @@ class PlannerPool:
 
     async def _employ(self) -> None:
         while True:
-            worker = Worker(*await hire(self._recruiter))
+            worker = Worker(*await hire(self._fork_server))
             self._enrol(worker)
             has_raised = await self._direct(worker)
             self._on_crash()

@@ -13,10 +13,10 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk
-from overfly.runtime.node.notable import NOTABLE, NotableLog
+from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
 from overfly.runtime.node.terrestrial import Terrestrial
-from overfly.runtime.radio.ether import Ether
+from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
@@ -27,13 +27,13 @@ class ProcessHost:
         fleet, folders = deployment.fleet, deployment.folders
         self.name = name
         self.clock = MissionClock.open(folders.clock)
-        self.ether = Ether(folders.ether, fleet)
+        self.link_faults = LinkFaults(folders.link_faults, fleet)
         self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
         self._events = folders.open_events(name)
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
         """Each is told of every event."""
         if folders.record is not None:
-            self.listeners.append(NotableLog(folders.record / NOTABLE, name, self.clock.now).note)
+            self.listeners.append(OperatorLog(folders.record / OPERATOR_LOG, name, self.clock.now).note)
         self.reject = Rejections(self.log)
         self.identity = Identity(deployment.credentials, name, self.reject)
         self.signing_key = self.identity.signing_key
@@ -43,7 +43,7 @@ class ProcessHost:
             name,
             contacts,
             self.clock,
-            self.ether,
+            self.link_faults,
             addresses,
             self.log,
             folders.meters / name,
@@ -99,7 +99,7 @@ class StationProcessHost(ProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         super().__init__(deployment, name, contacts)
         self.network = Terrestrial(
-            name, deployment.layout.addresses("terrestrial"), self.ether.cut, self.identity
+            name, deployment.layout.addresses("terrestrial"), self.link_faults.cut, self.identity
         )
 
     def tell(self, station: str, note: bytes) -> None:

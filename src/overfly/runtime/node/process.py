@@ -29,11 +29,10 @@ from overfly.planning.planner import Planner
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.links import make_socket_folder
-from overfly.runtime.forks import go_first
+from overfly.runtime.forks import raise_priority
 from overfly.runtime.layout import Deployment
-from overfly.runtime.node.intercom import SitesEnd
 from overfly.runtime.node.lending import Borrower, Lender, lenders
-from overfly.runtime.node.planners import PlannerPool, fork_recruiter
+from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.ports import (
     ProcessHost,
     SatelliteProcessHost,
@@ -41,13 +40,14 @@ from overfly.runtime.node.ports import (
     StationProcessHost,
     crash_on_loop_errors,
 )
+from overfly.runtime.node.records_proxy import RecordsProxy
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
-from overfly.runtime.vitals import Vital, Vitals
+from overfly.runtime.stats import NodeStats, Stat
 from overfly.satellite.core import SatelliteCore
 from overfly.security.tokens import Tokens
 
 BEAT_WALL_S = 0.5
-"""How often a node shows its vitals, and syncs writes that the core was in no hurry about."""
+"""How often a node shows its stats, and syncs writes that the core was in no hurry about."""
 SCRUB_WALL_S = 4.0
 SATELLITE_SCRUB_WALL_S = 20.0
 """How often a node checks a part of its disk. Satellites are many, and keep nothing for long."""
@@ -59,15 +59,15 @@ class NodeProcess:
         self._fleet = deployment.fleet
         self._name = name
         self._contacts = contacts
-        self._vitals = Vitals(deployment.folders.vitals, deployment.fleet)
+        self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
     def run(self, planner: Planner, *, founding: bool) -> None:
         """`founding` is true on the very first start of a fleet, and never again."""
         hold_sigcont()
         if self._name in self._fleet.sites:
-            go_first()  # Every job waits for a site, which would weigh no more than one satellite.
-            recruiter = fork_recruiter(planner)
-            uvloop.run(self._as_site(recruiter, *self._fork_porter(founding)))
+            raise_priority()  # Every job waits for a site, which would weigh no more than one satellite.
+            fork_server = start_fork_server(planner)
+            uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding)))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())
         else:
@@ -81,34 +81,34 @@ class NodeProcess:
         host = StationProcessHost(self._deployment, self._name, self._contacts)
         await _or_crash(host, self._live(host, StationCore(host, self._fleet, self._contacts)))
 
-    def _fork_porter(self, founding: bool) -> tuple[socket.socket, socket.socket]:
+    def _fork_api_process(self, founding: bool) -> tuple[socket.socket, socket.socket]:
         """Gives the line to it, and the listener to which it relays requests."""
         deployment, name = self._deployment, self._name
         path = make_socket_folder() / "relay"
         relay = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
-        door = socket.create_server(deployment.layout.addresses("api")[name], backlog=socket.SOMAXCONN)
+        listener = socket.create_server(deployment.layout.addresses("api")[name], backlog=socket.SOMAXCONN)
         ours, theirs = socket.socketpair()
 
         def work() -> None:
-            from overfly.runtime.node.porter import be_porter
+            from overfly.runtime.node.api_process import run_api_process
 
-            uvloop.run(be_porter(deployment, name, theirs, door, path, founding))
+            uvloop.run(run_api_process(deployment, name, theirs, listener, path, founding))
 
-        with door, theirs:
-            fork("overfly porter", work)
+        with listener, theirs:
+            fork("overfly api", work)
         return ours, relay
 
-    async def _as_site(self, recruiter: socket.socket, porter: socket.socket, relay: socket.socket) -> None:
+    async def _as_site(self, fork_server: socket.socket, porter: socket.socket, relay: socket.socket) -> None:
         deployment, name = self._deployment, self._name
         host = SiteProcessHost(deployment, name, self._contacts)
-        host.records = intercom = SitesEnd(*await asyncio.open_unix_connection(sock=porter))
-        host.planners = pool = PlannerPool(recruiter, host.log, partial(self._count, Vital.WORKER_CRASHES))
-        is_cut_from = partial(host.ether.cut, name)
-        lender = Lender(recruiter, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
-        host.network.on_hotline = lender.lend
+        host.records = records_proxy = RecordsProxy(*await asyncio.open_unix_connection(sock=porter))
+        host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
+        is_cut_from = partial(host.link_faults.cut, name)
+        lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
+        host.network.on_stream = lender.lend
         await _or_crash(
             host,
-            intercom.run(host.log),
+            records_proxy.run(host.log),
             pool.run(deployment.planner_workers),
             self._control(host, pool, relay),
         )
@@ -125,7 +125,7 @@ class NodeProcess:
         metrics = Metrics(core)
         host.listeners.append(metrics.note)
         await self._start(host, core)
-        borrower = Borrower(pool, host.network.hotline, core.membership.hears, host.log)
+        borrower = Borrower(pool, host.network.open_stream, core.membership.hears, host.log)
         short = workers_wanted(self._fleet) - self._deployment.planner_workers
         await asyncio.gather(
             self._beat(host, core),
@@ -155,7 +155,7 @@ class NodeProcess:
             host.log("failure", kind="overrun", about=[name], jobs=jobs, lag_s=round(lag_s, 1))
 
         host.clock.notice_freezes(BEAT_WALL_S)
-        count, on_ground = partial(self._count, Vital.LAGS), self._fleet.is_station(name)
+        count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, count, on_ground=on_ground)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             host.network.start(core.hear)
@@ -163,8 +163,8 @@ class NodeProcess:
         await host.radio.start(core)
 
     async def _beat(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
-        name, vitals = self._name, self._vitals
-        vitals[name, Vital.READY] = 1
+        name, stats = self._name, self._stats
+        stats[name, Stat.READY] = 1
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
         # Each node in its own turn, since a scrub syncs and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
@@ -172,18 +172,18 @@ class NodeProcess:
             host.disk.sync()
             if beat % round(scrub_wall_s / BEAT_WALL_S) == 0:
                 host.disk.scrub()
-            vitals[name, Vital.SERVING] = isinstance(core, SiteCore) and core.serving
-            vitals[name, Vital.JOBS] = len(core.jobs())
-            vitals[name, Vital.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
+            stats[name, Stat.SERVING] = isinstance(core, SiteCore) and core.serving
+            stats[name, Stat.JOBS] = len(core.jobs())
+            stats[name, Stat.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
 
     async def _watch_backlog(self, site: SiteCore) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
             if site.planning_backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
-                self._count(Vital.LAGS)
+                self._count(Stat.LAGS)
 
-    def _count(self, vital: Vital) -> None:
-        self._vitals[self._name, vital] += 1
+    def _count(self, stat: Stat) -> None:
+        self._stats[self._name, stat] += 1
 
 
 async def _or_crash(host: ProcessHost, *duties: Coroutine[Any, Any, None]) -> None:

@@ -21,8 +21,8 @@ _CONNECT_WALL_S = 2.0
 _UNHEARD_WALL_MS = 3000
 """TCP tries ever more rarely during a partition, so a connection that outlived one would stay silent long after."""
 _RETRY_WALL_S = 0.02
-_DOOR = "terrestrial"
-_HOTLINE = b"hotline"
+_SERVICE = "terrestrial"
+_STREAM = b"hotline"
 
 
 class _Line:
@@ -47,14 +47,14 @@ class Terrestrial:
         self._addresses = addresses
         self._cut = cut
         self._lines = {station: _Line() for station in addresses}
-        self.on_hotline: Handler | None = None
+        self.on_stream: Handler | None = None
 
     def start(self, hear: Callable[[bytes], None]) -> None:
         """Listens at once, and is first heard from on the loop's next turn."""
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
         self._server = asyncio.create_task(
-            self._identity.answer(_DOOR, listener, self._addresses, self._listen)
+            self._identity.answer(_SERVICE, listener, self._addresses, self._listen)
         )
 
     def tell(self, station: str, note: bytes) -> None:
@@ -73,11 +73,11 @@ class Terrestrial:
             if line.task is None:
                 line.task = asyncio.create_task(self._keep(line, station))
 
-    async def hotline(self, station: str) -> Streams:
+    async def open_stream(self, station: str) -> Streams:
         """Raises OSError if the station cannot be reached."""
         reader, writer = await self._call(station)
         if not writer.is_closing():
-            writer.write(frame(_HOTLINE))
+            writer.write(frame(_STREAM))
         return reader, writer
 
     async def _keep(self, line: _Line, station: str) -> None:
@@ -100,13 +100,13 @@ class Terrestrial:
 
     async def _call(self, station: str) -> Streams:
         async with asyncio.timeout(_CONNECT_WALL_S):
-            return await self._identity.call(_DOOR, station, self._addresses[station])
+            return await self._identity.call(_SERVICE, station, self._addresses[station])
 
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         while (note := await read_frame(reader)) is not None and not self._cut(sender, self._name):
-            if note == _HOTLINE:
-                if self.on_hotline is not None:
-                    await self.on_hotline(sender, reader, writer)
+            if note == _STREAM:
+                if self.on_stream is not None:
+                    await self.on_stream(sender, reader, writer)
                 return
             # Through the loop, so that a failure in the core ends the node and not just this task.
             asyncio.get_running_loop().call_soon(self._hear, note)

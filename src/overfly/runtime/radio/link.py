@@ -3,7 +3,7 @@
     WAITING --session open, window open--> UP --lost, dark, missed or silent--> CUT --told--> OVER
     WAITING or UP --the window ends--> OVER
 
-- Only UP carries bundles. The window and the ether are looked at before every write and every hand-over.
+- Only UP carries bundles. The window and the link_faults are looked at before every write and every hand-over.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
 - CUT is told to the core on a later turn, because the cut may come from inside `transmit`.
 - The pacer is told of a pause before it is next used, so that the frozen time carries nothing.
@@ -21,8 +21,8 @@ from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
-from overfly.runtime.radio.line import Line
-from overfly.runtime.radio.rig import SKEW_S, Rig, tell
+from overfly.runtime.radio.connection import Connection
+from overfly.runtime.radio.context import SKEW_S, RadioContext, tell
 
 
 class Phase(Enum):
@@ -33,18 +33,18 @@ class Phase(Enum):
 
 
 class Link:
-    def __init__(self, rig: Rig, contact: Contact, address: tuple[str, int]) -> None:
+    def __init__(self, radio: RadioContext, contact: Contact, address: tuple[str, int]) -> None:
         self.contact = contact
         self.phase = Phase.WAITING
-        self._rig, self._clock, self._vigil = rig, rig.clock, rig.vigil
+        self._radio, self._clock, self._timeouts = radio, radio.clock, radio.timeouts
         self._address = address
         # The satellite dials in a pass, so a station never has to reach into orbit first.
-        self.dials = rig.fleet.index[rig.name] < rig.fleet.index[contact.peer]
-        self._line: Line | None = None
+        self.dials = radio.fleet.index[radio.name] < radio.fleet.index[contact.peer]
+        self._connection: Connection | None = None
         self._dialling: asyncio.Task[None] | None = None
         self._opened = self._reported = self._broken = False
-        self._pacer = Pacer(rig.fleet, rig.name, contact)
-        self._frozen_s = rig.clock.frozen_s
+        self._pacer = Pacer(radio.fleet, radio.name, contact)
+        self._frozen_s = radio.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()
         """The pacer's control bundles and signals, in its order. They are encoded early to learn their size."""
@@ -57,26 +57,26 @@ class Link:
     @property
     def control_bytes(self) -> int:
         """All that this end has sent besides job data."""
-        return max(0, self._control_bytes + (self._line.sent_bytes if self._line else 0))
+        return max(0, self._control_bytes + (self._connection.sent_bytes if self._connection else 0))
 
     def dial(self) -> None:
-        wanted = self.dials and self.phase is Phase.WAITING and self._line is None
-        ahead_s = self._vigil.dial_ahead_s
+        wanted = self.dials and self.phase is Phase.WAITING and self._connection is None
+        ahead_s = self._timeouts.dial_ahead_s
         # A call at the very end of a window could be taken for one at the start of the next.
         timely = self.contact.start_s - ahead_s <= self._clock.now() < self.contact.end_s - ahead_s - SKEW_S
         if wanted and timely and self.may_write():
-            self._line = self._rig.line(self, to=self.contact.peer)
-            self._dialling = asyncio.create_task(self._connect(self._line))
+            self._connection = self._radio.connection(self, to=self.contact.peer)
+            self._dialling = asyncio.create_task(self._connect(self._connection))
 
     def expects_call(self) -> bool:
-        begun = self._clock.now() >= self.contact.start_s - self._vigil.dial_ahead_s - SKEW_S
+        begun = self._clock.now() >= self.contact.start_s - self._timeouts.dial_ahead_s - SKEW_S
         return begun and not self.dials and self.phase is Phase.WAITING and self.may_write()
 
-    def answer(self, line: Line) -> None:
-        self._drop_line()
-        self._line, line.owner = line, self
-        line.session.admit()
-        line.flush()
+    def answer(self, connection: Connection) -> None:
+        self._drop_connection()
+        self._connection, connection.owner = connection, self
+        connection.session.admit()
+        connection.flush()
         self._come_up()
 
     def open(self) -> None:
@@ -86,22 +86,26 @@ class Link:
 
     def watch(self) -> None:
         """Once a round: notice a blackout or a silent peer, and dial again."""
-        if self._line is not None and self._dark():
+        if self._connection is not None and self._dark():
             self._lose(broken=True)
         self.dial()
-        if (patience_s := self._patience_s()) < self._vigil.round_s:
+        if (patience_s := self._patience_s()) < self._timeouts.round_s:
             # The answer may be lying in a socket: let the loop read before blaming the peer.
-            self._clock.at(self._clock.now() + max(0, patience_s) + self._vigil.second_look_s, self._blame)
+            self._clock.at(self._clock.now() + max(0, patience_s) + self._timeouts.second_look_s, self._blame)
 
     def transmit(self, bundle: Bundle) -> None:
         self._allow_for_pause()
         now_s, peer = self._clock.now(), self.contact.peer
         if isinstance(bundle, DataBundle):
             self._pacer.offer_data_bundle(bundle, now_s)
-            if self.phase is Phase.UP and self.may_write() and self._rig.ether.strike(self._rig.name, peer):
+            if (
+                self.phase is Phase.UP
+                and self.may_write()
+                and self._radio.link_faults.strike(self._radio.name, peer)
+            ):
                 self._lose(broken=True)
         else:
-            self._encoded.append(self._rig.codec.encode(bundle, peer, now_s))
+            self._encoded.append(self._radio.codec.encode(bundle, peer, now_s))
             self._pacer.offer_control(bundle, len(self._encoded[-1]), now_s)
         self._send()
 
@@ -110,23 +114,23 @@ class Link:
         if self.phase is Phase.OVER:
             return
         self.phase = Phase.OVER
-        self._drop_line()
+        self._drop_connection()
         if not self._reported:
             taken = (*self._in_flight.values(), *self._due)
             unsent: list[ControlBundle | DataBundle] = [b for b in taken if not isinstance(b, CustodySignal)]
-            tell(self._rig.core.link_down, self.contact, unsent + self._pacer.unsent(), broken=self._broken)
+            tell(self._radio.core.link_down, self.contact, unsent + self._pacer.unsent(), broken=self._broken)
 
     def close(self) -> None:
         """The node is shutting down: the peer is told, the core is not."""
         self.phase = Phase.OVER
-        if self._line is not None:
-            self._line.hang_up(Reason.UNKNOWN)
-        self._drop_line()
+        if self._connection is not None:
+            self._connection.hang_up(Reason.UNKNOWN)
+        self._drop_connection()
 
     def may_write(self) -> bool:
         return self._clock.now() < self.contact.end_s and not self._dark()
 
-    def on_event(self, line: Line, event: Greeted | Received | Acknowledged) -> None:
+    def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
         if self._dark():
             self._lose(broken=True)
         elif isinstance(event, Acknowledged):
@@ -134,38 +138,38 @@ class Link:
             if event.whole:
                 del self._in_flight[event.transfer]
         elif isinstance(event, Received):
-            line.flush()  # Acknowledge first: the core may wait for its disk.
+            connection.flush()  # Acknowledge first: the core may wait for its disk.
             self._hand_over(event.bundle)
         elif event.node_id == node_id(self.contact.peer):
             self._come_up()
         else:
-            self.on_lost(line, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} answered"))
+            self.on_lost(connection, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} answered"))
 
     def on_room(self) -> None:
         self._send()
 
-    def on_lost(self, line: Line, error: WireError | None) -> None:
+    def on_lost(self, connection: Connection, error: WireError | None) -> None:
         if error is not None:
-            self._rig.turn_away(line, self.contact.peer, error)
+            self._radio.turn_away(connection, self.contact.peer, error)
         # A peer that hung up while this process was frozen was right to.
-        excused = self._clock.now() >= self.contact.end_s or self._vigil.just_woke()
+        excused = self._clock.now() >= self.contact.end_s or self._timeouts.just_woke()
         self._lose(broken=error is not None or not excused)
 
-    async def _connect(self, line: Line) -> None:
+    async def _connect(self, connection: Connection) -> None:
         try:
-            await asyncio.get_running_loop().create_connection(lambda: line, *self._address)
+            await asyncio.get_running_loop().create_connection(lambda: connection, *self._address)
         except OSError:
-            if line is self._line:
-                self._line = None
+            if connection is self._connection:
+                self._connection = None
 
     def _come_up(self) -> None:
-        ready = self._line is not None and self._line.session.state is State.OPEN
+        ready = self._connection is not None and self._connection.session.state is State.OPEN
         if ready and self._opened and self.phase is Phase.WAITING:
             if not self.may_write():
-                self._drop_line()
+                self._drop_connection()
                 return
             self.phase, self._reported = Phase.UP, False
-            tell(self._rig.core.link_up, self.contact)
+            tell(self._radio.core.link_up, self.contact)
             while self._early:
                 self._hand_over(self._early.pop(0))
 
@@ -174,44 +178,44 @@ class Link:
             self._early.append(data)  # The peer's timer for the window's start fired before ours.
         elif self.phase is Phase.UP and self._clock.now() <= self.contact.end_s + SKEW_S and not self._dark():
             try:
-                bundle = self._rig.codec.decode(data)
+                bundle = self._radio.codec.decode(data)
             except WireError as error:
-                self._rig.complain(self.contact.peer, str(error))
+                self._radio.complain(self.contact.peer, str(error))
             else:
                 # A sender on another host cannot see that this end is to miss a contact.
-                if isinstance(bundle, DataBundle) and self._rig.ether.strike(
-                    self._rig.name, self.contact.peer
+                if isinstance(bundle, DataBundle) and self._radio.link_faults.strike(
+                    self._radio.name, self.contact.peer
                 ):
                     self._lose(broken=True)
                 else:
-                    tell(self._rig.core.receive, self.contact.peer, bundle)
+                    tell(self._radio.core.receive, self.contact.peer, bundle)
 
     def _send(self) -> None:
-        line, now_s = self._line, self._clock.now()
-        if line is None or self.phase is not Phase.UP or now_s >= self.contact.end_s:
+        connection, now_s = self._connection, self._clock.now()
+        if connection is None or self.phase is not Phase.UP or now_s >= self.contact.end_s:
             return
         if self._dark():
             self._lose(broken=True)
             return
         self._allow_for_pause()
-        self._due += self._pacer.take(now_s, self._vigil.burst_s)
-        while self._due and not line.full and self.may_write():
+        self._due += self._pacer.take(now_s, self._timeouts.burst_s)
+        while self._due and not connection.full and self.may_write():
             bundle = self._due[0]
             if isinstance(bundle, DataBundle):
                 bundle = bundle.loaded()
-                data = self._rig.codec.encode(bundle, self.contact.peer, now_s)
+                data = self._radio.codec.encode(bundle, self.contact.peer, now_s)
             else:
                 data = self._encoded.popleft()
             try:
-                transfer = line.session.send_bundle(data)
+                transfer = connection.session.send_bundle(data)
             except WireError as error:
-                self.on_lost(line, error)
+                self.on_lost(connection, error)
                 return
             if not self._in_flight:
                 self._silent_since_s = now_s
             self._in_flight[transfer] = self._due.popleft()
             self._control_bytes -= len(bundle.data) if isinstance(bundle, DataBundle) else 0
-            line.flush()
+            connection.flush()
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
             self._clock.at(next_s, self._ring)
@@ -222,7 +226,7 @@ class Link:
         if self._frozen_s > before_s:
             self._pacer.delay(self._frozen_s - before_s, self._clock.now())
             if jobs := {b.piece.output.job for b in self._pacer.unsent() if isinstance(b, DataBundle)}:
-                self._rig.log("failure", kind="paused_sender", about=[self._rig.name], jobs=sorted(jobs))
+                self._radio.log("failure", kind="paused_sender", about=[self._radio.name], jobs=sorted(jobs))
 
     def _ring(self) -> None:
         if self._clock.now() >= self._alarm_s:
@@ -232,9 +236,9 @@ class Link:
     def _patience_s(self) -> float:
         """How much longer the peer may stay silent."""
         if self.phase is Phase.UP and self._in_flight:
-            return self._vigil.ack_within_s - self._vigil.waited_s(self._silent_since_s)
+            return self._timeouts.ack_within_s - self._timeouts.waited_s(self._silent_since_s)
         if self.phase is Phase.WAITING and not self._reported:
-            return self._vigil.up_within_s - self._vigil.waited_s(self.contact.start_s)
+            return self._timeouts.up_within_s - self._timeouts.waited_s(self.contact.start_s)
         return math.inf
 
     def _blame(self) -> None:
@@ -244,23 +248,23 @@ class Link:
             self._lose(broken=True)
         else:
             self._reported = True
-            tell(self._rig.core.link_down, self.contact, [], broken=True)
+            tell(self._radio.core.link_down, self.contact, [], broken=True)
 
     def _lose(self, *, broken: bool) -> None:
-        self._drop_line()
+        self._drop_connection()
         if self.phase is Phase.UP:
             self.phase, self._broken = Phase.CUT, broken
             self._clock.at(self._clock.now(), self.finish)
 
-    def _drop_line(self) -> None:
-        if self._line is not None:
-            self._control_bytes += self._line.sent_bytes
-            self._line.cut()
-            self._line = None
+    def _drop_connection(self) -> None:
+        if self._connection is not None:
+            self._control_bytes += self._connection.sent_bytes
+            self._connection.cut()
+            self._connection = None
         if self._dialling is not None:
             self._dialling.cancel()
             self._dialling = None
         self._early.clear()
 
     def _dark(self) -> bool:
-        return self._rig.ether.dark(self._rig.name, self.contact.peer)
+        return self._radio.link_faults.dark(self._radio.name, self.contact.peer)

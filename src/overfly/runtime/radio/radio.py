@@ -22,14 +22,14 @@ from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Node, NodeClock
-from overfly.runtime.radio.ether import Ether
-from overfly.runtime.radio.line import Line
+from overfly.runtime.radio.connection import Connection
+from overfly.runtime.radio.context import SKEW_S, RadioContext, Timeouts
 from overfly.runtime.radio.link import Link, Phase
+from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
-from overfly.runtime.radio.rig import SKEW_S, Rig, Vigil
 from overfly.security.identity import Identity
 
-MOST_CALLERS = 128
+MAX_CALLERS = 128
 """Of those that have yet to say who they are. A new one takes the place of the oldest."""
 
 _READ_AHEAD_S = 300
@@ -46,7 +46,7 @@ class Radio:
         name: str,
         contacts: Contacts,
         clock: NodeClock,
-        ether: Ether,
+        link_faults: LinkFaults,
         addresses: Mapping[str, tuple[str, int]],
         log: Callable[..., None],
         meter: Path,
@@ -56,12 +56,12 @@ class Radio:
         """Contacts are in TLS, unless there is a `loopback_key` for their proofs."""
         self._identity, self._loopback_key = identity, loopback_key
         self._fleet, self._name, self._contacts, self._clock = fleet, name, contacts, clock
-        self._ether, self._addresses, self._log, self._meter_path = ether, addresses, log, meter
+        self._link_faults, self._addresses, self._log, self._meter_path = link_faults, addresses, log, meter
         self._links: list[Link] = []
         """Those that have not ended, in order of start."""
         self._current: dict[str, Link] = {}
         """By peer, the link whose window is open."""
-        self._callers: dict[Line, float] = {}
+        self._callers: dict[Connection, float] = {}
         """Those that have yet to say who they are, and when they called."""
         self._server: asyncio.Server | None = None
 
@@ -74,9 +74,9 @@ class Radio:
         except OSError as error:
             raise OverflyError(f"{name}: the radio cannot listen on {host}:{port}: {error}") from error
         proofs = Proofs(self._loopback_key, node_id(name)) if self._loopback_key else None
-        codec, vigil = Codec(fleet, name), Vigil(clock)
-        self._rig = Rig(
-            fleet, name, core, clock, vigil, self._ether, codec, self._log, self._identity, proofs
+        codec, timeouts = Codec(fleet, name), Timeouts(clock)
+        self._context = RadioContext(
+            fleet, name, core, clock, timeouts, self._link_faults, codec, self._log, self._identity, proofs
         )
         self._read_to_s = clock.now()
         self._server = await asyncio.get_running_loop().create_server(self._pick_up, sock=listener)
@@ -95,8 +95,8 @@ class Radio:
             return
         self._server.close()
         self._server = None
-        for line in self._callers:
-            line.cut()
+        for connection in self._callers:
+            connection.cut()
         for link in self._links:
             link.close()
             if link.contact.start_s <= self._clock.now():
@@ -107,32 +107,34 @@ class Radio:
     def _round(self) -> None:
         if self._server is None:
             return
-        vigil = self._rig.vigil
-        now_s = vigil.check_in()
-        self._clock.at(now_s + vigil.round_s, self._round)
-        if self._read_to_s < now_s + 3 * vigil.round_s:
+        timeouts = self._context.timeouts
+        now_s = timeouts.check_in()
+        self._clock.at(now_s + timeouts.round_s, self._round)
+        if self._read_to_s < now_s + 3 * timeouts.round_s:
             self._read_plan()
         for link in self._links:
             if link.contact.start_s > now_s:
                 break
             link.watch()
-        for line in [
-            line for line, at_s in self._callers.items() if vigil.waited_s(at_s) > vigil.ack_within_s
+        for connection in [
+            connection
+            for connection, at_s in self._callers.items()
+            if timeouts.waited_s(at_s) > timeouts.ack_within_s
         ]:
-            line.cut()
-            del self._callers[line]
+            connection.cut()
+            del self._callers[connection]
 
     def _read_plan(self, *, under_way: bool = False) -> None:
         """From where it left off, so that contacts slept through still end in their `link_down`."""
-        clock, vigil = self._clock, self._rig.vigil
-        from_s, self._read_to_s = self._read_to_s, clock.now() + 3 * vigil.round_s + _READ_AHEAD_S
+        clock, timeouts = self._clock, self._context.timeouts
+        from_s, self._read_to_s = self._read_to_s, clock.now() + 3 * timeouts.round_s + _READ_AHEAD_S
         for contact in self._contacts.of(self._name, from_s, self._read_to_s):
             new = contact.end_s > from_s if under_way else contact.start_s >= from_s
             if new and contact.start_s < self._read_to_s:
-                link = Link(self._rig, contact, self._addresses[contact.peer])
+                link = Link(self._context, contact, self._addresses[contact.peer])
                 self._links.append(link)
                 if link.dials:
-                    clock.at(contact.start_s - vigil.dial_ahead_s, link.dial)
+                    clock.at(contact.start_s - timeouts.dial_ahead_s, link.dial)
                 clock.at(contact.start_s, partial(self._open, link))
                 clock.at(contact.end_s + SKEW_S, partial(self._end, link))
 
@@ -156,40 +158,40 @@ class Radio:
             (a, b, link.contact.start_s, link.control_bytes)
         )
 
-    # Until a caller has said who it is, the radio itself owns the line.
+    # Until a caller has said who it is, the radio itself owns the connection.
 
-    def _pick_up(self) -> Line:
-        if len(self._callers) >= MOST_CALLERS:
+    def _pick_up(self) -> Connection:
+        if len(self._callers) >= MAX_CALLERS:
             oldest = next(iter(self._callers))
             del self._callers[oldest]
             oldest.cut()
-        line = self._rig.line(self, to=None)
-        self._callers[line] = self._clock.now()
-        return line
+        connection = self._context.connection(self, to=None)
+        self._callers[connection] = self._clock.now()
+        return connection
 
     def may_write(self) -> bool:
-        return not self._ether.dark(self._name, self._name)
+        return not self._link_faults.dark(self._name, self._name)
 
-    def on_event(self, line: Line, event: Greeted | Received | Acknowledged) -> None:
+    def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
         assert isinstance(event, Greeted)
-        del self._callers[line]
+        del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
         if peer not in self._fleet.index or event.node_id != node_id(peer):
-            self._rig.turn_away(
-                line, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")
+            self._context.turn_away(
+                connection, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")
             )
-            line.hang_up(Reason.CONTACT_FAILURE)
-        elif self._ether.dark(self._name, peer):
-            line.cut()
+            connection.hang_up(Reason.CONTACT_FAILURE)
+        elif self._link_faults.dark(self._name, peer):
+            connection.cut()
         elif links := [link for link in self._links if link.contact.peer == peer and link.expects_call()]:
-            links[-1].answer(line)
+            links[-1].answer(connection)
         else:
-            line.hang_up(Reason.BUSY)
+            connection.hang_up(Reason.BUSY)
 
     def on_room(self) -> None:
         """A greeting never fills a socket."""
 
-    def on_lost(self, line: Line, error: WireError | None) -> None:
-        del self._callers[line]
+    def on_lost(self, connection: Connection, error: WireError | None) -> None:
+        del self._callers[connection]
         if error is not None:
-            self._rig.turn_away(line, None, error)
+            self._context.turn_away(connection, None, error)

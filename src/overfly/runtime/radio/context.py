@@ -10,8 +10,8 @@ from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Clock, Node, NodeClock
 from overfly.runtime.clock import TICK_WALL_S
-from overfly.runtime.radio.ether import Ether
-from overfly.runtime.radio.line import Line, Owner
+from overfly.runtime.radio.connection import Connection, Owner
+from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from overfly.security.identity import Identity
 
@@ -21,7 +21,7 @@ SKEW_S = 2.0
 """How far two nodes' clocks may differ, and so how long after a window its last bundle may still arrive."""
 
 
-class Vigil:
+class Timeouts:
     """How long to wait for a peer, and whether it was this process that was away.
 
     Each span is so many mission seconds, or at speed so much wall time: computers do not speed up with the
@@ -63,30 +63,30 @@ class Vigil:
 
 
 @dataclass(frozen=True, slots=True)
-class Rig:
+class RadioContext:
     fleet: Fleet
     name: str
     core: Node
     clock: NodeClock
-    vigil: Vigil
-    ether: Ether
+    timeouts: Timeouts
+    link_faults: LinkFaults
     codec: Codec
     log: Callable[..., None]
     identity: Identity
     proofs: Proofs | None
     """With these, contacts do without TLS."""
 
-    def line(self, owner: Owner, *, to: str | None) -> Line:
+    def connection(self, owner: Owner, *, to: str | None) -> Connection:
         """For a call to that node, or with None for one that comes in."""
         settings = self.fleet.settings
         # Rasters have a smallest size and products a header, so real pieces may be well over their scale.
         transfer_mru = int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
-        return Line(self.name, transfer_mru, owner, self.proofs or self.identity, to)
+        return Connection(self.name, transfer_mru, owner, self.proofs or self.identity, to)
 
-    def turn_away(self, line: Line, peer: str | None, error: WireError) -> None:
+    def turn_away(self, connection: Connection, peer: str | None, error: WireError) -> None:
         """Whatever may be a stranger's doing goes to the log of rejections, which is bounded."""
         if peer is None or isinstance(error, Untrusted):
-            self.identity.reject("contact", line.caller, str(error))
+            self.identity.reject("contact", connection.caller, str(error))
         else:
             self.complain(peer, str(error))
 

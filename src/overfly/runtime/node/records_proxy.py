@@ -34,7 +34,7 @@ class Intercom:
         raise EOFError("the site and its porter have lost each other")
 
 
-class SitesEnd(Intercom):
+class RecordsProxy(Intercom):
     """The `Records` port, for the site's core."""
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -84,7 +84,7 @@ class SitesEnd(Intercom):
                 outcome.resolve(result)
 
 
-class PortersEnd(Intercom):
+class RecordsServer(Intercom):
     async def run(self, records: Records) -> None:
         async for ticket, method, terms in self._heard():
             outcome = getattr(records, method)(*terms)

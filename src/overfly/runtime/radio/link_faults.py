@@ -18,7 +18,7 @@ _FLAG_BYTES = 4
 _ARMED, _STRUCK = 1, 2
 
 
-class Ether:
+class LinkFaults:
     def __init__(self, path: Path, fleet: Fleet) -> None:
         """Opens the file, or makes it with every flag clear."""
         self._path = path

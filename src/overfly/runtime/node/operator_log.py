@@ -12,8 +12,8 @@ from typing import Any
 
 from overfly.traffic.events import encode_event
 
-NOTABLE = "overfly.log"
-MOST_BYTES = 64_000_000
+OPERATOR_LOG = "overfly.log"
+MAX_BYTES = 64_000_000
 """Then it replaces the one older file, whose name ends in `.1`."""
 
 _INFO = ("started", "elected", "admitted", "replanned", "delivered", "cancelled")
@@ -28,7 +28,7 @@ _LEVELS = {
 _GRAVE = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
 
 
-class NotableLog:
+class OperatorLog:
     def __init__(self, path: Path, node: str, now: Callable[[], float]) -> None:
         self._path = path
         self._node = node
@@ -49,5 +49,5 @@ class NotableLog:
         # No node should stop for want of this log. The events have all that it does.
         with suppress(OSError), self._path.open("ab", buffering=0) as file:
             file.write(encode_event(head | dict(fields)) + b"\n")
-            if file.tell() > MOST_BYTES and os.path.samestat(os.fstat(file.fileno()), self._path.stat()):
+            if file.tell() > MAX_BYTES and os.path.samestat(os.fstat(file.fileno()), self._path.stat()):
                 self._path.replace(f"{self._path}.1")

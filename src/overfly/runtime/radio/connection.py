@@ -24,16 +24,16 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 class Owner(Protocol):
     def may_write(self) -> bool: ...
 
-    def on_event(self, line: "Line", event: Greeted | Received | Acknowledged) -> None: ...
+    def on_event(self, connection: "Connection", event: Greeted | Received | Acknowledged) -> None: ...
 
     def on_room(self) -> None:
         """The socket was full, and no longer is."""
 
-    def on_lost(self, line: "Line", error: WireError | None) -> None:
+    def on_lost(self, connection: "Connection", error: WireError | None) -> None:
         """The peer or the network ended it. Never called after `cut` or `hang_up`."""
 
 
-class Line(asyncio.Protocol):
+class Connection(asyncio.Protocol):
     """Both asyncio and uvloop turn Nagle's algorithm off on every TCP transport."""
 
     def __init__(self, name: str, transfer_mru: int, owner: Owner, trust: Identity | Proofs, to: str | None):

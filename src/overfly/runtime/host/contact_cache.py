@@ -14,7 +14,7 @@ KEEP_S = 6 * 3600
 STRIDE_S = 3600
 
 
-def keep_almanac(contacts: ContactPlan, clock: MissionClock) -> None:
+def maintain_contact_cache(contacts: ContactPlan, clock: MissionClock) -> None:
     """For ever."""
     os.nice(5)
     while True:

@@ -7,19 +7,19 @@ import uvloop
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.ports import Entry
-from overfly.runtime.node import intercom
-from overfly.runtime.node.intercom import PortersEnd, SitesEnd
+from overfly.runtime.node import records_proxy
+from overfly.runtime.node.records_proxy import RecordsProxy, RecordsServer
 from tests.runtime.memory_records import MemoryRecords
 
 
 def test_a_call_ends_as_the_porter_says_or_fails_if_it_is_stuck(monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:
         near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
-        site, porter, records, events = SitesEnd(*near), PortersEnd(*far), MemoryRecords(), []
+        site, porter, records, events = RecordsProxy(*near), RecordsServer(*far), MemoryRecords(), []
         listening = asyncio.create_task(site.run(lambda event, **fields: events.append((event, fields))))
         records.entries["k"] = Entry("k", b"v", 7)
         with monkeypatch.context() as patch, pytest.raises(Unavailable, match="porter"):
-            patch.setattr(intercom, "PATIENCE_WALL_S", 0.01)
+            patch.setattr(records_proxy, "PATIENCE_WALL_S", 0.01)
             await awaited(site.get("answered too late"))
 
         answering = asyncio.create_task(porter.run(records))

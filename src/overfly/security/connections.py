@@ -12,7 +12,7 @@ from contextlib import suppress
 _OUT_OF_FILES_PAUSE_WALL_S = 0.1
 
 
-class Crowd:
+class ConnectionLimit:
     def __init__(self, most: int) -> None:
         self._most = most
         self._caller_of: dict[socket.socket, str] = {}
@@ -41,7 +41,7 @@ class Crowd:
 
 async def accept_for_ever(
     listener: socket.socket,
-    strangers: Crowd,
+    strangers: ConnectionLimit,
     serve: Callable[[socket.socket, str], Coroutine[None, None, None]],
 ) -> None:
     """Run `serve` on each connection and its address. It is among `strangers` until `serve` ends or discards it.

@@ -1,11 +1,11 @@
-"""A kit is a folder with all that one party needs to take part, and no secret of any other.
+"""A bundle is a folder with all that one party needs to take part, and no secret of any other.
 
-    cluster.toml  fleet.toml  credentials/ca.pem     in every kit
-    token  endpoints.json  hosts/NAME/               in the operator's, which holds the hosts' kits
-    credentials/NODE.pem, NODE.key                   in the kit of that node's host
-    token                                            in the kit of a control site's host
+    cluster.toml  fleet.toml  credentials/ca.pem     in every bundle
+    token  endpoints.json  hosts/NAME/               in the operator's, which holds the hosts' bundles
+    credentials/NODE.pem, NODE.key                   in the bundle of that node's host
+    token                                            in the bundle of a control site's host
 
-Each issue of kits has a new authority, whose key is not kept. So hosts with different files cannot talk to each
+Each issue of bundles has a new authority, whose key is not kept. So hosts with different files cannot talk to each
 other, and a retired node's key opens nothing.
 """
 
@@ -36,7 +36,7 @@ HOSTS = "hosts"
 _TOKEN = "token"
 
 
-class Kit(Struct, frozen=True):
+class HostBundle(Struct, frozen=True):
     folder: Path
     cluster: Cluster
     fleet: Fleet
@@ -57,7 +57,7 @@ class Kit(Struct, frozen=True):
         try:
             return (self.folder / _TOKEN).read_text().strip()
         except OSError as error:
-            raise InputError(f"{self.folder / _TOKEN}: {error.strerror}; use the operator's kit") from None
+            raise InputError(f"{self.folder / _TOKEN}: {error.strerror}; use the operator's bundle") from None
 
     @property
     def host(self) -> Host:
@@ -68,14 +68,14 @@ class Kit(Struct, frozen=True):
         raise InputError(f"{self.folder}: has no host's keys; name one of the folders under {HOSTS}/")
 
 
-def create(folder: Path, fleet_path: Path, cluster: Cluster) -> Kit:
+def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty; name a new folder, or use `overfly cluster update`")
     return _issue(folder, fleet_path, cluster, new_token())
 
 
-def update(folder: Path, fleet_path: Path | None) -> Kit:
-    """Issue all kits again, from the cluster file as it now is, and a new fleet file if there is one."""
+def update(folder: Path, fleet_path: Path | None) -> HostBundle:
+    """Issue all bundles again, from the cluster file as it now is, and a new fleet file if there is one."""
     fleet_path = fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
     if set(fleet.sites) != set(old.sites) or fleet.epoch != old.epoch:
@@ -84,31 +84,31 @@ def update(folder: Path, fleet_path: Path | None) -> Kit:
             f"keep {old.epoch.isoformat()} and {', '.join(old.sites)}"
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts))
-    return _issue(folder, fleet_path, cluster, Kit(folder, cluster, old).token)
+    return _issue(folder, fleet_path, cluster, HostBundle(folder, cluster, old).token)
 
 
-def renew_for_restore(folder: Path) -> Kit:
-    """Issue all kits again, with new keys and a new token, so that nothing of the lost fleet can take part."""
-    cluster = replace(Kit.open(folder).cluster, restored=datetime.now(UTC))
+def renew_for_restore(folder: Path) -> HostBundle:
+    """Issue all bundles again, with new keys and a new token, so that nothing of the lost fleet can take part."""
+    cluster = replace(HostBundle.open(folder).cluster, restored=datetime.now(UTC))
     return _issue(folder, folder / FLEET, cluster, new_token())
 
 
-def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Kit:
+def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> HostBundle:
     fleet = load_fleet(fleet_path)
     check_cluster(cluster, fleet, folder / CLUSTER)
     with tempfile.TemporaryDirectory() as temporary:
         issued = Path(temporary)
         issue_credentials(fleet, cluster.addresses, issued)
 
-        def fill(kit: Path, nodes: tuple[str, ...]) -> None:
-            (kit / CREDENTIALS).mkdir(parents=True, exist_ok=True)
-            kit.chmod(0o700)
-            copy_fleet(fleet_path, kit)
-            (kit / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
+        def fill(bundle: Path, nodes: tuple[str, ...]) -> None:
+            (bundle / CREDENTIALS).mkdir(parents=True, exist_ok=True)
+            bundle.chmod(0o700)
+            copy_fleet(fleet_path, bundle)
+            (bundle / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
             for name in (AUTHORITY, *(f"{node}.{part}" for node in nodes for part in ("pem", "key"))):
-                shutil.copy(issued / name, kit / CREDENTIALS)
-            if kit == folder or set(nodes) & set(fleet.sites):
-                write_durably(kit / _TOKEN, f"{token}\n".encode())
+                shutil.copy(issued / name, bundle / CREDENTIALS)
+            if bundle == folder or set(nodes) & set(fleet.sites):
+                write_durably(bundle / _TOKEN, f"{token}\n".encode())
 
         fill(folder, ())
         shutil.rmtree(folder / HOSTS, ignore_errors=True)
@@ -117,4 +117,4 @@ def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Kit:
     urls = list(cluster.layout(fleet).urls(tls=True).values())
     endpoints = Endpoints(urls, token, f"{CREDENTIALS}/{AUTHORITY}")
     write_durably(folder / ENDPOINTS, msgspec.json.encode(endpoints) + b"\n")
-    return Kit.open(folder)
+    return HostBundle.open(folder)

@@ -21,7 +21,7 @@ from msgspec import Meta, field
 
 from overfly.model.errors import InputError
 from overfly.model.fields import LARGEST, Table, convert, shown, suggestion
-from overfly.runtime.cluster.kits import Kit
+from overfly.runtime.cluster.bundles import HostBundle
 from overfly.traffic.faults import Fault
 from overfly.traffic.lines import read_json_lines
 
@@ -37,16 +37,16 @@ class _Line(Table, frozen=True):
     hosts: Annotated[tuple[object, ...], Meta(description="a list of host names")] = ()
 
 
-def read_mishaps(path: Path, kit: Kit, starts_s: Mapping[str, Sequence[float]]) -> list[Fault]:
+def read_host_faults(path: Path, bundle: HostBundle, starts_s: Mapping[str, Sequence[float]]) -> list[Fault]:
     """Read a file of host faults as node faults. `starts_s` has the times at which each node started."""
-    return [fault for raw, place in read_json_lines(path) for fault in _faults(raw, place, kit, starts_s)]
+    return [fault for raw, place in read_json_lines(path) for fault in _faults(raw, place, bundle, starts_s)]
 
 
 def _faults(
-    raw: dict[str, object], place: str, kit: Kit, starts_s: Mapping[str, Sequence[float]]
+    raw: dict[str, object], place: str, bundle: HostBundle, starts_s: Mapping[str, Sequence[float]]
 ) -> list[Fault]:
     line = convert(raw, _Line, place)
-    kind, cluster, hosts = line.kind, kit.cluster, {host.name: host for host in kit.cluster.hosts}
+    kind, cluster, hosts = line.kind, bundle.cluster, {host.name: host for host in bundle.cluster.hosts}
     key, timed = "hosts" if kind == "isolate" else "host", kind in ("pause", "isolate")
     for unused in raw.keys() - {"kind", "from", key, *["until"] * timed}:
         raise InputError(f"{place}: a fault of kind {kind} has no `{unused}`; remove it")
@@ -64,7 +64,7 @@ def _faults(
             )
     nodes = tuple(node for name in names for node in hosts[name].nodes)
     if kind == "isolate":
-        if not nodes or not all(map(kit.fleet.is_station, nodes)):
+        if not nodes or not all(map(bundle.fleet.is_station, nodes)):
             raise InputError(
                 f"{place}: only hosts that have stations, and no satellite, can be declared isolated"
             )

@@ -1,7 +1,7 @@
 """A control site's porter: the child process that keeps its etcd member and takes its clients' requests.
 
 Ground control holds the site's loop for tens of milliseconds at a time, and neither Raft nor a status read should
-wait for that. The porter is in the site's process group and reads the same ether, so every fault strikes both.
+wait for that. The porter is in the site's process group and reads the same link_faults, so every fault strikes both.
 
 Importing this module loads gRPC, which does not survive a fork: import it only in the porter.
 """
@@ -19,21 +19,26 @@ from overfly.ground.records.archive import record_in
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
-from overfly.runtime.node.disk import Onlooker
-from overfly.runtime.node.intercom import PortersEnd
+from overfly.runtime.node.disk import DiskReader
 from overfly.runtime.node.ports import crash_on_loop_errors
-from overfly.runtime.radio.ether import Ether
+from overfly.runtime.node.records_proxy import RecordsServer
+from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
 
 
-async def be_porter(
-    deployment: Deployment, name: str, line: socket.socket, door: socket.socket, relay: Path, founding: bool
+async def run_api_process(
+    deployment: Deployment,
+    name: str,
+    line: socket.socket,
+    listener: socket.socket,
+    relay: Path,
+    founding: bool,
 ) -> None:
-    """`line` leads to the site, `door` listens for clients, and `relay` is where the site takes requests."""
+    """`line` leads to the site, `listener` listens for clients, and `relay` is where the site takes requests."""
     crash_on_loop_errors(_crash)
-    site = PortersEnd(*await asyncio.open_unix_connection(sock=line))
+    site = RecordsServer(*await asyncio.open_unix_connection(sock=line))
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
     member = Member(
@@ -43,13 +48,13 @@ async def be_porter(
         deployment.etcd,
         founding=founding,
         log=site.log,
-        cut=Ether(deployment.folders.ether, deployment.fleet).cut,
+        cut=LinkFaults(deployment.folders.link_faults, deployment.fleet).cut,
         identity=identity,
     )
     records = EtcdRecords(member)
-    archived = partial(record_in, Onlooker(folder).label)
+    archived = partial(record_in, DiskReader(folder).label)
     front = make_front(relay_to(relay), records, archived, Tokens(records, deployment.token), reject)
-    api = serve(front, door, _crash, identity if deployment.tls else None)
+    api = serve(front, listener, _crash, identity if deployment.tls else None)
     try:
         await asyncio.gather(member.run(), site.run(records), api)
     except Exception as error:

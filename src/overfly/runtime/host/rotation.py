@@ -28,14 +28,14 @@ _ROUND_WALL_S = 60.0
 _DRAFT = "draft"
 
 
-async def tidy_for_ever(folders: Folders, keep_mb: float = KEEP_MB) -> None:
+async def rotate_for_ever(folders: Folders, keep_mb: float = KEEP_MB) -> None:
     assert folders.record is not None
     while True:
-        await asyncio.to_thread(tidy, folders.record, keep_mb)
+        await asyncio.to_thread(rotate, folders.record, keep_mb)
         await asyncio.sleep(_ROUND_WALL_S)
 
 
-def tidy(record: Path, keep_mb: float) -> None:
+def rotate(record: Path, keep_mb: float) -> None:
     archive = record / ARCHIVE
     for kind in ("logs", "meters"):
         for path in (record / kind).glob("*"):

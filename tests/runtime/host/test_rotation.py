@@ -2,7 +2,7 @@ import json
 import random
 from pathlib import Path
 
-from overfly.runtime.host.janitor import files_of, tidy
+from overfly.runtime.host.rotation import files_of, rotate
 from overfly.runtime.layout import Folders
 from overfly.traffic.events import ROLL_BYTES
 from overfly.traffic.lines import read_plain
@@ -14,7 +14,7 @@ def write_events(record: Path, count: int) -> None:
     for number in range(count):
         log.write(number, "a-000", "noise", {"bytes": chance.randbytes(50_000).hex()})
         if number % 30 == 0:
-            tidy(record, keep_mb=1000)
+            rotate(record, keep_mb=1000)
     log.close()
 
 
@@ -28,7 +28,7 @@ def test_no_event_is_lost_to_the_archive_until_it_is_full_and_then_the_oldest_go
     assert times(tmp_path) == list(range(120))
     assert (tmp_path / "events/a-000.jsonl").stat().st_size <= ROLL_BYTES
 
-    tidy(tmp_path, keep_mb=3)
+    rotate(tmp_path, keep_mb=3)
     kept = times(tmp_path)
     assert 0 < kept[0] < 100 and kept == list(range(kept[0], 120))
     assert sum(path.stat().st_size for path in tmp_path.glob("archive/*/*")) <= 3e6
@@ -38,6 +38,6 @@ def test_a_log_is_emptied_under_its_writer(tmp_path: Path) -> None:
     (tmp_path / "logs").mkdir()
     with (tmp_path / "logs/a-000.log").open("ab", buffering=0) as log:
         log.write(b"x" * ROLL_BYTES + b"\n")
-        tidy(tmp_path, keep_mb=1)
+        rotate(tmp_path, keep_mb=1)
         log.write(b"after\n")
     assert [read_plain(path)[-7:] for _, path in files_of(tmp_path, "logs")] == [b"xxxxxx\n", b"after\n"]

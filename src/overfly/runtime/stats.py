@@ -7,7 +7,7 @@ from pathlib import Path
 from overfly.model.fleet import Fleet
 
 
-class Vital(IntEnum):
+class Stat(IntEnum):
     READY = 0
     """1 once the node listens and, at a control site, its etcd member answers."""
     SERVING = 1
@@ -16,26 +16,26 @@ class Vital(IntEnum):
     """How often it has been found behind the clock."""
     WORKER_CRASHES = 3
     BEFORE_S = 4
-    """A mission time that it will not have reached when it next shows its vitals."""
+    """A mission time that it will not have reached when it next shows its stats."""
     JOBS = 5
     """How many it has something of."""
 
 
-class Vitals:
+class NodeStats:
     def __init__(self, path: Path, fleet: Fleet) -> None:
         """Opens the file, or makes it with every number 0."""
         self._index = fleet.index
-        size = len(fleet.names) * len(Vital) * 8
+        size = len(fleet.names) * len(Stat) * 8
         with path.open("a+b") as file:
             file.truncate(size)
             self._numbers = memoryview(mmap.mmap(file.fileno(), size)).cast("d")
 
-    def __getitem__(self, at: tuple[str, Vital]) -> float:
-        return self._numbers[self._index[at[0]] * len(Vital) + at[1]]
+    def __getitem__(self, at: tuple[str, Stat]) -> float:
+        return self._numbers[self._index[at[0]] * len(Stat) + at[1]]
 
-    def __setitem__(self, at: tuple[str, Vital], value: float) -> None:
-        self._numbers[self._index[at[0]] * len(Vital) + at[1]] = value
+    def __setitem__(self, at: tuple[str, Stat], value: float) -> None:
+        self._numbers[self._index[at[0]] * len(Stat) + at[1]] = value
 
-    def of_all(self, vital: Vital) -> list[float]:
+    def of_all(self, stat: Stat) -> list[float]:
         """In the order of the fleet's names."""
-        return list(self._numbers[vital :: len(Vital)])
+        return list(self._numbers[stat :: len(Stat)])

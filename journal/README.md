@@ -11,7 +11,10 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [alternatives](alternatives.md) | against contact graph routing, and against sending raw captures down |
 | [real constellation](real-constellation.md) | Planet's orbits, from an element file |
 | [scale](scale.md), [lending](lending.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; planning at other sites; real gigabytes; real hosts |
+| **Structure** | |
+| [seven concepts](seven-concepts.md) | rebuilding the planner and ground control without changing one event |
 | **Planning** | |
+| [true refusals](true-refusals.md) | telling capacity that has run out from capacity that is kept |
 | [contact plan](contact-plan.md) | which windows become contacts |
 | [slots](slots.md) | a dense fleet's crosslinks, matched by the news that they pass on |
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |

@@ -14,3 +14,12 @@ Nothing crashed, and `overfly check` passed every record. Reading the refusals a
 | Two products were lost to a rollback and a dropout 1,500 s apart. | The rolled-back site took stock before it could read the records, and then waited 1,200 s. | It waits for the records only. The copy is back 421 s after the restart. |
 | A small job with 12 hours to spare was refused for lack of uplink. | Orders piled up at the start of a pass that was further off than the longest delay tried. | Delays count from that pass. |
 | With 4 GB stores, 10 of 24 jobs were refused as too large. | A strand, or a trunk, books room for all its outputs at once. | Unchanged. Some would fit if outputs went as soon as they were read, or if a strand could change satellites. |
+
+## Three divisions by zero
+
+They were found later, from outside. `size_mb: 5e-324` and a chain of 498 `change` steps are one fault: an output's size
+underflowed to zero, and the planner divides by it. Guarding the division would have left the same zero in pieces, the record
+and the check, and a ratio above 1 overflows in the same way. So every modelled size is now kept between 10^-12 and 10^12 MB
+where it is computed. The floor was first one byte, but a satellite works out a step's time from its output's size, so for a
+very small ratio the floor would have lengthened the step. `terminals = 0` made a fleet that was dense by its geometry share
+out no terminals; a fleet without terminals is now never dense. `tests/simulation/test_unusual_inputs.py` has all three.

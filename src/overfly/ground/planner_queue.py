@@ -44,12 +44,10 @@ def workers_wanted(fleet: Fleet) -> int:
 
 class PlannerQueue:
     def __init__(self, host: SiteHost, state: FleetState, committer: Committer) -> None:
-        self._host, self._state, self._committer, self._policy = (
-            host,
-            state,
-            committer,
-            state.fleet.policy.queue,
-        )
+        self._host = host
+        self._state = state
+        self._committer = committer
+        self._policy = state.fleet.policy.queue
         self._waiting: list[_Waiting] = []
         self._serial = count()
         self._planning = 0

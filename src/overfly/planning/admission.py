@@ -18,11 +18,9 @@ class Admission:
         self, request: PlanRequest, ledger: Ledger, policy: AdmissionPolicy, largest_parts: int = 0
     ) -> None:
         """`largest_parts` is the most that the job needs of any one store."""
-        self._policy, self._start_s, self._is_urgent = (
-            policy,
-            request.start_s,
-            request.job.priority == "urgent",
-        )
+        self._policy = policy
+        self._start_s = request.start_s
+        self._is_urgent = request.job.priority == "urgent"
         self._busy_share = 0.0
         self.headroom = 0
         """The parts of each store that the plan must leave free."""

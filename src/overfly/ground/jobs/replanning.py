@@ -210,11 +210,9 @@ class Replanner:
 
     def _extend_storage(self, plan: Plan) -> ExtendStorage | None:
         """Keep storage reserved for what the job holds while it waits for a repair, unless enough is reserved."""
-        now_s, stall, progress = (
-            self._state.now_s,
-            self._stall,
-            JobEstimate(self._state, plan, self._telemetry).progress(),
-        )
+        now_s = self._state.now_s
+        stall = self._stall
+        progress = JobEstimate(self._state, plan, self._telemetry).progress()
         copies = frozenset((copy.output, copy.node) for copy in (*progress.copies, *progress.leftovers))
         if now_s < stall.extended_s + self._policy.hold_s and copies <= stall.extended:
             return None

@@ -111,11 +111,9 @@ class Draft:
     ) -> bool:
         """Reserve storage on behalf of a step: until the job ends, unless another end is given."""
         flags, end_s = (tl.UNTIL_JOB_ENDS, self.hold_until_s) if end_s is None else (0, end_s)
-        store, parts, end_s = (
-            self._resources[STORE, node],
-            self.problem.parts(node, size_mb),
-            max(end_s, start_s + 1),
-        )
+        store = self._resources[STORE, node]
+        parts = self.problem.parts(node, size_mb)
+        end_s = max(end_s, start_s + 1)
         if tl.try_reserve(
             self._timelines, store, start_s, end_s, parts, purpose, self.graph.position[step], flags
         ):
@@ -153,10 +151,8 @@ class Draft:
         by_s: int = NEVER,
     ) -> Flow | None:
         """Route pieces from whichever holder is best. An arrival before `enough_s` gains nothing."""
-        (batches, sizes_mb), (sources, ready_s) = (
-            self.problem.batches(step, pieces),
-            self.problem.sources(holders),
-        )
+        batches, sizes_mb = self.problem.batches(step, pieces)
+        sources, ready_s = self.problem.sources(holders)
         net, position, by_s = self.tier.net, self.graph.position[step], min(by_s, self.tier.limit_s)
         hops = route_batches(
             net,
@@ -201,11 +197,9 @@ class Draft:
     def _place(
         self, step: str, node: int, kind: int, purpose: int, from_s: int, by_s: int, window_end_s: int
     ) -> bool:
-        resource, slot_s, position = (
-            self._resources[kind, node],
-            self.graph.slot_s[step],
-            self.graph.position[step],
-        )
+        resource = self._resources[kind, node]
+        slot_s = self.graph.slot_s[step]
+        position = self.graph.position[step]
         start_s = tl.reserve_first_gap(self._timelines, resource, from_s, slot_s, by_s, purpose, position)
         if start_s != NEVER:
             self.steps.append(PlacedStep(step, node, start_s, start_s + slot_s, window_end_s))

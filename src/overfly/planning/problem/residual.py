@@ -31,12 +31,10 @@ from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Ints, Rows
 
 class ResidualPlan:
     def __init__(self, problem: Problem, progress: Progress) -> None:
-        self._problem, self._graph, self._fleet, self._progress = (
-            problem,
-            problem.graph,
-            problem.fleet,
-            progress,
-        )
+        self._problem = problem
+        self._graph = problem.graph
+        self._fleet = problem.fleet
+        self._progress = progress
         self.plan = progress.plan
         self.tasks = {task.output.step: task for task in progress.plan.tasks}
         self._artifacts = self._with_holders()
@@ -199,10 +197,8 @@ class ResidualPlan:
                 node for holders in artifact.holders for node in holders if node != problem.ground
             )
             for node, count in counts.items():
-                store, parts = (
-                    problem.ledger.resources.first[STORE, node],
-                    problem.parts(node, artifact.size_of(count)),
-                )
+                store = problem.ledger.resources.first[STORE, node]
+                parts = problem.parts(node, artifact.size_of(count))
                 rows.append(
                     (store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, graph.position[step], flags)
                 )
@@ -258,10 +254,8 @@ def _storage_for(
         if copy.node != GROUND:
             step, node = position[copy.output.step], fleet.index[copy.node]
             size_mb = fleet.artifact(plan.tasks[step].size_mb).size_of(len(copy.pieces))
-            store, parts = (
-                ledger.resources.first[STORE, node],
-                parts_of(size_mb, ledger.resources.parts_per_mb[node]),
-            )
+            store = ledger.resources.first[STORE, node]
+            parts = parts_of(size_mb, ledger.resources.parts_per_mb[node])
             rows.append(
                 (store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, step, SUNK | UNTIL_JOB_ENDS)
             )

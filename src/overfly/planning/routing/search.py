@@ -157,10 +157,8 @@ def search(
                 reached[count] = peer
             tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = end_s + cost_s, end_s, start_s
             tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = c, node, since_s
-            tree[peer, AIRTIME], tree[peer, SLOWEST] = (
-                tree[node, AIRTIME] + air_s,
-                max(tree[node, SLOWEST], air_s),
-            )
+            tree[peer, AIRTIME] = tree[node, AIRTIME] + air_s
+            tree[peer, SLOWEST] = max(tree[node, SLOWEST], air_s)
             if goal in (peer, ANY_NEIGHBOUR):
                 found, bound = peer, end_s + cost_s
             else:

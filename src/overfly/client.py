@@ -23,7 +23,7 @@ from urllib.parse import quote, urlencode
 
 import httpx
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.endpoints import ENDPOINTS, Endpoints
@@ -121,7 +121,7 @@ class Client:
 
     def submit(self, job: object) -> JobRecord:
         """Takes a job as decoded JSON. Submitting the same job again gives the same record."""
-        return _record(self._call("POST", "/v1/jobs", json.dumps(job).encode()))
+        return self._ask(JobRecord, "POST", "/v1/jobs", json.dumps(job).encode())
 
     def order(self, recipe: str, area: object, terms: Terms = USUAL_TERMS) -> JobRecord:
         """A "mosaic" or a "change" of an area, given as decoded GeoJSON."""
@@ -129,34 +129,23 @@ class Client:
 
     def quote(self, job: object) -> Quote:
         """A dry run of `submit`: it books nothing, and raises `Refused` if the job does not fit."""
-        return _decoded(self._call("POST", "/v1/quotes", json.dumps(job).encode()), Quote)
+        return self._ask(Quote, "POST", "/v1/quotes", json.dumps(job).encode())
 
     def quote_order(self, recipe: str, area: object, terms: Terms = USUAL_TERMS) -> Quote:
         return self.quote(job_to_json(write_job(recipe, area, terms)))
 
     def status(self, key: str) -> JobRecord:
-        return _record(self._call("GET", _path(key)))
+        return self._ask(JobRecord, "GET", _path(key))
 
     def cancel(self, key: str) -> JobRecord:
-        return _record(self._call("DELETE", _path(key)))
+        return self._ask(JobRecord, "DELETE", _path(key))
 
     def history(self, key: str) -> JobHistory:
-        return _decoded(self._call("GET", f"{_path(key)}/history"), JobHistory)
+        return self._ask(JobHistory, "GET", f"{_path(key)}/history")
 
     def page(self, query: Query = _ALL) -> Page:
-        filters = {
-            "priority": query.priority,
-            "owner": query.owner,
-            "after": query.after,
-            "limit": query.limit,
-        }
-        times_s = {"since_s": query.since_s, "until_s": query.until_s}
-        parameters = [
-            *(("status", status) for status in sorted(query.statuses)),
-            *((name, value) for name, value in filters.items() if value is not None),
-            *((name, value) for name, value in times_s.items() if math.isfinite(value)),
-        ]
-        return _decoded(self._call("GET", f"/v1/jobs?{urlencode(parameters)}"), Page)
+        filters = asdict(query) | {"status": sorted(query.statuses), "statuses": None}
+        return self._ask(Page, "GET", f"/v1/jobs?{_query_string(**filters)}")
 
     def jobs(self, query: Query = _ALL) -> Iterator[JobRecord]:
         """Newest first, through all pages."""
@@ -171,10 +160,8 @@ class Client:
         """Without end, from that cursor or from now. If a site goes, the next carries on where it stopped."""
         cursor = after
         while True:
-            given = {
-                name: value for name, value in {"after": cursor, "key": key}.items() if value is not None
-            }
-            with closing(self._call("GET", f"/v1/changes?{urlencode(given)}", stream=True)) as response:
+            path = f"/v1/changes?{_query_string(after=cursor, key=key)}"
+            with closing(self._call("GET", path, stream=True)) as response:
                 try:
                     for line in response.iter_lines():
                         if line.startswith("id: "):
@@ -227,33 +214,32 @@ class Client:
         return str(self._call("POST", "/v1/tokens", msgspec.json.encode(holder)).json()["token"])
 
     def token_holders(self) -> list[Principal]:
-        return _decoded(self._call("GET", "/v1/tokens"), list[Principal])
+        return self._ask(list[Principal], "GET", "/v1/tokens")
 
     def change_quota(self, name: str, change: QuotaChange) -> Principal:
         path = f"/v1/tokens/{_segment(name)}/quota"
-        return _decoded(self._call("PATCH", path, msgspec.json.encode(change)), Principal)
+        return self._ask(Principal, "PATCH", path, msgspec.json.encode(change))
 
     def revoke_token(self, name: str) -> None:
         self._call("DELETE", f"/v1/tokens/{_segment(name)}")
 
     def outages(self) -> PlannedOutages:
         """For operators, like the next two."""
-        return _decoded(self._call("GET", "/v1/outages"), PlannedOutages)
+        return self._ask(PlannedOutages, "GET", "/v1/outages")
 
     def add_outage(self, outage: PlannedOutage) -> None:
         self._call("POST", "/v1/outages", msgspec.json.encode(outage))
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """The node's outage that starts then, or all of them."""
-        query = {"node": node} if from_s is None else {"node": node, "from_s": from_s}
-        self._call("DELETE", f"/v1/outages?{urlencode(query, errors='replace')}")
+        self._call("DELETE", f"/v1/outages?{_query_string(node=node, from_s=from_s)}")
 
     def snapshot(self) -> Snapshot:
         """The job records at one moment. For operators' backups, like the next one."""
-        return _decoded(self._call("GET", "/v1/backup"), Snapshot)
+        return self._ask(Snapshot, "GET", "/v1/backup")
 
     def segment(self, number: int) -> list[SavedJob]:
-        return _decoded(self._call("GET", f"/v1/backup/segments/{number}"), list[SavedJob])
+        return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
 
     def fetch_product(self, key: str, path: Path) -> Path:
         """Write just the product to a file, which gets its name only once it matches its checksum."""
@@ -294,6 +280,16 @@ class Client:
 
     def _move_on(self) -> None:
         self._urls.append(self._urls.pop(0))
+
+    def _ask(self, kind: type[T], method: str, path: str, body: bytes | None = None) -> T:
+        """Make a call, and decode its JSON answer as `kind`."""
+        response = self._call(method, path, body)
+        try:
+            return msgspec.json.decode(response.content, type=kind)
+        except msgspec.DecodeError as error:
+            raise OverflyError(
+                f"{response.url} did not answer as Overfly does ({error}); check the URL"
+            ) from None
 
     def _call(
         self,
@@ -339,6 +335,12 @@ def _path(key: str) -> str:
     return f"/v1/jobs/{_segment(key)}"
 
 
+def _query_string(**parameters: object) -> str:
+    """Encode the parameters that are set. None and an infinite time both mean that there is no limit."""
+    given = {name: value for name, value in parameters.items() if value not in (None, math.inf, -math.inf)}
+    return urlencode(given, doseq=True, errors="replace")
+
+
 def _segment(text: str) -> str:
     # Dots too, or "." and ".." would be tidied out of the URL.
     return quote(text, safe="", errors="replace").replace(".", "%2E")
@@ -353,19 +355,6 @@ def _sha256(file: Path) -> str | None:
         return None
     with file.open("rb") as opened:
         return hashlib.file_digest(opened, "sha256").hexdigest()
-
-
-def _record(response: httpx.Response) -> JobRecord:
-    return _decoded(response, JobRecord)
-
-
-def _decoded(response: httpx.Response, kind: type[T]) -> T:
-    try:
-        return msgspec.json.decode(response.content, type=kind)
-    except msgspec.DecodeError as error:
-        raise OverflyError(
-            f"{response.url} did not answer as Overfly does ({error}); check the URL"
-        ) from None
 
 
 def _complaint(response: httpx.Response) -> ErrorBody:

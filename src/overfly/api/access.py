@@ -1,16 +1,16 @@
 """Who may come in at the API, and the calls with which operators decide that."""
 
-from contextlib import suppress
-from typing import Any, cast
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import cast
 from urllib.parse import unquote
 
 import msgspec
-from fastapi import APIRouter, Request
+from fastapi import APIRouter, Depends, Request, Response
 from starlette.exceptions import HTTPException
-from starlette.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.replies import json_body
+from overfly.api.replies import as_json, json_body
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.principal import Principal, QuotaChange
 from overfly.security.rejections import Rejections
@@ -39,12 +39,10 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         try:
             holder = scope["holder"] = await tokens.holder(token)
         except Unavailable:
-            return await JSONResponse({"reason": _UNSURE}, 503)(scope, receive, send)
+            return await as_json(503, {"reason": _UNSURE})(scope, receive, send)
         if holder is None:
             reject("api", (scope.get("client") or ("?",))[0], "no valid token")
-            return await JSONResponse({"reason": _HOW}, 401, {"WWW-Authenticate": "Bearer"})(
-                scope, receive, send
-            )
+            return await as_json(401, {"reason": _HOW}, {"WWW-Authenticate": "Bearer"})(scope, receive, send)
         on_token(holder.name)
         with suppress(_Revoked):
             await app(scope, receive, _while_valid(token, tokens, send))
@@ -80,63 +78,55 @@ def holder_of(request: Request) -> Principal:
     return cast(Principal, request.scope["holder"])
 
 
-def require_operator(request: Request) -> None:
+async def _require_operator(request: Request) -> None:
     if not holder_of(request).is_operator:
         raise HTTPException(403, "only an operator's token may do this")
 
 
+OPERATORS_ONLY = Depends(_require_operator)
+
+
+@contextmanager
+def _token_errors() -> Iterator[None]:
+    """Turn the errors of a call about tokens into HTTP answers."""
+    try:
+        yield
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
+        raise HTTPException(422, str(error)) from None
+    except (NotFound, Refused) as error:
+        raise HTTPException(404 if isinstance(error, NotFound) else 409, str(error)) from None
+    except Unavailable:
+        raise HTTPException(503, _UNSURE) from None
+
+
 def token_routes(tokens: Tokens) -> APIRouter:
-    routes = APIRouter(prefix="/v1/tokens", tags=["operators"])
+    routes = APIRouter(prefix="/v1/tokens", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.post("", status_code=201)
     async def add(request: Request) -> dict[str, str]:
         """Make a token. It is shown only this once."""
-        require_operator(request)
-        try:
+        with _token_errors():
             holder = msgspec.json.decode(await request.body(), type=Principal)
             return {"name": holder.name, "role": holder.role, "token": await tokens.add(holder)}
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
-            raise HTTPException(422, str(error)) from None
-        except Refused as error:
-            raise HTTPException(409, str(error)) from None
-        except Unavailable:
-            raise HTTPException(503, _UNSURE) from None
 
     @routes.get("")
-    async def holders(request: Request) -> list[dict[str, Any]]:
-        """Who has a token, and with what quota."""
-        require_operator(request)
-        try:
-            return [msgspec.to_builtins(holder) for holder in await tokens.holders()]
-        except Unavailable:
-            raise HTTPException(503, _UNSURE) from None
+    async def holders() -> Response:
+        """List who has a token, and with what quota."""
+        with _token_errors():
+            return as_json(200, await tokens.holders())
 
     @routes.patch("/{name}/quota")
-    async def change_quota(request: Request, name: str) -> JSONResponse:
+    async def change_quota(request: Request, name: str) -> Response:
         """Change an analyst's quota. A limit that is left out stays as it is."""
-        require_operator(request)
-        try:
+        with _token_errors():
             change = msgspec.convert(await json_body(request), QuotaChange)
-            return JSONResponse(msgspec.to_builtins(await tokens.change_quota(unquote(name), change)))
-        except msgspec.ValidationError as error:
-            raise HTTPException(422, str(error)) from None
-        except NotFound as error:
-            raise HTTPException(404, str(error)) from None
-        except Refused as error:
-            raise HTTPException(409, str(error)) from None
-        except Unavailable:
-            raise HTTPException(503, _UNSURE) from None
+            return as_json(200, await tokens.change_quota(unquote(name), change))
 
     @routes.delete("/{name}")
-    async def revoke(request: Request, name: str) -> dict[str, str]:
+    async def revoke(name: str) -> dict[str, str]:
         """Revoke a token. Its jobs go on."""
-        require_operator(request)
-        try:
+        with _token_errors():
             await tokens.revoke(unquote(name))
-        except NotFound as error:
-            raise HTTPException(404, str(error)) from None
-        except Unavailable:
-            raise HTTPException(503, _UNSURE) from None
         return {"name": unquote(name)}
 
     return routes

@@ -2,10 +2,10 @@
 
 from collections.abc import Awaitable
 
-from fastapi import APIRouter, Request, Response
+from fastapi import APIRouter, Response
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import require_operator
+from overfly.api.access import OPERATORS_ONLY
 from overfly.api.replies import as_json, respond
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
@@ -20,12 +20,11 @@ from overfly.security.tokens import Tokens
 
 
 def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
-    routes = APIRouter(prefix="/v1/backup", tags=["operators"])
+    routes = APIRouter(prefix="/v1/backup", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.get("")
-    async def snapshot(request: Request) -> Response:
+    async def snapshot() -> Response:
         """The job records at one moment, with the planned outages and the hashes of the tokens."""
-        require_operator(request)
         try:
             hashes = await tokens.hashes()
         except Unavailable:
@@ -33,9 +32,8 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
         return await awaited(spawn(_answer(_snapshot(site, hashes))))
 
     @routes.get("/segments/{number}")
-    async def segment(request: Request, number: int) -> Response:
+    async def segment(number: int) -> Response:
         """The jobs in one segment of the archive, counted from 1."""
-        require_operator(request)
         return await awaited(spawn(_answer(_segment(site, number))))
 
     return routes

@@ -9,7 +9,7 @@ from fastapi import APIRouter, Request, Response
 from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import holder_of, require_operator
+from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_json, respond
 from overfly.ground.site import SiteCore
 from overfly.orbits.contacts import ContactPlan, ContactTable
@@ -49,17 +49,15 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         """Mission time and the speed of the clock. For any token."""
         return as_json(200, clock())
 
-    @routes.get("/overview")
-    async def overview(request: Request) -> Response:
+    @routes.get("/overview", dependencies=[OPERATORS_ONLY])
+    async def overview() -> Response:
         """Nodes believed down, the age of each one's last word, the fullest resources and the failure log."""
-        require_operator(request)
         answer = await awaited(site.operators.overview())
         return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
 
-    @routes.get("/sky/{number}")
-    async def sky(request: Request, number: int) -> Response:
+    @routes.get("/sky/{number}", dependencies=[OPERATORS_ONLY])
+    async def sky(number: int) -> Response:
         """Positions and contacts in one stretch of time: the present one, or one next to it."""
-        require_operator(request)
         if number < 0 or abs(number - int(host.now() // STRETCH_S)) > 2:
             raise HTTPException(
                 404, f"that stretch is not near: the present one is {host.now() // STRETCH_S:.0f}"

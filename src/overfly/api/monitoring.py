@@ -1,9 +1,9 @@
 """What a supervisor, a load balancer and Prometheus ask of a site. The two checks need no token."""
 
-from fastapi import APIRouter, Request, Response
+from fastapi import APIRouter, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
-from overfly.api.access import require_operator
+from overfly.api.access import OPERATORS_ONLY
 from overfly.api.metrics import Metrics
 from overfly.api.replies import as_json
 from overfly.ground.site import SiteCore
@@ -24,10 +24,9 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
             return as_json(200, {"status": "ready"})
         return as_json(503, {"reason": "this site hears no leader; ask another"})
 
-    @routes.get("/metrics", response_class=Response)
-    async def scrape(request: Request) -> Response:
+    @routes.get("/metrics", response_class=Response, dependencies=[OPERATORS_ONLY])
+    async def scrape() -> Response:
         """Prometheus metrics. For an operator's token."""
-        require_operator(request)
         return Response(metrics.text(), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     return routes

@@ -7,25 +7,23 @@ from fastapi import APIRouter, Query, Request, Response
 from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import require_operator
+from overfly.api.access import OPERATORS_ONLY
 from overfly.api.replies import as_json, json_body, respond
 from overfly.ground.service.operators import OperatorService
 from overfly.model.outage import PlannedOutage
 
 
 def outage_routes(service: OperatorService) -> APIRouter:
-    routes = APIRouter(prefix="/v1/outages", tags=["operators"])
+    routes = APIRouter(prefix="/v1/outages", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.get("")
-    async def list_outages(request: Request) -> Response:
+    async def list_outages() -> Response:
         """The outages that are not yet over, and the mission time."""
-        require_operator(request)
         return respond(await awaited(service.outages()))
 
     @routes.post("", status_code=201)
     async def add_outage(request: Request) -> Response:
         """Announce an outage. It replaces one of the same node and start, so it is safe to repeat."""
-        require_operator(request)
         try:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
         except msgspec.ValidationError as error:
@@ -35,10 +33,9 @@ def outage_routes(service: OperatorService) -> APIRouter:
 
     @routes.delete("")
     async def remove_outage(
-        request: Request, node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
+        node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
     ) -> Response:
         """Call off the node's outage that starts at `from_s`, or all of them."""
-        require_operator(request)
         answer = await awaited(service.withdraw(node, from_s))
         return as_json(200, {"node": node}) if answer.code == 200 else respond(answer)
 

@@ -4,7 +4,6 @@ Nearly every rule is about one job, so jobs are taken one at a time and only wha
 the use of cameras, processors, links and stores.
 """
 
-import gc
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -23,7 +22,7 @@ from overfly.audit.injection import check_injection, check_stillness
 from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.orders import check_orders
 from overfly.audit.products import Products
-from overfly.audit.record import read_record
+from overfly.audit.record import gc_paused, read_record
 from overfly.audit.status import check_status
 from overfly.audit.stores import Stores
 from overfly.audit.tolerance import SIZE_MB
@@ -32,18 +31,10 @@ from overfly.model.job import DOWNLINK, Job
 from overfly.model.job_format import output_sizes_mb
 
 
+@gc_paused()
 def check(folder: Path) -> Verdict:
     """Raises `InputError` if the folder is not the readable record of a run."""
-    collecting = gc.isenabled()
-    gc.disable()  # Millions of objects, and no cycles among them.
-    try:
-        return _judge(Case(read_record(folder)))
-    finally:
-        if collecting:
-            gc.enable()
-
-
-def _judge(case: Case) -> Verdict:
+    case = Case(read_record(folder))
     logs = gather_job_logs(case.record)
     orbits = Orbits(case.fleet)
     check_contacts(case, orbits)

@@ -1,8 +1,11 @@
 """A run's record, read into memory and sharded by job. Nothing is judged here."""
 
 import csv
+import gc
 import math
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from operator import attrgetter
 from pathlib import Path
@@ -90,6 +93,18 @@ class Record:
             self.faults.append(event)
         if event.t > self.end_s:
             self.end_s = event.t
+
+
+@contextmanager
+def gc_paused() -> Iterator[None]:
+    """Pause garbage collection while a record is in use. It has millions of objects, and no cycles among them."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def read_record(folder: Path, only: str | None = None) -> Record:

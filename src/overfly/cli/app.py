@@ -18,13 +18,16 @@ from overfly.cli import (
     reports,
     tokens,
 )
-from overfly.cli.exits import EXIT_CODES_HELP, Command, plainly
+from overfly.cli.address import with_address_options
+from overfly.cli.exits import EXIT_CODES_HELP, Command, with_exit_codes
 
 
 def _add(group: typer.Typer, *commands: Callable[..., None], panel: str | None = None) -> None:
     for command in commands:
         name = "list" if command.__name__.startswith("list_") else None  # `list` is Python's
-        group.command(name, cls=Command, rich_help_panel=panel)(plainly(command))
+        group.command(name, cls=Command, rich_help_panel=panel)(
+            with_exit_codes(with_address_options(command))
+        )
 
 
 def _add_group(name: str, about: str, *commands: Callable[..., None], panel: str) -> None:

@@ -7,8 +7,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from overfly.cli.jobs import Data, Token, Urls, connect
+from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
+from overfly.cli.output import print_json
 from overfly.model.errors import InputError
 
 if TYPE_CHECKING:
@@ -19,6 +20,7 @@ MOST_NAMED = 10
 
 
 def backup(
+    address: FleetAddress,
     folder: Annotated[Path, typer.Argument(help="A new folder for the backup.")],
     reuse: Annotated[
         Path | None, typer.Option(help="An earlier backup. Its products are not fetched again.")
@@ -26,15 +28,12 @@ def backup(
     without_product: Annotated[
         list[str] | None, typer.Option(metavar="KEY", help="Leave out this job's lost product. Repeat it.")
     ] = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Back up every job, product, token and planned outage while the fleet serves, and verify the backup."""
     from overfly.backup.take import take_backup
 
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         taken = take_backup(client, folder, reuse=reuse, without_product=without_product or ())
     _show_verified(taken, as_json)
 
@@ -64,7 +63,6 @@ def restore(
     from overfly.backup.aftermath import read_aftermath
     from overfly.backup.folder import Backup
     from overfly.backup.restore import restore_cluster, restore_fleet
-    from overfly.cli.display import print_json
 
     if verify:
         return _show_verified(Backup.verified(folder), as_json)
@@ -88,8 +86,6 @@ def restore(
 
 def _show_verified(verified: "Backup", as_json: bool) -> None:
     from msgspec.structs import asdict
-
-    from overfly.cli.display import print_json
 
     if as_json:
         return print_json(asdict(verified.manifest) | {"files": len(verified.manifest.files)})

@@ -1,14 +1,14 @@
 """Commands for a fleet on many hosts. docs/operations.md shows them at work."""
 
-import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from overfly.cli.fleet import Faults, Out, Workload
+from overfly.cli.fleet import Faults, Out, Workload, suggest_check
 from overfly.cli.options import AsJson, FleetFile, Speed, positive
+from overfly.cli.output import print_json, show
 
 if TYPE_CHECKING:
     from overfly.runtime.cluster.bundles import HostBundle
@@ -73,14 +73,11 @@ def host(
     as_json: AsJson = False,
 ) -> None:
     """Start and supervise one host's nodes, until Ctrl-C."""
-    from overfly.cli.display import print_json
     from overfly.runtime.cluster.host import HostOptions, Status
     from overfly.runtime.cluster.host import host as drive
 
     def announce(status: Status) -> None:
-        if as_json:
-            return print_json(status)
-        print(f"{status.nodes} nodes are started, at mission time {status.mission_s:.0f} s.", flush=True)
+        show(status, f"{status.nodes} nodes are started, at mission time {status.mission_s:.0f} s.", as_json)
 
     drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
 
@@ -98,9 +95,11 @@ def play(
 
     with display.progress() as on_status:
         tally = drive(folder, workload, out, linger, on_status)
-    if as_json:
-        return display.print_json(tally)
-    print(f"Of {tally.lines:,} lines, {tally.admitted:,} were admitted and {tally.delivered:,} delivered.")
+    show(
+        tally,
+        f"Of {tally.lines:,} lines, {tally.admitted:,} were admitted and {tally.delivered:,} delivered.",
+        as_json,
+    )
 
 
 def merge(
@@ -119,11 +118,8 @@ def merge(
     from overfly.runtime.cluster.merge import merge as join
 
     summary = join(folder, played, parts, out, faults, host_faults)
-    if as_json:
-        display.print_json(summary.to_json())
-    else:
-        print(display.summary_text(summary), flush=True)
-    print(f"To check the promises: overfly check {out}", file=sys.stderr)
+    show(summary.to_json(), display.summary_text(summary), as_json)
+    suggest_check(out)
 
 
 def _hosts(given: list[str], first_port: int) -> list["Host"]:
@@ -134,7 +130,6 @@ def _hosts(given: list[str], first_port: int) -> list["Host"]:
 
 
 def _announce(bundle: "HostBundle", as_json: bool) -> None:
-    from overfly.cli.display import print_json
 
     if as_json:
         return print_json(bundle.cluster)

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from overfly.cli.options import AsJson, FleetFile, positive
+from overfly.cli.output import print_json, show
 from overfly.model.errors import InputError, NotFound
 
 if TYPE_CHECKING:
@@ -33,7 +34,6 @@ def contacts(
     as_json: AsJson = False,
 ) -> None:
     """Export a fleet's contact plan as ION's ionrc, HDTN's JSON or CSV."""
-    from overfly.cli.display import print_json
     from overfly.interchange.files import WRITERS, format_named_by
     from overfly.interchange.standing import fleet_schedule
     from overfly.model.fleet_file import load_fleet
@@ -53,10 +53,11 @@ def contacts(
     with out.open("w", encoding="utf-8") as file:
         file.writelines(WRITERS[form](schedule))
     count = len(schedule.contacts) // 2
-    if as_json:
-        print_json({"path": str(out), "format": form, "contacts": count, "nodes": schedule.numbers})
-    else:
-        print(f"Wrote {count:,} contacts among {len(schedule.numbers):,} nodes to {out}")
+    show(
+        {"path": str(out), "format": form, "contacts": count, "nodes": schedule.numbers},
+        f"Wrote {count:,} contacts among {len(schedule.numbers):,} nodes to {out}",
+        as_json,
+    )
 
 
 def route(
@@ -73,7 +74,6 @@ def route(
     as_json: AsJson = False,
 ) -> None:
     """Find the earliest arrival on a contact plan. Exits 4 if there is no route."""
-    from overfly.cli.display import print_json
     from overfly.interchange.arrival import earliest_route
     from overfly.interchange.files import read_schedule
 
@@ -96,8 +96,7 @@ def route(
             for c, leaves_s, arrives_s in crossings
         ]
         query = {"source": source, "destination": goal, "at_s": at_s, "size_mb": size_mb}
-        print_json({**query, "arrival_s": arrival_s, "arrival": date, "hops": hops})
-        return
+        return print_json({**query, "arrival_s": arrival_s, "arrival": date, "hops": hops})
     dated = f" ({date})" if date else ""
     print(f"Arrives at {goal} at {arrival_s:,.1f} s{dated}, after {arrival_s - at_s:,.1f} s.")
     for contact, leaves_s, arrives_s in crossings:

@@ -1,26 +1,21 @@
 """What people read. Results go to stdout and progress to stderr, so a pipe gets the result alone."""
 
-import json
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
-import msgspec
 from rich.console import Console, Group
 from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.text import Text
 
 from overfly.model.job import JobRecord, Quote
+from overfly.reports.units import minutes
 from overfly.traffic.scenario import RunStatus, Tally
 from overfly.traffic.summary import Summary
 
 REDRAW_WALL_S = 0.2
 LOG_LINE_WALL_S = 10
-
-
-def print_json(value: object) -> None:
-    print(json.dumps(msgspec.to_builtins(value), indent=2), flush=True)
 
 
 @contextmanager
@@ -64,7 +59,7 @@ def summary_text(summary: Summary) -> str:
         rows["Invalid"] = f"{summary.invalid_lines:,} lines; history.jsonl has the reasons"
     if summary.jobs:
         waits_s = {"p50": summary.wait_p50_s, "p95": summary.wait_p95_s, "p99": summary.wait_p99_s}
-        rows["Wait"] = ", ".join(f"{name} {_minutes(wait_s)}" for name, wait_s in waits_s.items())
+        rows["Wait"] = ", ".join(f"{name} {minutes(wait_s)}" for name, wait_s in waits_s.items())
     if summary.plan_ms_p50 is not None:
         rows["Planning"] = f"p50 {summary.plan_ms_p50:.1f} ms, p99 {summary.plan_ms_p99:.1f} ms a job"
     rows["Host"] = (
@@ -76,11 +71,11 @@ def summary_text(summary: Summary) -> str:
 
 def job_line(job: JobRecord) -> str:
     if job.status == "delivered" and job.ended_s is not None:
-        detail = f" after {_minutes(job.ended_s - job.start_s)}"
+        detail = f" after {minutes(job.ended_s - job.start_s)}"
     elif job.ended:
         detail = f": {job.reason}" if job.reason else ""
     else:
-        detail = f", expected {_minutes(job.expected_s - job.start_s)} after its start"
+        detail = f", expected {minutes(job.expected_s - job.start_s)} after its start"
     setback = " (set back: `overfly explain` says why)" if job.setback and not job.reason else ""
     return f"{job.key}: {job.status}{detail}{setback}"
 
@@ -98,21 +93,21 @@ def job_table(jobs: Sequence[JobRecord]) -> str:
             "late": arrives and job.start_s + wait_s > job.due_s,
         }
         note = job.reason or ", ".join(mark for mark, holds in marks.items() if holds)
-        wait = _minutes(wait_s) if arrives else "-"
+        wait = minutes(wait_s) if arrives else "-"
         lines.append(f"{job.key:<{width}}  {job.status:<11}  {wait:>10}  {note}".rstrip())
     return "\n".join(lines)
 
 
 def quote_line(quote: Quote) -> str:
     return (
-        f"It fits: captured by {', '.join(quote.satellites)} from {_minutes(quote.first_capture_s - quote.start_s)} "
-        f"after its start, and delivered after {_minutes(quote.expected_s - quote.start_s)}. Nothing was booked."
+        f"It fits: captured by {', '.join(quote.satellites)} from {minutes(quote.first_capture_s - quote.start_s)} "
+        f"after its start, and delivered after {minutes(quote.expected_s - quote.start_s)}. Nothing was booked."
     )
 
 
 def _pulse_line(pulse: RunStatus) -> str:
     tally = pulse.tally
-    hours, minutes = divmod(int(pulse.now_s // 60), 60)
+    hours, minute = divmod(int(pulse.now_s // 60), 60)
     parts = [f"{tally.answered:,}/{tally.lines:,} sent"]
     counts = {
         "under way": tally.under_way,
@@ -124,9 +119,5 @@ def _pulse_line(pulse: RunStatus) -> str:
     }
     parts += [f"{count:,} {what}" for what, count in counts.items() if count]
     if tally.wait_p95_s is not None:
-        parts.append(f"p95 so far {_minutes(tally.wait_p95_s)}")
-    return f"T+{hours:02d}:{minutes:02d}  {', '.join(parts)}{f'  ({pulse.note})' if pulse.note else ''}"
-
-
-def _minutes(seconds: float | None) -> str:
-    return "infinite" if seconds is None else f"{seconds / 60:.1f} min"
+        parts.append(f"p95 so far {minutes(tally.wait_p95_s)}")
+    return f"T+{hours:02d}:{minute:02d}  {', '.join(parts)}{f'  ({pulse.note})' if pulse.note else ''}"

@@ -46,7 +46,7 @@ def _print_error(code: Exit, reason: str, **more: object) -> None:
     print(json.dumps({"error": code.name.lower(), "reason": reason, **more}))
 
 
-def plainly(command: Callable[..., None]) -> Callable[..., None]:
+def with_exit_codes(command: Callable[..., None]) -> Callable[..., None]:
     @functools.wraps(command)
     def guarded(**options: object) -> None:
         def leave(code: Exit, reason: str, **more: object) -> NoReturn:

@@ -9,6 +9,7 @@ import typer
 
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson, FleetFile, Seed, Speed
+from overfly.cli.output import print_json, show
 
 if TYPE_CHECKING:
     from overfly.traffic.scenario import RunStatus
@@ -40,7 +41,7 @@ def run(
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
-    _point_to(out)
+    suggest_check(out)
 
 
 def simulate(
@@ -59,7 +60,7 @@ def simulate(
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_status: drive(scenario, seed, on_status), as_json=as_json)
-    _point_to(out)
+    suggest_check(out)
 
 
 def check(
@@ -70,13 +71,9 @@ def check(
 
     from overfly.audit.check import check as audit
     from overfly.audit.verdict import render
-    from overfly.cli.display import print_json
 
     verdict = audit(folder)
-    if as_json:
-        print_json({"ok": verdict.ok, **msgspec.json.decode(msgspec.json.encode(verdict))})
-    else:
-        print(render(verdict))
+    show({"ok": verdict.ok, **msgspec.json.decode(msgspec.json.encode(verdict))}, render(verdict), as_json)
     if not verdict.ok:
         raise typer.Exit(Exit.FAILED)
 
@@ -89,7 +86,6 @@ def up(
     as_json: AsJson = False,
 ) -> None:
     """Start a fleet that takes orders until Ctrl-C."""
-    from overfly.cli.display import print_json
     from overfly.model.endpoints import ENDPOINTS, Endpoints
     from overfly.runtime.launch.up import up as drive
 
@@ -113,10 +109,7 @@ def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_jso
 
     with display.progress() as on_status:
         summary = driver(on_status)
-    if as_json:
-        display.print_json(summary.to_json())
-    else:
-        print(display.summary_text(summary), flush=True)
+    show(summary.to_json(), display.summary_text(summary), as_json)
 
 
 def _warn_of_stand_ins(fleet: Path) -> None:
@@ -131,5 +124,5 @@ def _warn_of_stand_ins(fleet: Path) -> None:
         )
 
 
-def _point_to(out: Path) -> None:
+def suggest_check(out: Path) -> None:
     print(f"To check the promises: overfly check {out}", file=sys.stderr)

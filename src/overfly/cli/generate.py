@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from overfly.cli.options import AsJson, FleetFile, Seed, positive
+from overfly.cli.output import show
 
 Out = Annotated[Path, typer.Option("--out", "-o", help="The file to write; gzipped if it ends in .gz.")]
 Hours = Annotated[float, typer.Option(callback=positive, help="Mission hours to cover.")]
@@ -27,7 +28,7 @@ def workload(
 
     lines = make_workload(seed, jobs, hours, max_tiles=max_tiles, max_lat_deg=max_lat, deadline_s=deadline)
     write_workload(out, lines)
-    _report(out, len(lines), "jobs", as_json)
+    show({"path": str(out), "jobs": len(lines)}, f"Wrote {len(lines):,} jobs to {out}", as_json)
 
 
 def churn(
@@ -45,13 +46,4 @@ def churn(
 
     faults = make_churn(load_fleet(fleet), seed, hours, rate)
     write_faults(out, faults)
-    _report(out, len(faults), "faults", as_json)
-
-
-def _report(out: Path, count: int, what: str, as_json: bool) -> None:
-    from overfly.cli.display import print_json
-
-    if as_json:
-        print_json({"path": str(out), what: count})
-    else:
-        print(f"Wrote {count:,} {what} to {out}")
+    show({"path": str(out), "faults": len(faults)}, f"Wrote {len(faults):,} faults to {out}", as_json)

@@ -13,8 +13,10 @@ from typing import TYPE_CHECKING, Annotated, get_args
 import msgspec
 import typer
 
+from overfly.cli.address import FleetAddress
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson
+from overfly.cli.output import show
 from overfly.model.errors import InputError
 from overfly.model.fields import is_name
 from overfly.model.job import JobRecord, Status
@@ -23,31 +25,7 @@ from overfly.model.listing import MAX_PER_PAGE, Query
 if TYPE_CHECKING:
     from overfly.client import Client
 
-_WHERE = "Where the fleet is"
 Key = Annotated[str, typer.Argument(help="The job's key.")]
-Data = Annotated[
-    Path | None,
-    typer.Option(
-        envvar="OVERFLY_DATA",
-        help="The --data folder of `overfly up`, or its endpoints.json.",
-        rich_help_panel=_WHERE,
-    ),
-]
-Urls = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--url",
-        envvar="OVERFLY_URL",
-        help="A control site, in place of --data. Repeat it to fail over.",
-        rich_help_panel=_WHERE,
-    ),
-]
-Token = Annotated[
-    str | None,
-    typer.Option(
-        envvar="OVERFLY_TOKEN", help="Goes with --url, or replaces the one in --data.", rich_help_panel=_WHERE
-    ),
-]
 Timeout = Annotated[float | None, typer.Option(min=0, help="Stop waiting after this many wall seconds.")]
 ThenWait = Annotated[bool, typer.Option("--wait", help="Also wait for the job to end.")]
 Download = Annotated[
@@ -60,104 +38,75 @@ StatusName = StrEnum("StatusName", get_args(Status))  # type: ignore[misc]
 
 
 def submit(
+    address: FleetAddress,
     file: Annotated[Path, typer.Argument(help="The job as JSON, or - for standard input.", allow_dash=True)],
     then_wait: ThenWait = False,
     download: Download = None,
     dry_run: DryRun = False,
     timeout: Timeout = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Submit a job. Submitting the same one again does no harm."""
     job = read_json(file, "examples/job.json")
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         place(client, job, dry_run, then_wait, download, timeout, as_json)
 
 
 def list_jobs(
+    address: FleetAddress,
     status: Annotated[list[StatusName] | None, typer.Option(help="Repeat it for any of several.")] = None,
     owner: Annotated[str | None, typer.Option(help="Only the jobs of this token's holder.")] = None,
     limit: Annotated[int, typer.Option(min=1, help="This many at most.")] = 20,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """List jobs, newest first. An analyst sees only their own."""
-    from overfly.cli.display import job_table, print_json
+    from overfly.cli.display import job_table
 
     statuses = msgspec.convert([name.value for name in status or ()], frozenset[Status])
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         listed = client.jobs(Query(statuses, owner=owner, limit=min(limit + 1, MAX_PER_PAGE)))
         jobs, older = list(islice(listed, min(limit, sys.maxsize))), next(listed, None)
-    if as_json:
-        print_json(jobs)
-    elif jobs:
-        print(job_table(jobs), flush=True)
-    else:
+    show(jobs, job_table(jobs) if jobs else "", as_json)
+    if not (jobs or as_json):
         print("No jobs.", file=sys.stderr)
     if older:
         print("There are older ones: raise --limit.", file=sys.stderr)
 
 
-def status(
-    key: Key, data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False
-) -> None:
+def status(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
     """Say how far a job has come."""
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         _show(client.status(key), as_json)
 
 
 def wait(
+    address: FleetAddress,
     key: Key,
     timeout: Timeout = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Wait for a job to end. Exits 0 only if it is delivered."""
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         _follow(client, key, None, timeout, as_json)
 
 
 def download(
+    address: FleetAddress,
     key: Key,
     out: Annotated[Path, typer.Option("--out", "-o", help="A .tif file, or a folder for KEY.tif.")] = Path(),
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Fetch a product, with a picture and a STAC item. It resumes if cut short, and checks the checksum."""
-    from overfly.cli.display import print_json
 
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         files = _download(client, key, out)
-    if as_json:
-        print_json({"key": key, "files": files})
-    else:
-        print("\n".join(files.values()))
+    show({"key": key, "files": files}, "\n".join(files.values()), as_json)
 
 
-def cancel(
-    key: Key, data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False
-) -> None:
+def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
     """Cancel a job that has not ended."""
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         _show(client.cancel(key), as_json)
-
-
-def connect(data: Path | None, urls: list[str] | None, token: str | None) -> "Client":
-    from overfly.client import Client
-
-    if urls:
-        return Client(urls, token or "")
-    if data is None:
-        raise InputError("say where the fleet is: --data DIR as given to `overfly up`, or --url and --token")
-    return Client.from_folder(data, token=token)
 
 
 def read_json(file: Path, example: str) -> object:
@@ -177,12 +126,12 @@ def place(
     as_json: bool,
 ) -> None:
     """Submit a job, or only ask about it, and see it through as far as the options say."""
-    from overfly.cli.display import print_json, quote_line
+    from overfly.cli.display import quote_line
     from overfly.client import files_for
 
     if dry_run:
         quote = client.quote(job)
-        return print_json(quote) if as_json else print(quote_line(quote))
+        return show(quote, quote_line(quote), as_json)
     if folder is not None and isinstance(job, dict) and is_name(job.get("key")):
         files_for(job["key"], folder)  # to fail before anything is booked
     record = client.submit(job)
@@ -195,7 +144,7 @@ def place(
 def _follow(client: "Client", key: str, folder: Path | None, timeout_s: float | None, as_json: bool) -> None:
     from rich.console import Console
 
-    from overfly.cli.display import job_line, print_json
+    from overfly.cli.display import job_line
 
     console, shown = Console(stderr=True), ""
 
@@ -216,10 +165,11 @@ def _follow(client: "Client", key: str, folder: Path | None, timeout_s: float | 
             )
         raise typer.Exit(Exit.FAILED if job.ended else Exit.NO_ANSWER)
     files = {} if folder is None else _download(client, key, folder)
-    if as_json:
-        print_json(msgspec.to_builtins(job) | ({"files": files} if files else {}))
-    else:
-        print("\n".join([job_line(job), *files.values()]))
+    show(
+        msgspec.to_builtins(job) | ({"files": files} if files else {}),
+        "\n".join([job_line(job), *files.values()]),
+        as_json,
+    )
 
 
 def _download(client: "Client", key: str, to: Path) -> dict[str, str]:
@@ -227,9 +177,6 @@ def _download(client: "Client", key: str, to: Path) -> dict[str, str]:
 
 
 def _show(job: JobRecord, as_json: bool) -> None:
-    from overfly.cli.display import job_line, print_json
+    from overfly.cli.display import job_line
 
-    if as_json:
-        print_json(job)
-    else:
-        print(job_line(job))
+    show(job, job_line(job), as_json)

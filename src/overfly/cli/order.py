@@ -6,7 +6,8 @@ from typing import Annotated
 
 import typer
 
-from overfly.cli.jobs import Data, Download, DryRun, ThenWait, Timeout, Token, Urls, connect, place, read_json
+from overfly.cli.address import FleetAddress
+from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_json
 from overfly.cli.options import AsJson, positive
 from overfly.model.errors import InputError
 from overfly.model.job_format import job_to_json
@@ -17,6 +18,7 @@ _RECIPES_HELP = " ".join(f"{name}: {recipe.description}" for name, recipe in REC
 
 
 def order(
+    address: FleetAddress,
     recipe: Annotated[RecipeName, typer.Argument(help=_RECIPES_HELP)],
     aoi: Annotated[Path, typer.Option(help="The area as GeoJSON, or - for standard input.", allow_dash=True)],
     then_wait: ThenWait = False,
@@ -38,9 +40,6 @@ def order(
         float, typer.Option(callback=positive, help="The size of each capture.")
     ] = USUAL_TERMS.tile_mb,
     timeout: Timeout = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Order a product of an area. It is cut into tiles of 20 km, and the steps come from a recipe."""
@@ -57,5 +56,5 @@ def order(
         job = write_job(recipe.value, area, terms)
     except InputError as error:
         raise InputError(f"{aoi}: {error}") from None
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         place(client, job_to_json(job), dry_run, then_wait, download, timeout, as_json)

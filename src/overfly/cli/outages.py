@@ -5,14 +5,16 @@ from typing import Annotated
 
 import typer
 
-from overfly.cli.jobs import Data, Token, Urls, connect
+from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson, positive
+from overfly.cli.output import print_json, show
 from overfly.model.errors import InputError
 
 Node = Annotated[str, typer.Argument(help="A satellite or a station.")]
 
 
 def add(
+    address: FleetAddress,
     node: Node,
     for_s: Annotated[
         float, typer.Option("--for", callback=positive, help="How long it lasts, in mission seconds.")
@@ -20,13 +22,9 @@ def add(
     start: Annotated[
         str, typer.Option("--from", help="A mission time in seconds, or +SECONDS from now.")
     ] = "+0",
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Announce an outage. New plans avoid it, and jobs that it would set back are planned again now."""
-    from overfly.cli.display import print_json
     from overfly.model.outage import PlannedOutage
 
     try:
@@ -37,45 +35,34 @@ def add(
         raise InputError(
             f"--from: {start!r} is not a time; give mission seconds, or +600 for ten minutes from now"
         )
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         if start.startswith("+"):
             from_s += math.ceil(client.outages().now_s)
         outage = PlannedOutage(node, from_s, for_s)
         client.add_outage(outage)
-    if as_json:
-        print_json(outage)
-    else:
-        print(f"{node} is out from {from_s:.15g} s for {for_s:g} s.")
+    show(outage, f"{node} is out from {from_s:.15g} s for {for_s:g} s.", as_json)
 
 
-def list_outages(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
+def list_outages(address: FleetAddress, as_json: AsJson = False) -> None:
     """List the outages that are not yet over."""
-    from overfly.cli.display import print_json
 
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         known = client.outages()
     if as_json:
-        print_json(known)
-        return
+        return print_json(known)
     print(f"Mission time is {known.now_s:.0f} s." + ("" if known.outages else " No outage is planned."))
     for outage in known.outages:
         print(f"  {outage.node} is out from {outage.from_s:.15g} s for {outage.for_s:g} s")
 
 
 def remove(
+    address: FleetAddress,
     node: Node,
     from_s: Annotated[float | None, typer.Option("--from", help="Only the one that starts then.")] = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Call off a node's outages. New plans may use it at once."""
-    from overfly.cli.display import print_json
 
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         client.remove_outage(node, from_s)
-    if as_json:
-        print_json({"node": node})
-    else:
-        print(f"Called off, for {node}.")
+    show({"node": node}, f"Called off, for {node}.", as_json)

@@ -5,12 +5,15 @@ from typing import Annotated
 
 import typer
 
-from overfly.cli.jobs import Data, Key, Token, Urls, connect
+from overfly.cli.address import FleetAddress
+from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
+from overfly.cli.output import show
 from overfly.model.errors import InputError, NotFound
 
 
 def explain(
+    address: FleetAddress,
     key: Key,
     record: Annotated[
         Path | None, typer.Option(help="The --out folder of a run, in place of a running fleet.")
@@ -18,13 +21,9 @@ def explain(
     full: Annotated[
         bool, typer.Option("--full", help="List every setback, and every way that its data went.")
     ] = False,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Tell a job's history: where it ran, where the time went, and why it was refused, late or failed."""
-    from overfly.cli.display import print_json
     from overfly.reports.logged import account_of_refusal
     from overfly.reports.planned import account_of_plan
     from overfly.reports.recorded import account_of_record
@@ -32,12 +31,12 @@ def explain(
 
     if record:
         account = account_of_record(record, key)
-    elif data or urls:
-        with connect(data, urls, token) as client:
+    elif address.data or address.urls:
+        with address.connect() as client:
             try:
                 account = account_of_plan(client.history(key))
             except NotFound:
-                refusal = account_of_refusal(data, key) if data and not urls else None
+                refusal = account_of_refusal(address.data, key) if address.data and not address.urls else None
                 if refusal is None:
                     raise NotFound(
                         f"no job {key!r} was ever admitted. If it was refused, the reason is only in overfly.log "
@@ -46,10 +45,7 @@ def explain(
                 account = refusal
     else:
         raise InputError("say where to look: --record DIR for a run, or --data DIR as given to `overfly up`")
-    if as_json:
-        print_json(account)
-    else:
-        print(tell(account, in_full=full))
+    show(account, tell(account, in_full=full), as_json)
 
 
 def report(
@@ -58,13 +54,9 @@ def report(
     as_json: AsJson = False,
 ) -> None:
     """Turn runs into one HTML page of plots: waits, where the time went, use of the fleet, faults."""
-    from overfly.cli.display import print_json
     from overfly.reports.report import measure_all, page
 
     runs = measure_all(folders)
     out.parent.mkdir(parents=True, exist_ok=True)
     out.write_text(page(runs), encoding="utf-8")
-    if as_json:
-        print_json({"path": str(out), "runs": {run.name: run.summary for run in runs}})
-    else:
-        print(out)
+    show({"path": str(out), "runs": {run.name: run.summary for run in runs}}, str(out), as_json)

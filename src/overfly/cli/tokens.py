@@ -5,8 +5,9 @@ from typing import Annotated
 import msgspec
 import typer
 
-from overfly.cli.jobs import Data, Token, Urls, connect
+from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
+from overfly.cli.output import show
 from overfly.model.errors import InputError
 from overfly.model.principal import Principal, Quota, QuotaChange
 
@@ -24,17 +25,14 @@ CaptureGb = Annotated[
 
 
 def add(
+    address: FleetAddress,
     name: Name,
     operator: Annotated[bool, typer.Option("--operator", help="May touch all jobs and tokens.")] = False,
     jobs: Jobs = None,
     capture_gb: CaptureGb = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Make an analyst's token and print it. It cannot be shown again."""
-    from overfly.cli.display import print_json
 
     change = QuotaChange(jobs, capture_gb)
     if operator and change != QuotaChange():
@@ -42,46 +40,33 @@ def add(
     holder = (
         Principal(name, "operator") if operator else Principal(name, "analyst", change.applied_to(Quota()))
     )
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         made = client.add_token(holder)
-    if as_json:
-        print_json(msgspec.to_builtins(holder) | {"token": made})
-    else:
-        print(made)
+    show(msgspec.to_builtins(holder) | {"token": made}, made, as_json)
 
 
-def list_tokens(data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False) -> None:
+def list_tokens(address: FleetAddress, as_json: AsJson = False) -> None:
     """Say who has a token, and with what quota."""
-    from overfly.cli.display import print_json
 
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         holders = client.token_holders()
-    if as_json:
-        print_json({holder.name: msgspec.to_builtins(holder) for holder in holders})
-    else:
-        print("".join(f"{_line(holder)}\n" for holder in holders), end="")
+    show({holder.name: holder for holder in holders}, "\n".join(map(_line, holders)), as_json)
 
 
 def quota(
+    address: FleetAddress,
     name: Name,
     jobs: Jobs = None,
     capture_gb: CaptureGb = None,
-    data: Data = None,
-    urls: Urls = None,
-    token: Token = None,
     as_json: AsJson = False,
 ) -> None:
     """Change an analyst's quota. Jobs that are under way go on."""
-    from overfly.cli.display import print_json
 
     if jobs is None and capture_gb is None:
         raise InputError("give --jobs, --capture-gb or both; `overfly token list` shows the quotas")
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         holder = client.change_quota(name, QuotaChange(jobs, capture_gb))
-    if as_json:
-        print_json(msgspec.to_builtins(holder))
-    else:
-        print(_line(holder))
+    show(holder, _line(holder), as_json)
 
 
 def _line(holder: Principal) -> str:
@@ -90,15 +75,9 @@ def _line(holder: Principal) -> str:
     return f"{holder.role:9} {holder.name:16} {words}"
 
 
-def revoke(
-    name: Name, data: Data = None, urls: Urls = None, token: Token = None, as_json: AsJson = False
-) -> None:
+def revoke(address: FleetAddress, name: Name, as_json: AsJson = False) -> None:
     """Take a token back. Its jobs go on, and a new token of that name will own them."""
-    from overfly.cli.display import print_json
 
-    with connect(data, urls, token) as client:
+    with address.connect() as client:
         client.revoke_token(name)
-    if as_json:
-        print_json({"name": name})
-    else:
-        print(f"The token of {name} is revoked.")
+    show({"name": name}, f"The token of {name} is revoked.", as_json)

@@ -1,6 +1,5 @@
 """What a report shows of one run, worked out from its record. It trusts the record: judging it is the audit's."""
 
-import gc
 import math
 from array import array
 from bisect import bisect_right
@@ -16,7 +15,7 @@ from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
 from overfly.audit.events import Computed, PieceEvent, Released, Replanned, Stored
 from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.outages import STRIKES, Outages
-from overfly.audit.record import Record, Summary, read_record
+from overfly.audit.record import Record, Summary, gc_paused, read_record
 from overfly.audit.tolerance import SIZE_MB
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
@@ -65,17 +64,9 @@ class Measures(NamedTuple):
     refusals: Counter[str]
 
 
+@gc_paused()
 def measure(folder: Path, name: str) -> Measures:
-    collecting = gc.isenabled()
-    gc.disable()  # Millions of objects, and no cycles among them.
-    try:
-        return _measure(read_record(folder), name)
-    finally:
-        if collecting:
-            gc.enable()
-
-
-def _measure(record: Record, name: str) -> Measures:
+    record = read_record(folder)
     logs, outages = [log for log in gather_job_logs(record) if log.job], Outages(record)
     step_s = next((s for s in _STEPS_S if record.end_s <= s * _MOST_STEPS), _STEPS_S[-1])
     edges_s = np.arange(0, max(1, record.end_s) + step_s, step_s, dtype=np.float64)

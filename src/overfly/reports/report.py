@@ -1,6 +1,5 @@
 """One HTML page on one run or several. It has no script, and loads nothing from anywhere."""
 
-import math
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
@@ -13,6 +12,7 @@ import numpy as np
 from overfly.model.errors import InputError
 from overfly.reports.measures import Measures, measure, rank
 from overfly.reports.plots import COLOURS, PLOTS, Runs
+from overfly.reports.units import minutes
 
 _SLOWEST = 5
 _CSS = """
@@ -78,9 +78,9 @@ def _headline(runs: Runs) -> dict[str, list[str]]:
         "Jobs": lambda run: f"{run.summary.jobs:,}",
         "Delivered (late)": lambda run: f"{run.summary.delivered:,} ({run.summary.late:,})",
         "Refused, failed": lambda run: f"{run.summary.refused:,}, {run.summary.failed:,}",
-        "Wait, median": lambda run: _minutes(rank(run.jobs.wait_s, 50)),
-        "Wait, p95": lambda run: _minutes(rank(run.jobs.wait_s, 95)),
-        "Wait, p99": lambda run: _minutes(rank(run.jobs.wait_s, 99)),
+        "Wait, median": lambda run: minutes(rank(run.jobs.wait_s, 50)),
+        "Wait, p95": lambda run: minutes(rank(run.jobs.wait_s, 95)),
+        "Wait, p99": lambda run: minutes(rank(run.jobs.wait_s, 99)),
         "Faults": lambda run: f"{run.faults.total():,}",
         "Jobs planned again": lambda run: f"{run.jobs.replanned.sum():,}",
     }
@@ -97,7 +97,7 @@ def _refusals(run: Measures) -> Counter[str]:
 def _slow_job(run: Measures, place: int) -> str:
     delivered = np.flatnonzero(np.isfinite(run.jobs.wait_s))
     slowest = delivered[np.argsort(-run.jobs.wait_s[delivered])][place : place + 1]
-    return "".join(f"{run.jobs.keys[job]}: {_minutes(run.jobs.wait_s[job])}" for job in slowest)
+    return "".join(f"{run.jobs.keys[job]}: {minutes(run.jobs.wait_s[job])}" for job in slowest)
 
 
 def _labels(runs: Runs) -> Iterable[str]:
@@ -112,9 +112,3 @@ def _table(runs: Runs, rows: dict[str, list[str]]) -> str:
         for label, cells in rows.items()
     )
     return f"<table><tr><th></th>{head}</tr>{''.join(lines)}</table>"
-
-
-def _minutes(seconds: float) -> str:
-    return (
-        "no jobs" if math.isnan(seconds) else "infinite" if seconds == math.inf else f"{seconds / 60:.1f} min"
-    )

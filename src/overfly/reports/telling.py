@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from overfly.reports.account import PART_WORDS, Account
+from overfly.reports.units import minutes
 
 _BAR = 30
 _BRIEF_SETBACKS = 6
@@ -34,12 +35,10 @@ def tell(account: Account, *, in_full: bool = False) -> str:
 def _opening(account: Account) -> Iterator[str]:
     key, reason = account.key, f": {account.reason.rstrip('.')}." if account.reason else "."
     end_s = account.expected_s if account.ended_s is None else account.ended_s
-    took = _minutes(max(0.0, (end_s or 0) - account.start_s))
+    took = minutes(max(0.0, (end_s or 0) - account.start_s))
     margin = ""
     if end_s is not None and account.due_s is not None:
-        margin = (
-            f"{_minutes(abs(account.due_s - end_s))} {'after' if account.late else 'before'} its deadline"
-        )
+        margin = f"{minutes(abs(account.due_s - end_s))} {'after' if account.late else 'before'} its deadline"
     match account.outcome:
         case "refused":
             yield f"{key} was refused{reason} Nothing was booked, and the key stayed free."
@@ -136,7 +135,3 @@ def _output(step: str, attempt: int) -> str:
 
 def _at(account: Account, time_s: float) -> str:
     return f"{(time_s - account.start_s) / 60:6.1f}"
-
-
-def _minutes(seconds: float) -> str:
-    return f"{seconds / 60:.1f} min"

@@ -1,0 +1,17 @@
+"""Prints a command's result, as text for a person or as JSON for a script."""
+
+import json
+
+import msgspec
+
+
+def show(result: object, text: str, as_json: bool) -> None:
+    """Print `result` as JSON if --json was given. Otherwise print `text`, unless it is empty."""
+    if as_json:
+        print_json(result)
+    elif text:
+        print(text, flush=True)
+
+
+def print_json(result: object) -> None:
+    print(json.dumps(msgspec.to_builtins(result), indent=2), flush=True)

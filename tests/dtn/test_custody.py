@@ -1,6 +1,6 @@
 """The custody rules by example. Each test is the transcript of one node, B, with one piece.
 
-A ships the piece, and so is its anchor. It is to go from A to B to C, and from there to the ground.
+A sends the piece, and so is its origin. It is to go from A to B to C, and from there to the ground.
 """
 
 import pytest
@@ -14,6 +14,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Detour
 from overfly.model.plan import Hop, Output, Route
+from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import FLEET, STATION, A, B, C
 
@@ -28,6 +29,7 @@ class Node:
 
     name = B
     speed = 300.0
+    store_deadline_s = store_deadline_s
 
     def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
         self.disk, self.now_s = disk or MemoryDisk(), boot_s
@@ -121,7 +123,7 @@ def test_a_relay_lets_go_once_it_knows_of_two_other_holders() -> None:
     assert b.is_confirmed_by(C) == ["released"]
 
 
-def test_an_anchor_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
+def test_an_origin_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
     b = Node()
     (held,) = b.store.add([(PIECE, DATA)])
     b.custody.send([(held, replace(SOURCE_ROUTE, origin=B, route=(TO_C, DOWN)))])
@@ -162,20 +164,20 @@ def test_a_piece_that_was_here_already_stays_through_a_stall_and_is_not_logged_a
     assert b.gets() == [f"confirmed to {A}", f"sent to {C}"]
 
 
-def test_a_relay_keeps_its_copy_if_the_next_holder_is_the_anchor() -> None:
+def test_a_relay_keeps_its_copy_if_the_next_holder_is_the_origin() -> None:
     b = Node()
     assert b.gets(replace(SOURCE_ROUTE, route=(TO_B, TO_A, DOWN)), sender=C)[-1] == f"sent to {A}"
     assert b.is_confirmed_by(A) == ["rests here"]
 
 
-def test_a_relay_keeps_its_copy_if_the_anchor_has_gone_silent() -> None:
+def test_a_relay_keeps_its_copy_if_the_origin_is_unreachable() -> None:
     b = Node()
     assert b.gets() == TAKEN_AND_PASSED_ON
     assert b.loses(A) == []
     assert b.is_confirmed_by(C) == ["rests here"]
 
 
-def test_a_relay_that_restarts_carries_on_but_no_longer_counts_on_the_anchor() -> None:
+def test_a_relay_that_restarts_carries_on_but_no_longer_counts_on_the_origin() -> None:
     before = Node()
     assert before.gets() == TAKEN_AND_PASSED_ON
     b = Node(before.disk.after_crash(), boot_s=15)
@@ -192,7 +194,7 @@ def test_a_piece_that_misses_its_contact_takes_a_detour() -> None:
     assert b.is_confirmed_by(STATION) == ["released"]
 
 
-def test_word_of_a_second_detour_also_names_the_peer_that_was_missed_first() -> None:
+def test_the_report_of_a_second_detour_also_names_the_peer_that_was_missed_first() -> None:
     b = Node()
     b.other_way = (DOWN,)
     b.gets()
@@ -208,8 +210,8 @@ def test_a_piece_that_is_refused_and_has_no_other_way_stays() -> None:
     assert b.is_refused_by(C) == ["rests here", "reported no way on"]
 
 
-def test_two_relays_cannot_each_let_go_on_the_word_of_the_other() -> None:
-    """C sends the piece back, and lets go on B's word, while its own word to B is still on the way."""
+def test_two_relays_cannot_each_let_go_on_the_signal_of_the_other() -> None:
+    """C sends the piece back, and lets go on B's signal, while its own signal to B is still on the way."""
     b = Node()
     assert b.gets() == TAKEN_AND_PASSED_ON
     back = replace(SOURCE_ROUTE, route=(TO_B, DOWN), detours=1)
@@ -218,7 +220,7 @@ def test_two_relays_cannot_each_let_go_on_the_word_of_the_other() -> None:
     assert b.is_confirmed_by(STATION) == ["released"]
 
 
-def test_word_of_a_journey_that_was_replaced_counts_for_nothing_even_when_it_comes_last() -> None:
+def test_a_signal_for_a_transit_that_was_replaced_counts_for_nothing_even_when_it_comes_last() -> None:
     b = Node()
     b.gets()
     b.gets(replace(SOURCE_ROUTE, route=(TO_B, DOWN), detours=1), sender=C)

@@ -30,7 +30,7 @@ def release_custody_on_sending(patch: Patch) -> None:
 
     def send_and_let_go(self: Custody, transit: Transit) -> None:
         send(self, transit)
-        if not transit.held.resting and self._stands(transit):
+        if not transit.held.resting and self._is_current(transit):
             self._store.release([transit.held])
 
     patch.setattr(Custody, "_send", send_and_let_go)
@@ -82,7 +82,7 @@ def write_without_the_fence(patch: Patch) -> None:
 def a_command_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
     """The ground never orders this. Here a repair's order is bent to read one side from the first capture."""
     stage = Stage(folder, diamond())
-    take = SatelliteCore._take
+    take = SatelliteCore._accept
     side = stage.until("computed")
     maker = stage.world.machines[side["node"]].core
     old = next(output for output in maker.store.jobs["a"] if output.step == side["step"])
@@ -98,7 +98,7 @@ def a_command_to_join_two_captures(folder: Path, patch: Patch) -> Stage:
                 tasks[i] = replace(task, inputs=tuple(old if s.step == old.step else s for s in task.inputs))
         take(self, replace(command, tasks=tuple(tasks)))
 
-    patch.setattr(SatelliteCore, "_take", take_bent)
+    patch.setattr(SatelliteCore, "_accept", take_bent)
     return stage
 
 

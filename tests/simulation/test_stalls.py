@@ -1,5 +1,6 @@
 """A host stalls between a node's decision and its event. `tests/dtn/test_custody.py` has stalls in a contact."""
 
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -7,13 +8,14 @@ import pytest
 from overfly.dtn.store import cut
 from overfly.ground.network.messages import Forward
 from overfly.model.plan import Output
+from overfly.runtime.node.ports import store_deadline_s
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import STEP_S, Stage, chain
 
 STALL_S = 300
 
 
-def test_a_capture_is_dated_by_the_reading_that_found_it_within_its_look(
+def test_a_capture_is_dated_by_the_reading_that_found_it_within_its_access_window(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     stage, made = Stage(tmp_path, chain()), SatelliteCore.made
@@ -52,6 +54,7 @@ def test_a_product_site_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path
         stage.world.timeline.now_s += STALL_S
 
     machine.disk.sync = slow_sync
+    machine.store_deadline_s = partial(store_deadline_s, machine)  # As on a real host.
     machine.core.handle(Forward("punta-arenas", *cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)[0]))
     assert not stage.all("stored")
     assert not machine.disk.after_crash().holds_pieces()

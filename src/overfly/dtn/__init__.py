@@ -1,1 +1,1 @@
-"""Bundles, custody and forwarding: what every node does, in orbit or on the ground."""
+"""Delay-tolerant networking (RFC 4838, RFC 9171): the bundles, custody and forwarding that every node shares."""

@@ -1,24 +1,23 @@
-"""The bundle agent: the part of a node that its radio talks to."""
+"""The bundle agent: the part of a node that receives contacts and bundles from the radio."""
 
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 from collections.abc import Sequence
 
-from overfly.dtn.custody import Custody
+from overfly.dtn.custody import Custody, CustodyOwner
 from overfly.dtn.forwarding import Forwarder
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import Detour, MissedContact
-from overfly.model.plan import Output
+from overfly.model.fleet import Fleet
+from overfly.model.messages import MissedContact
 from overfly.model.ports import DAMAGE, Host
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Router
 
 
-class Agent(ABC):
-    """Satellites and stations say what to do with what arrives."""
+class Agent(CustodyOwner):
+    """The base of the satellite's and the station's cores, which decide what to do with the bundles that arrive."""
 
     def __init__(self, host: Host, fleet: Fleet, contacts: ContactPlan) -> None:
         self.host = host
@@ -26,12 +25,12 @@ class Agent(ABC):
         self.boot_s = host.now()
         self.router = Router(fleet, contacts)
         self.links = Links(host, self.router)
-        self.store = Store(host, self._lost_piece)
+        self.store = Store(host, self._report_corrupt_piece)
         self.custody = Custody(host, fleet, self.links, self.store, self)
-        my_address = GROUND if fleet.is_station(host.name) else host.name
-        self.forwarder = Forwarder(host, self.links, my_address, self.read_control_bundle)
+        self.forwarder = Forwarder(host, self.links, fleet.address(host.name), self.read_control_bundle)
 
     def start(self) -> None:
+        """Load the store, and report any damage that the driver found on the disk."""
         self.host.log("started")
         self.store.load()
         if (reason := self.host.disk.label(DAMAGE, DAMAGE)) is not None:
@@ -40,15 +39,15 @@ class Agent(ABC):
             self.host.disk.sync()
 
     def report_damage(self, reason: str) -> None:
-        """Raise the alarm. Satellites and stations also pass it on to ground control, for the operators to see."""
+        """Log damage to this node's disk. Subclasses also tell ground control, so that operators see it."""
         self.host.log("failure", kind="damaged", about=[self.host.name], jobs=[], reason=reason)
 
-    def _lost_piece(self, held: Held) -> None:
-        self.report_damage("A piece did not match its checksum, and was given up.")
+    def _report_corrupt_piece(self, held: Held) -> None:
+        self.report_damage("A piece did not match its checksum, and was deleted.")
         self.corrupted(held)
 
     def jobs(self) -> list[str]:
-        """The jobs that this node is working on."""
+        """Return the jobs that this node is working on."""
         return list(self.store.jobs)
 
     def link_up(self, contact: Contact) -> None:
@@ -59,6 +58,7 @@ class Agent(ABC):
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:
+        """Reroute what was to cross this contact, and report the contact as missed if it broke."""
         cut_until_s = contact.end_s if contact.peer in self.links.up else 0
         self.links.closed(contact, broken=broken)
         self.forwarder.review([bundle for bundle in unsent if isinstance(bundle, ControlBundle)])
@@ -72,32 +72,20 @@ class Agent(ABC):
         if isinstance(bundle, ControlBundle):
             self.forwarder.receive(bundle)
         elif peer not in self.links.up:
-            return  # too late to answer, so the sender is already sending it another way
+            return  # The contact is over, so it cannot be answered. The sender is already rerouting it.
         elif isinstance(bundle, DataBundle):
             self.custody.receive(peer, bundle)
         else:
             self.custody.signal(peer, bundle)
 
     @abstractmethod
-    def read_control_bundle(self, body: bytes) -> None: ...
+    def read_control_bundle(self, body: bytes) -> None:
+        """Handle the body of a control bundle that is addressed to this node."""
 
     @abstractmethod
-    def report_missed_contact(self, silence: MissedContact) -> None: ...
+    def report_missed_contact(self, missed: MissedContact) -> None:
+        """Tell ground control that one of this node's contacts failed."""
 
     @abstractmethod
-    def wants(self, job: str) -> bool: ...
-
-    @abstractmethod
-    def arrived(self, held: Held) -> None: ...
-
-    @abstractmethod
-    def corrupted(self, held: Held) -> None: ...
-
-    def make_room(self, job: str, size_mb: float) -> bool:
-        return False
-
-    def saved(self, output: Output) -> None:  # noqa: B027 (stations ship nothing)
-        pass
-
-    def detoured(self, detour: Detour) -> None:  # noqa: B027
-        pass
+    def corrupted(self, held: Held) -> None:
+        """Handle the loss of a piece that failed its checksum. It has already been deleted."""

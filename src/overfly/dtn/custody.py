@@ -1,18 +1,20 @@
-"""Two-deep custody: moving pieces so that, once they have had two holders, they keep two.
+"""Custody transfer (after RFC 5050, section 5.10), with one more rule: a piece that has had two holders keeps two.
 
-The holder that ships a piece is its *anchor*, and keeps its copy for as long as the piece is needed. A relay
-lets go when the next holder confirms that the piece is durable, since it then knows of two others: that one
-and the anchor. So a signal never has to travel further than the contact that carried the data bundle.
+The holder that sends a piece is its *origin*, and keeps its copy for as long as the piece is needed. A relay
+releases its copy when the next holder confirms that the piece is durable, because it then knows of two other
+holders: that one and the origin. So a custody signal never travels further than the contact that carried the data
+bundle.
 
-A relay keeps its copy after all when it cannot count on the anchor as one of two: when the next holder *is* the
-anchor, when since the transfer was planned it has found the anchor silent or the ground has blamed it, or when it
-may have forgotten either.
+A relay keeps its copy when it cannot count the origin as one of the two. That is so when the next holder *is* the
+origin; when, since the transfer was planned, the relay has missed a contact with the origin or ground control has
+blamed the origin; and when the relay has restarted, and so may have forgotten either.
 
-Two relays cannot each let go on the word of the other. Taking a piece in again replaces the relay's earlier
-transit, and a signal for a replaced transit counts for nothing.
+Two relays cannot each release a piece on the other's signal. Receiving a piece again replaces the relay's earlier
+transit, and a signal for a replaced transit is ignored.
 """
 
 import math
+from abc import abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -29,158 +31,170 @@ from overfly.model.plan import Hop, Output, Route
 from overfly.model.ports import PIECES, Host
 
 MAX_DETOURS = 4
-"""After this many, a piece rests where it is until the ground has use for it."""
+"""After this many detours, a piece rests where it is until ground control plans a new transfer."""
 LATE_DETOUR_S = 240
-"""A detour that is no later than this is always taken."""
+"""A detour is always taken if it makes the piece no more than this late."""
 
 
-class Consignee(Protocol):
-    """The node that custody works for."""
+class CustodyOwner(Protocol):
+    """The node that `Custody` reports to. The defaults suit a station, which takes everything and sends nothing."""
 
-    def wants(self, job: str) -> bool: ...
+    def wants(self, job: str) -> bool:
+        """Return whether the node still accepts this job's pieces."""
+        return True
 
     def make_room(self, job: str, size_mb: float) -> bool:
-        """Whether the store has this much room for the job, after freeing what it can."""
+        """Free what can be freed, and return whether the store then has this much room for the job."""
+        return False
 
+    @abstractmethod
     def arrived(self, held: Held) -> None:
-        """A piece has come to rest here."""
+        """Handle a piece that has come to rest here."""
 
-    def saved(self, output: Output) -> None: ...
+    def saved(self, output: Output) -> None:
+        """Handle an output whose every piece now has a second holder."""
+        return
 
-    def detoured(self, detour: Detour) -> None: ...
+    def detoured(self, detour: Detour) -> None:
+        """Handle a piece that has been rerouted, or that has no way on."""
+        return
 
 
 @dataclass(slots=True, eq=False)
 class Transit:
-    """A piece that is here and should go on. The source route is one of `held.source routes` while that is so."""
+    """A piece that is to be sent on. The transit is current while its route is among `held.source_routes`."""
 
     held: Held
     source_route: SourceRoute
 
+    @property
+    def hop(self) -> Hop:
+        return self.source_route.route[0]
+
 
 class Custody:
-    def __init__(self, host: Host, fleet: Fleet, links: Links, store: Store, consignee: Consignee) -> None:
+    def __init__(self, host: Host, fleet: Fleet, links: Links, store: Store, owner: CustodyOwner) -> None:
         self._host = host
         self._fleet = fleet
         self._links = links
         self._store = store
-        self._consignee = consignee
+        self._owner = owner
         self._on_ground = fleet.is_station(host.name)
+        self._storage_mb = fleet.capabilities[host.name].storage_mb
         self._boot_s = host.now()
         self._sequence = 0
         self._waiting: list[Transit] = []
         self._first_opens_s = math.inf
-        """Of the contacts that they wait for. Until then, there is nothing to review."""
+        """When the first contact opens that a waiting transit needs. There is nothing to review before then."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
         self._spares: dict[str, Held] = {}
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
-        """For each job, the failed contacts that it has been named for, each as its peer and when it opened."""
-        self._landed: dict[str, list[tuple[float, str, Held]]] = {}
-        """For each job, the pieces that were shipped to this satellite, with when they came and their anchor."""
+        """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
+        self._received: dict[str, list[tuple[float, str, Held]]] = {}
+        """For each job, the pieces that have this satellite as their destination, with arrival time and origin."""
 
     def resume(self) -> None:
-        """Carry on with what was in custody before a restart."""
-        held = [held for job in self._store.jobs for held in self._store.of_job(job)]
-        self._move([Transit(h, source_route) for h in held for source_route in h.source_routes])
+        """Send on the pieces that were in custody before a restart."""
+        self._move(
+            [Transit(held, route) for held in self._store.everything() for route in held.source_routes]
+        )
 
-    def send(self, consignments: Iterable[tuple[Held, SourceRoute]]) -> None:
-        """Send pieces that rest here. This is not made durable: after a restart the ground orders it again."""
-        transits = [Transit(held, source_route) for held, source_route in consignments]
+    def send(self, pieces: Iterable[tuple[Held, SourceRoute]]) -> None:
+        """Send resting pieces. The routes are not made durable, since ground control repeats them after a restart."""
+        transits = [Transit(held, source_route) for held, source_route in pieces]
         for transit in transits:
             transit.held.source_routes.append(transit.source_route)
         self._move(transits)
 
-    def recall(self, job: str, unwanted: Callable[[Held, SourceRoute], bool]) -> None:
-        """Call off this node's own transfers that have not been handed to the radio."""
+    def cancel(self, job: str, unwanted: Callable[[Held, SourceRoute], bool]) -> None:
+        """Cancel this node's own unwanted transfers, unless the radio has them already."""
         for transit in self._waiting:
             held, source_route = transit.held, transit.source_route
-            if (
-                held.piece.output.job == job
-                and source_route.origin == self._host.name
-                and unwanted(held, source_route)
-            ):
-                self._strike_off(transit)
+            if held.job == job and source_route.origin == self._host.name and unwanted(held, source_route):
+                self._retire(transit)
 
     def suspect(self, blamed_s: Mapping[str, float]) -> None:
-        """Word from the ground: what these nodes held before these times may be lost."""
+        """Record that these nodes may have lost what they held before these times."""
         for node, at_s in blamed_s.items():
             self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
 
     def adopt(self, until_s: float) -> list[Held]:
-        """Let relayed pieces that cannot go on before then rest here too, if their anchor is in doubt.
+        """Keep and return the relayed pieces that cannot leave before `until_s`, if their origin is suspected.
 
-        So do those on a detour, whatever is known of their anchor: the ground cannot tell where they are.
+        Pieces on a detour are kept whatever is known of their origin, because ground control cannot tell where they
+        are.
         """
         orphans = []
         for transit in list(self._waiting):
             held, source_route = transit.held, transit.source_route
             waits = not held.resting and source_route.route[0].opens_s > until_s
-            if waits and (source_route.detours or self._is_in_doubt(source_route)) and self._stands(transit):
+            if (
+                waits
+                and (source_route.detours or self._suspects_origin(source_route))
+                and self._is_current(transit)
+            ):
                 self._rest(held)
                 orphans.append(held)
         return orphans
 
-    def forsaken(self, before_s: float) -> list[Held]:
-        """Pieces that came before then and have gone nowhere since, and whose anchor has fallen silent."""
+    def orphaned(self, before_s: float) -> list[Held]:
+        """Return the pieces that arrived before this time, have not been sent on, and have an unreachable origin."""
         found = {
             held.key: held
-            for landed in self._landed.values()
-            for came_s, origin, held in landed
-            if came_s < before_s
-            and self._links.is_still_unreachable(origin, came_s)
+            for received in self._received.values()
+            for arrived_s, origin, held in received
+            if arrived_s < before_s
+            and self._links.is_still_unreachable(origin, arrived_s)
             and self._store.holds(held)
             if not held.source_routes and held.piece.index not in self._copied.get(held.piece.output, ())
         }
         return list(found.values())
 
     def has_copied(self, output: Output) -> bool:
+        """Return whether another holder has confirmed any piece of the output that rests here."""
         return output in self._copied
 
     def forget(self, job: str) -> None:
-        self._landed.pop(job, None)
+        self._received.pop(job, None)
         self._missed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
-        self._spares = {key: held for key, held in self._spares.items() if held.piece.output.job != job}
+        self._spares = {key: held for key, held in self._spares.items() if held.job != job}
 
     def review(self) -> None:
+        """Send or reroute the waiting pieces whose contact has opened or failed."""
         if self._is_due():
             waiting, self._waiting, self._first_opens_s = self._waiting, [], math.inf
             self._move(waiting)
 
     def link_down(self, peer: str) -> set[str]:
-        """Find other ways for what was to cross to this peer. Gives the jobs that it belongs to."""
-        cut_off = [n for n, transit in self._unconfirmed.items() if transit.source_route.route[0].to == peer]
+        """Reroute the pieces that were to cross to this peer, and return the jobs that this newly sets back."""
+        cut_off = [n for n, transit in self._unconfirmed.items() if transit.hop.to == peer]
         for sequence in cut_off:
             self._wait(self._unconfirmed.pop(sequence))
         if not self._is_due():
             return set()
         jobs = {
-            transit.held.piece.output.job
+            transit.held.job
             for transit in self._waiting
-            if (hop := transit.source_route.route[0]).to == peer
-            and self._links.is_gone(hop)
-            and self._stands(transit)
-            and self._is_new_miss(transit.held.piece.output.job, hop)
+            if transit.hop.to == peer and self._links.is_gone(transit.hop) and self._is_current(transit)
+            if self._is_new_miss(transit.held.job, transit.hop)
         }
         self.review()
         return jobs
 
     def receive(self, peer: str, data_bundle: DataBundle) -> None:
-        piece, source_route = data_bundle.piece, data_bundle.source_route
-        arrived = (
-            self._on_ground or source_route.destination == self._host.name or len(source_route.route) < 2
+        """Take custody of a piece and confirm it to the peer, or refuse it. Then send it on, or let it rest."""
+        piece, data, source_route = data_bundle.piece, data_bundle.data, data_bundle.source_route
+        is_last_hop = source_route.destination == self._host.name or len(source_route.route) < 2
+        onward = (
+            None if self._on_ground or is_last_hop else replace(source_route, route=source_route.route[1:])
         )
-        onward = None if arrived else replace(source_route, route=source_route.route[1:])
         held = None
-        if (
-            is_intact(piece, data_bundle.data)
-            and self._consignee.wants(piece.output.job)
-            and self._has_room(data_bundle)
-        ):
-            held = self._store.take(piece, data_bundle.data, peer, onward, self._links.closes_s(peer))
+        if is_intact(piece, data) and self._owner.wants(piece.output.job) and self._has_room(data_bundle):
+            held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer))
         if held is None:
             self._host.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return
@@ -189,66 +203,65 @@ class Custody:
             self._spares[held.key] = held
         if onward is None:
             if not self._on_ground:
-                self._landed.setdefault(piece.output.job, []).append(
-                    (self._host.now(), source_route.origin, held)
-                )
-            self._consignee.arrived(held)
+                self._received.setdefault(held.job, []).append((self._host.now(), source_route.origin, held))
+            self._owner.arrived(held)
         else:
             self._move([Transit(held, onward)])
 
     def signal(self, peer: str, signal: CustodySignal) -> None:
+        """Apply a custody signal: count the pieces that the peer accepted, and reroute those that it refused."""
         for transit in self._answered(peer, signal.accepted):
-            self._hand_over(transit, peer)
+            self._confirm(transit, peer)
         if signal.refused:
-            # A bulky piece went unchecked, and may have been refused because it has gone bad here.
+            # A piece of a large output is sent unchecked, so the peer may have refused it for being corrupt here.
             refused = self._answered(peer, signal.refused)
-            self._detour([t for t in refused if not self._is_large(t.held) or self._is_sound(t)])
+            self._detour([t for t in refused if not self._is_large(t.held) or self._is_intact(t)])
 
     def _is_large(self, held: Held) -> bool:
         return self._fleet.settings.is_large(held.piece.output_mb)
 
-    def _is_sound(self, transit: Transit) -> bool:
-        return self._stands(transit) and self._store.read(transit.held) is not None
+    def _is_intact(self, transit: Transit) -> bool:
+        return self._is_current(transit) and self._store.read(transit.held) is not None
 
     def _answered(self, peer: str, sequences: Iterable[int]) -> list[Transit]:
         answered = []
         for sequence in sequences:
             transit = self._unconfirmed.get(sequence)
-            if transit is not None and transit.source_route.route[0].to == peer:
+            if transit is not None and transit.hop.to == peer:
                 del self._unconfirmed[sequence]
-                if self._stands(transit):
+                if self._is_current(transit):
                     answered.append(transit)
         return answered
 
     def _has_room(self, data_bundle: DataBundle) -> bool:
+        """Return whether the piece fits. Pieces without a reservation share the spare part of the store."""
         piece = data_bundle.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
-        storage_mb, source_route = self._fleet.satellite.storage_mb, data_bundle.source_route
+        storage_mb, source_route = self._storage_mb, data_bundle.source_route
         is_full = self._store.used_mb + piece.size_mb > storage_mb
         if not source_route.detours:
-            return not is_full or self._consignee.make_room(piece.output.job, piece.size_mb)
+            return not is_full or self._owner.make_room(piece.output.job, piece.size_mb)
         if is_full or (source_route.destination == self._host.name and not source_route.spare):
             return not is_full
         transits = (*self._waiting, *self._unconfirmed.values())
-        unbooked_mb = sum(
+        unreserved_mb = sum(
             t.held.piece.size_mb for t in transits if t.source_route.detours and not t.held.resting
         )
-        unbooked_mb += sum(held.piece.size_mb for held in self._spares.values() if self._store.holds(held))
-        return unbooked_mb + piece.size_mb <= storage_mb * self._fleet.settings.spare_storage_share
+        unreserved_mb += sum(held.piece.size_mb for held in self._spares.values() if self._store.holds(held))
+        return unreserved_mb + piece.size_mb <= storage_mb * self._fleet.settings.spare_storage_share
 
-    def _stands(self, transit: Transit) -> bool:
-        """Neither replaced, recalled nor released since."""
-        return any(w is transit.source_route for w in transit.held.source_routes) and self._store.holds(
-            transit.held
-        )
+    def _is_current(self, transit: Transit) -> bool:
+        """Return whether the transit still stands: it has not been replaced or cancelled, nor its piece released."""
+        held = transit.held
+        return any(route is transit.source_route for route in held.source_routes) and self._store.holds(held)
 
-    def _strike_off(self, transit: Transit) -> None:
-        transit.held.source_routes = [w for w in transit.held.source_routes if w is not transit.source_route]
+    def _retire(self, transit: Transit) -> None:
+        transit.held.source_routes = [r for r in transit.held.source_routes if r is not transit.source_route]
 
     def _wait(self, transit: Transit) -> None:
         self._waiting.append(transit)
-        self._first_opens_s = min(self._first_opens_s, transit.source_route.route[0].opens_s)
+        self._first_opens_s = min(self._first_opens_s, transit.hop.opens_s)
 
     def _is_due(self) -> bool:
         return self._host.now() >= self._first_opens_s
@@ -256,21 +269,21 @@ class Custody:
     def _move(self, transits: Iterable[Transit]) -> None:
         stranded = []
         for transit in transits:
-            hop = transit.source_route.route[0]
+            hop = transit.hop
             if self._links.is_open(hop):
                 self._send(transit)
             elif not self._links.is_gone(hop):
                 self._wait(transit)
-            elif self._stands(transit):
+            elif self._is_current(transit):
                 stranded.append(transit)
         if stranded:
             self._log_missed(stranded)
             self._detour(stranded)
 
     def _log_missed(self, stranded: list[Transit]) -> None:
-        """Log the jobs whose pieces have come for a contact that had failed before they did."""
+        """Log a failure for each job whose pieces arrived after their next contact had already failed."""
         for transit in stranded:
-            job, hop = transit.held.piece.output.job, transit.source_route.route[0]
+            job, hop = transit.held.job, transit.hop
             if self._links.missed_s.get(hop.to, -math.inf) >= hop.opens_s and self._is_new_miss(job, hop):
                 self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
                 self.suspect({hop.to: self._host.now()})
@@ -282,7 +295,7 @@ class Custody:
         return is_new
 
     def _send(self, transit: Transit) -> None:
-        if not self._stands(transit):
+        if not self._is_current(transit):
             return
         held = transit.held
         read = partial(self._host.disk.get, PIECES, held.key) if self._is_large(held) else None
@@ -290,11 +303,11 @@ class Custody:
             self._sequence += 1
             self._unconfirmed[self._sequence] = transit
             data_bundle = DataBundle(held.piece, transit.source_route, data, self._sequence, read)
-            self._host.transmit(transit.source_route.route[0].to, data_bundle)
+            self._host.transmit(transit.hop.to, data_bundle)
 
-    def _hand_over(self, transit: Transit, peer: str) -> None:
+    def _confirm(self, transit: Transit, peer: str) -> None:
         held, source_route = transit.held, transit.source_route
-        self._strike_off(transit)
+        self._retire(transit)
         if held.resting:
             self._count_copy(held)
         elif not self._origin_holds(source_route, peer):
@@ -303,19 +316,21 @@ class Custody:
             self._store.release([held])
 
     def _origin_holds(self, source_route: SourceRoute, peer: str) -> bool:
-        """Whether the anchor can be counted as a holder other than this node and the peer."""
-        return source_route.origin not in (peer, self._host.name) and not self._is_in_doubt(source_route)
+        """Return whether the origin can be counted as a holder besides this node and the peer."""
+        return source_route.origin not in (peer, self._host.name) and not self._suspects_origin(source_route)
 
-    def _is_in_doubt(self, source_route: SourceRoute) -> bool:
+    def _suspects_origin(self, source_route: SourceRoute) -> bool:
         origin = source_route.origin
-        doubted_s = max(self._boot_s, self._links.missed_s.get(origin, 0.0), self._blamed_s.get(origin, 0.0))
-        return source_route.issued_s < doubted_s
+        suspected_s = max(
+            self._boot_s, self._links.missed_s.get(origin, 0.0), self._blamed_s.get(origin, 0.0)
+        )
+        return source_route.issued_s < suspected_s
 
     def _rest(self, held: Held) -> None:
         held.resting = True
         self._store.relabel(held)
         self._host.disk.sync()
-        self._consignee.arrived(held)
+        self._owner.arrived(held)
 
     def _count_copy(self, held: Held) -> None:
         output = held.piece.output
@@ -324,10 +339,10 @@ class Custody:
             copied.add(held.piece.index)
             if len(copied) == held.piece.count and self._store.label(output) is not None:
                 self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
-                self._consignee.saved(output)
+                self._owner.saved(output)
 
     def _is_worthwhile(self, source_route: SourceRoute, route: Route) -> bool:
-        """A piece that would be very late does better to rest here, and be sent on by a booked route."""
+        """Return whether to take this detour. A very late piece does better to wait for a reserved route."""
         late_s = route[-1].end_s - source_route.needed_s
         if source_route.destination == GROUND or late_s <= LATE_DETOUR_S:
             return True
@@ -335,7 +350,7 @@ class Custody:
         return down is None or late_s <= 2 * (down[-1].end_s - self._host.now())
 
     def _detour(self, transits: list[Transit]) -> None:
-        """The first ring of repair. Pieces are routed one behind the other, so they do not all want one slot."""
+        """Reroute pieces without asking ground control. Each leaves after the last, so no two want one slot."""
         leave_s = now_s = self._host.now()
         rerouted = []
         for transit in sorted(transits, key=lambda t: t.source_route.needed_s):
@@ -346,7 +361,7 @@ class Custody:
                 route = self._links.find(old.destination, leave_s, held.piece.size_mb, (*avoid, old.origin))
             if route is not None and not self._is_worthwhile(old, route):
                 route = None
-            self._strike_off(transit)
+            self._retire(transit)
             if route is not None:
                 leave_s = route[0].end_s
                 source_route = replace(old, route=route, detours=old.detours + 1, avoid=avoid)
@@ -355,17 +370,6 @@ class Custody:
             elif not held.resting:
                 self._rest(held)
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
-            piece, about = held.piece, (*avoid, self._host.name)
-            self._consignee.detoured(
-                Detour(
-                    piece.output,
-                    piece.index,
-                    old.destination,
-                    old.issued_s,
-                    now_s,
-                    arrival_s,
-                    about,
-                    leaves_s,
-                )
-            )
+            journey = held.piece.output, held.piece.index, old.destination, old.issued_s
+            self._owner.detoured(Detour(*journey, now_s, arrival_s, (*avoid, self._host.name), leaves_s))
         self._move(rerouted)

@@ -1,7 +1,7 @@
-"""Forwards control bundles along their routes, and finds new routes for those that miss a contact.
+"""Forwards control bundles along their routes, and reroutes those that miss a contact.
 
-There is no custody here: a relay that dies loses its bundles, and the ends ask again. A bundle carries each
-peer whose window was dead, or two relays would go on sending it towards each other's dead windows.
+Control bundles have no custody: a relay that dies loses them, and the sender repeats its message. A bundle lists
+each peer whose contact failed. Otherwise two relays could keep sending it towards each other's failed contacts.
 """
 
 from collections.abc import Callable, Iterable
@@ -13,16 +13,17 @@ from overfly.model.bundles import ControlBundle
 from overfly.model.plan import Route
 from overfly.model.ports import Host
 
-PATIENCE_S = 1200
+MAX_DELAY_S = 1200
 """A control bundle is dropped once it is this much later than its first route would have brought it."""
 
-MOST_WAITING = 2000
+MAX_WAITING = 2000
 MAX_REROUTES = 12
-"""With no way round what it has missed, a control bundle can still go in a circle."""
+"""A bundle that cannot avoid the failed peers may still loop, so it is dropped after this many reroutes."""
 
 
 def address(source: str, destination: str, body: bytes, route: Route) -> ControlBundle:
-    return ControlBundle(source, destination, route[-1].end_s + PATIENCE_S, body, route)
+    """Return a control bundle that takes this route."""
+    return ControlBundle(source, destination, route[-1].end_s + MAX_DELAY_S, body, route)
 
 
 class Forwarder:
@@ -34,39 +35,39 @@ class Forwarder:
         self.waiting: list[ControlBundle] = []
 
     def send(self, destination: str, body: bytes) -> bool:
-        """False if the contact plan offers no way at all."""
+        """Send a message by the earliest route. Return False if the contact plan has none."""
         route = self._links.find(destination, self._host.now(), 0.0, ())
         if route is not None:
             self.forward(address(self._host.name, destination, body, route))
         return route is not None
 
-    def receive(self, control_bundle: ControlBundle) -> None:
-        if control_bundle.destination == self._my_address:
-            self._deliver(control_bundle.body)
+    def receive(self, bundle: ControlBundle) -> None:
+        if bundle.destination == self._my_address:
+            self._deliver(bundle.body)
         else:
-            self.forward(replace(control_bundle, route=control_bundle.route[1:]))
+            self.forward(replace(bundle, route=bundle.route[1:]))
 
-    def forward(self, control_bundle: ControlBundle) -> None:
-        if control_bundle.route and control_bundle.route[0].to in self._links.up:
-            self._host.transmit(control_bundle.route[0].to, control_bundle)
-        elif not control_bundle.route or self._links.is_gone(control_bundle.route[0]):
-            self._reroute(control_bundle)
-        elif len(self.waiting) < MOST_WAITING:
-            self.waiting.append(control_bundle)
+    def forward(self, bundle: ControlBundle) -> None:
+        if bundle.route and bundle.route[0].to in self._links.up:
+            self._host.transmit(bundle.route[0].to, bundle)
+        elif not bundle.route or self._links.is_gone(bundle.route[0]):
+            self._reroute(bundle)
+        elif len(self.waiting) < MAX_WAITING:
+            self.waiting.append(bundle)
 
     def review(self, returned: Iterable[ControlBundle] = ()) -> None:
-        """A contact has begun or ended: look again at all that waits."""
+        """Try again to forward the waiting bundles, and those that the radio has returned unsent."""
         waiting, self.waiting = self.waiting, []
-        for control_bundle in (*waiting, *returned):
-            self.forward(control_bundle)
+        for bundle in (*waiting, *returned):
+            self.forward(bundle)
 
-    def _reroute(self, control_bundle: ControlBundle) -> None:
+    def _reroute(self, bundle: ControlBundle) -> None:
         now_s = self._host.now()
-        if now_s > control_bundle.expires_s or len(control_bundle.avoid) >= MAX_REROUTES:
+        if now_s > bundle.expires_s or len(bundle.avoid) >= MAX_REROUTES:
             return
-        avoid = control_bundle.avoid
-        if control_bundle.route and not self._links.has_run_out(control_bundle.route[0]):
-            avoid = (*avoid, control_bundle.route[0].to)
-        route = self._links.find(control_bundle.destination, now_s, 0.0, avoid)
+        avoid = bundle.avoid
+        if bundle.route and not self._links.has_run_out(bundle.route[0]):
+            avoid = (*avoid, bundle.route[0].to)
+        route = self._links.find(bundle.destination, now_s, 0.0, avoid)
         if route is not None:
-            self.forward(replace(control_bundle, route=route, avoid=avoid))
+            self.forward(replace(bundle, route=route, avoid=avoid))

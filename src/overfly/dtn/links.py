@@ -1,4 +1,4 @@
-"""What a node has seen of its own contacts, and other ways to go when one is missed."""
+"""The state of a node's own contacts, and the search for another route when one of them fails."""
 
 import math
 from collections.abc import Collection
@@ -8,11 +8,11 @@ from overfly.model.plan import Hop, Route
 from overfly.model.ports import Host
 from overfly.orbits.routes import Router
 
-DOUBT_S = 900
-"""Detours go round a peer for this long after it was silent."""
+SUSPECT_S = 900
+"""Detours avoid a peer for this long after a contact with it has failed."""
 
 NEVER_OPENED_S = 60
-"""A contact that is not up this long after its start is given up, even if the radio has not said so."""
+"""A contact that is not up this long after its start counts as failed, even if the radio has not said so."""
 
 
 class Links:
@@ -22,7 +22,7 @@ class Links:
         self._last: dict[str, Contact] = {}
         self.up: dict[str, Contact] = {}
         self.missed_s: dict[str, float] = {}
-        """When each peer was last found silent."""
+        """When a contact with each peer last failed."""
         self._opened_s: dict[str, float] = {}
 
     def opened(self, contact: Contact) -> None:
@@ -40,7 +40,7 @@ class Links:
         return self.up[peer].end_s if peer in self.up else math.inf
 
     def is_still_unreachable(self, peer: str, since_s: float) -> bool:
-        """Whether it was found silent since then, and no contact with it has come up after that."""
+        """Return whether a contact with the peer has failed since this time, and none has come up after that."""
         return self.missed_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))
 
     def is_open(self, hop: Hop) -> bool:
@@ -48,6 +48,7 @@ class Links:
         return contact is not None and contact.start_s == hop.opens_s
 
     def is_gone(self, hop: Hop) -> bool:
+        """Return whether the hop's contact has ended or failed."""
         if self.is_open(hop):
             return False
         last = self._last.get(hop.to)
@@ -56,25 +57,25 @@ class Links:
         return self._host.now() > hop.opens_s + NEVER_OPENED_S
 
     def has_run_out(self, hop: Hop) -> bool:
-        """Whether the hop is gone only because its window is over, with nothing to say against the peer."""
+        """Return whether the hop's contact has ended on time, and no contact with that peer has ever failed."""
         last = self._last.get(hop.to)
         is_over = last is not None and last.start_s >= hop.opens_s and last.end_s <= self._host.now()
         return is_over and hop.to not in self.missed_s
 
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
-        """The earliest way there: round doubtful nodes if possible, and through them if not."""
+        """Return the earliest route that avoids suspected nodes or, failing that, the earliest through them."""
         now_s = self._host.now()
-        doubtful = {peer for peer, missed_s in self.missed_s.items() if now_s - missed_s < DOUBT_S}
-        doubtful = doubtful.union(avoid) - {destination, self._host.name}
-        route = self._first_live(destination, at_s, size_mb, doubtful)
-        if route is None and doubtful:
+        suspected = {peer for peer, missed_s in self.missed_s.items() if now_s - missed_s < SUSPECT_S}
+        suspected = suspected.union(avoid) - {destination, self._host.name}
+        route = self._first_live(destination, at_s, size_mb, suspected)
+        if route is None and suspected:
             route = self._first_live(destination, at_s, size_mb, ())
         return route
 
     def _first_live(
         self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]
     ) -> Route | None:
-        """The contact plan does not know that a window has failed, so search again from its end."""
+        """Return the earliest route whose first contact has not failed, which the contact plan cannot know."""
         for _ in range(4):
             route = self._router.route(self._host.name, destination, at_s, size_mb, avoid)
             if not route or not self.is_gone(route[0]):

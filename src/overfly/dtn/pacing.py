@@ -1,13 +1,13 @@
-"""One direction of one contact: which bundle is on the air, and when its last byte leaves.
+"""Rate limiting for one direction of one contact: which bundle is being sent, and when its last byte leaves.
 
-Both drivers' radios use this, so a run and a simulation are shaped alike. A bundle is handed over whole once
-it has had its time on the air.
+The radios of both drivers use this, so real and simulated links behave alike. A bundle is handed over whole once it
+has had its airtime.
 
-- Control bundles and custody signals go first, at the full rate, and hold job data up for that long.
-- Data bundles go in the order of their booked slots, and early if the link is idle.
-- A data bundle that is not booked, or has missed its slot, gets only idle time. It is cut off, to start over
-  later, rather than keep a booked data bundle waiting.
-- Time for which the sender was frozen is no airtime: see `delay`.
+- Control bundles and custody signals go first, at the full rate, and delay job data by their airtime.
+- Data bundles go in the order of their reserved slots, and go early if the link is idle.
+- A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
+  preempted and starts again later.
+- Time for which the sender was frozen does not count as airtime: see `delay`.
 """
 
 import heapq
@@ -19,10 +19,10 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 
 SLOT_GRACE_S = 20
-"""A data bundle this late still counts as booked, so that jitter does not send it to the back of the queue."""
+"""A data bundle keeps its slot if it is this late, so that jitter does not send it to the back of the queue."""
 
 _Queued = tuple[float, int, float, DataBundle]
-"""Its slot, its sequence number, when it was offered, and the data bundle."""
+"""A queued data bundle, after the start of its slot, its sequence number and the time when it was offered."""
 
 
 class Pacer:
@@ -60,12 +60,12 @@ class Pacer:
         if self._on_air is None:
             self._start_next(now_s)
         else:
-            self._give_way(slot_s, now_s)
+            self._preempt(slot_s, now_s)
 
     def delay(self, frozen_s: float, now_s: float) -> None:
-        """Put off all that has not left yet, because the sender has just been frozen for `frozen_s`.
+        """Postpone everything that has not left yet, because the sender has just been frozen for `frozen_s`.
 
-        The data bundle on the air goes on from where it was, unless it has now missed its slot and a booked one waits.
+        The data bundle being sent resumes, unless it has now missed its slot and one with a slot is waiting.
         """
         self._control_free_s += frozen_s
         later = ((leaves_s + frozen_s, bundle) for leaves_s, bundle in self._control)
@@ -84,14 +84,14 @@ class Pacer:
             self._too_long.append(data_bundle)
             self._start_next(now_s)
         elif self._waiting:
-            self._give_way(self._waiting[0][0], now_s)
+            self._preempt(self._waiting[0][0], now_s)
 
     def next_s(self) -> float:
-        """When `take` will next have something. Infinite if the link is idle."""
+        """Return when `take` will next have a bundle, or infinity if the link is idle."""
         return min(self._ends_s, self._control[0][0]) if self._control else self._ends_s
 
     def take(self, now_s: float, burst_s: float = 0.0) -> list[Bundle]:
-        """The bundles whose last byte has left by now.
+        """Return the bundles whose last byte has left by now.
 
         Control bundles and signals may run `burst_s` ahead of their rate, for a driver whose timers are coarse.
         """
@@ -109,13 +109,13 @@ class Pacer:
         return [*control_bundles, *(data_bundle for *_, data_bundle in queued), *self._too_long]
 
     def _slot_s(self, data_bundle: DataBundle, ends_s: float) -> float:
-        """Its place in the queue: the start of its slot, or infinity if it has none that it can still keep."""
+        """Return the bundle's priority: the start of its slot, or infinity if it has none that it can keep."""
         slot = data_bundle.source_route.route[0]
-        booked = not data_bundle.source_route.detours and ends_s <= slot.end_s + SLOT_GRACE_S
-        return slot.start_s if booked else math.inf
+        reserved = not data_bundle.source_route.detours and ends_s <= slot.end_s + SLOT_GRACE_S
+        return slot.start_s if reserved else math.inf
 
-    def _give_way(self, slot_s: float, now_s: float) -> None:
-        """Cut off the data bundle on the air if it would hold up a waiting one that has this slot."""
+    def _preempt(self, slot_s: float, now_s: float) -> None:
+        """Stop the data bundle being sent if it would delay a waiting one that has this slot."""
         if self._on_air is not None and slot_s < self._on_air[0] and self._ends_s > max(slot_s, now_s):
             heapq.heappush(self._waiting, self._on_air)
             self._start_next(now_s)

@@ -1,19 +1,22 @@
-"""Seals on control bundles, so that the relays and stations between a satellite and ground control need not be trusted.
+"""Signs control bundles, so that the relays and stations between a satellite and ground control need not be trusted.
 
-A seal is an HMAC-SHA256 of the body, the satellite's name, the direction and the time. Each satellite has a
-key of its own, which the control sites derive from theirs. A reader remembers each seal until it is too old, and so
-opens a control bundle once. It forgets when it restarts: `docs/security.md` says why that does no harm.
+A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the direction and the time. Each
+satellite has its own key, which the control sites derive from theirs. A receiver remembers each signature until it
+expires, and so accepts a control bundle only once. It forgets them when it restarts; `docs/security.md` says why
+that is harmless.
 
-A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do come twice. A replay cannot
-be told from that, and achieves as little. Neither is a rejection: they are counted, in an event of their own.
+A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
+looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
 
-In a simulation there is no key, and bodies travel as they are.
+A simulation has no keys, and its bodies travel unsigned.
 """
 
 import heapq
 import hmac
 import math
+from collections.abc import Callable
 from itertools import count
+from typing import TypeVar
 
 from msgspec import DecodeError, Struct, msgpack
 
@@ -21,15 +24,17 @@ from overfly.model.messages import Telecommand, Telemetry, decode_telecommand, d
 from overfly.model.ports import Host
 
 LIFETIME_S = 6 * 3600
-"""From the sending of a control bundle. On any route, its ends have long since asked again."""
+"""A control bundle is valid for this long after it was sent. By then its sender has long since repeated it."""
 
 DUPLICATES_EVERY_S = 600
-"""A node logs them at most this often, so that a relay cannot fill its disk."""
+"""A node logs its count of duplicates at most this often, so that a relay cannot fill its disk."""
 
 _TAG_BYTES = 16
+_Message = TypeVar("_Message", Telecommand, Telemetry)
 
 
 def satellite_key(ground_key: bytes, satellite: str) -> bytes:
+    """Derive one satellite's signing key from the control sites' key."""
     return hmac.digest(ground_key, satellite.encode(), "sha256")
 
 
@@ -52,13 +57,13 @@ class Signer:
     def __init__(self, host: Host, *, on_ground: bool) -> None:
         self._host, self._on_ground = host, on_ground
         self._serial = count()
-        self._opened: set[bytes] = set()
-        self._limits: list[tuple[float, bytes]] = []
+        self._seen: set[bytes] = set()
+        self._expiries: list[tuple[float, bytes]] = []
         self._duplicates = 0
         self._counted_s = -math.inf
 
     def sign(self, satellite: str, message: Telecommand | Telemetry) -> bytes:
-        """The body of a control bundle to or from that satellite."""
+        """Return the signed body of a control bundle to or from that satellite."""
         if (key := self._host.signing_key) is None:
             return encode(message)
         content = encode(
@@ -67,45 +72,42 @@ class Signer:
         return self._tag(key, satellite, content) + content
 
     def open_telecommand(self, data: bytes) -> Telecommand | None:
-        """None if it is turned away, or is a duplicate."""
-        if (key := self._host.signing_key) is None:
-            return decode_telecommand(data)
-        try:
-            sealed = self._open(key, data)
-            return decode_telecommand(sealed.body) if sealed else None
-        except (_Rejected, DecodeError, UnicodeDecodeError) as error:
-            self._host.reject("control_bundle", "a relay", str(error))
-            return None
+        """Verify and decode a telecommand. Return None if it is rejected, or is a duplicate."""
+        return self._read(data, decode_telecommand)
 
     def open_telemetry(self, data: bytes) -> Telemetry | None:
+        """Verify and decode telemetry. Return None if it is rejected, or is a duplicate."""
+        return self._read(data, decode_telemetry)
+
+    def _read(self, data: bytes, decode: Callable[[bytes], _Message]) -> _Message | None:
         if (key := self._host.signing_key) is None:
-            return decode_telemetry(data)
+            return decode(data)
         try:
-            if (sealed := self._open(key, data)) is None:
+            if (signed := self._verify(key, data)) is None:
                 return None
-            if (telemetry := decode_telemetry(sealed.body)).node != sealed.satellite:
-                raise _Rejected(f"{sealed.satellite} writes in another's name")
+            if isinstance(message := decode(signed.body), Telemetry) and message.node != signed.satellite:
+                raise _Rejected(f"{signed.satellite} writes in another's name")
         except (_Rejected, DecodeError, UnicodeDecodeError) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return None
-        return telemetry
+        return message
 
-    def _open(self, key: bytes, data: bytes) -> Signed | None:
+    def _verify(self, key: bytes, data: bytes) -> Signed | None:
         tag, content, now_s = data[:_TAG_BYTES], data[_TAG_BYTES:], self._host.now()
-        while self._limits and self._limits[0][0] < now_s:
-            self._opened.remove(heapq.heappop(self._limits)[1])
-        sealed = _decode(content)
-        genuine = hmac.compare_digest(tag, self._tag(key, sealed.satellite, content))
-        if not genuine or sealed.from_ground == self._on_ground:
+        while self._expiries and self._expiries[0][0] < now_s:
+            self._seen.remove(heapq.heappop(self._expiries)[1])
+        signed = _decode(content)
+        genuine = hmac.compare_digest(tag, self._tag(key, signed.satellite, content))
+        if not genuine or signed.from_ground == self._on_ground:
             raise _Rejected("the signature is invalid")
-        if not abs(now_s - sealed.sent_s) <= LIFETIME_S:
+        if not abs(now_s - signed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
-        if tag in self._opened:
+        if tag in self._seen:
             self._count_duplicate()
             return None
-        self._opened.add(tag)
-        heapq.heappush(self._limits, (sealed.sent_s + LIFETIME_S, tag))
-        return sealed
+        self._seen.add(tag)
+        heapq.heappush(self._expiries, (signed.sent_s + LIFETIME_S, tag))
+        return signed
 
     def _count_duplicate(self) -> None:
         self._duplicates += 1

@@ -1,10 +1,10 @@
-"""The pieces that a node holds: an index in memory over a shelf of its disk.
+"""The store of the pieces that a node holds: an index in memory over the pieces on its disk.
 
-The record of a run must never show more than is true, so `stored` is logged after the sync and `released`
-before the delete. Deletes are not synced: a piece that comes back after a crash is only freed again.
+The event log must never claim more than is true, so `stored` is logged after the sync and `released` before the
+delete. Deletes are not synced, because a piece that comes back after a crash is simply freed again.
 
-A piece crosses within one contact. So one that a stalled host has made durable too long after it came is given up,
-as if it had never come. One reading of the clock both decides that and dates `stored`.
+A piece crosses within one contact. If a stalled host makes one durable after the driver's deadline, the store
+discards it as if it had never arrived. The same reading of the clock decides that and dates the `stored` event.
 """
 
 import math
@@ -20,23 +20,25 @@ from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
 
 
 class Held(Struct, array_like=True, eq=False):
-    """A piece, and why it is here. It goes when it neither rests here nor has anywhere to go."""
+    """A piece in the store, and the reasons to keep it. It is released once it is not resting and has no route."""
 
     key: str
     piece: Piece
     resting: bool
-    """Kept until it is no longer needed, whatever other holders there are."""
+    """Whether the piece stays here until it is no longer needed, whatever other holders there are."""
     source_routes: list[SourceRoute]
-    """One for each destination that it has been taken in custody for."""
+    """One route for each destination for which this node has custody of the piece."""
+
+    @property
+    def job(self) -> str:
+        return self.piece.output.job
 
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Held).decode
 _SCRUB_BYTES = 8_000_000
-"""After reading this much, a scrub lets the node get on with other things."""
-_NOTHING: dict[int, Held] = {}
-_STORE_S, _STORE_WALL_S = 10.0, 0.25
-"""A piece must be durable within the longer of these after it came."""
+"""A scrub yields to the rest of the node after reading this much."""
+_NO_PIECES: dict[int, Held] = {}
 
 
 def is_intact(piece: Piece, data: bytes) -> bool:
@@ -57,6 +59,7 @@ def cut(
 def log_span(
     host: Host, event: str, output: Output, offset_mb: float, size_mb: float, **more: object
 ) -> None:
+    """Log an event about a range of an output's bytes."""
     job, step, attempt = output.job, output.step, output.attempt
     host.log(event, job=job, step=step, attempt=attempt, offset_mb=offset_mb, size_mb=size_mb, **more)
 
@@ -71,43 +74,47 @@ class Store:
         self.used_mb = 0.0
 
     def load(self) -> None:
+        """Rebuild the index from the disk, and log each piece as `kept`."""
         found = []
         for held in [_decode(label) for _, label in self._disk.labels(PIECES)]:
             if held.piece.index in self.pieces(held.piece.output):
-                self._disk.delete(PIECES, held.key)  # A salvage has brought back an earlier copy.
+                self._disk.delete(PIECES, held.key)  # Salvaging the disk has brought back an earlier copy.
             else:
                 self._index(held)
                 found.append(held)
             self._serial = max(self._serial, int(held.key))
-        self._log("kept", found)
+        self._log_runs("kept", found)
 
     def pieces(self, output: Output) -> dict[int, Held]:
         outputs = self.jobs.get(output.job)
-        return outputs.get(output, _NOTHING) if outputs else _NOTHING
+        return outputs.get(output, _NO_PIECES) if outputs else _NO_PIECES
 
     def of_job(self, job: str) -> list[Held]:
         return [held for pieces in self.jobs.get(job, {}).values() for held in pieces.values()]
+
+    def everything(self) -> list[Held]:
+        return [held for job in self.jobs for held in self.of_job(job)]
 
     def resting(self, output: Output) -> set[int]:
         return {index for index, held in self.pieces(output).items() if held.resting}
 
     def holdings(self, job: str) -> tuple[Holding, ...]:
-        """What rests here, and so can be planned with."""
+        """Return the job's resting pieces, which are the ones that ground control may plan with."""
         resting = ((output, self.resting(output)) for output in self.jobs.get(job, ()))
         return tuple(Holding(output, tuple(sorted(pieces))) for output, pieces in resting if pieces)
 
     def label(self, output: Output) -> Piece | None:
-        """The label of one of the output's pieces, if all of them rest here."""
+        """Return the label of the output's first piece if all its pieces rest here, and otherwise None."""
         pieces = self.pieces(output)
         if 0 in pieces and len(pieces) == pieces[0].piece.count == len(self.resting(output)):
             return pieces[0].piece
         return None
 
     def add(self, parts: Sequence[tuple[Piece, bytes]]) -> list[Held]:
-        """Take in a new output. Its pieces rest here."""
+        """Store an output that was made here. Its pieces rest here."""
         added = [self._put(piece, data, None) for piece, data in parts]
         self._disk.sync()
-        self._log("stored", added, **{"from": None})
+        self._log_runs("stored", added, **{"from": None})
         return added
 
     def take(
@@ -118,26 +125,26 @@ class Store:
         source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
     ) -> Held | None:
-        """Make a new piece durable. It rests here unless it has a source route. None if that took too long.
+        """Make a received piece durable, or return None if the host took too long over it.
 
-        After its contact `closes_s`, wall time is no excuse: the speed that a run will have reached is not known yet.
+        The piece rests here unless it has a source route. `closes_s` is the end of the contact that brought it.
         """
         host = self._host
-        by_s = min(host.now() + max(_STORE_S, _STORE_WALL_S * host.speed), closes_s + _STORE_S)
+        by_s = host.store_deadline_s(closes_s)
         is_new = piece.index not in self.pieces(piece.output)
         held = self._put(piece, data, source_route)
         self._disk.sync()
         if (now_s := host.now()) <= by_s:
-            self._log("stored", [held], t=round(now_s, 3), **{"from": source})
+            self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
         elif is_new:
             self.remove([held])
-            self._disk.sync()  # Or a restart would find what the record never had here.
+            self._disk.sync()  # Otherwise a restart would find a piece that was never logged as stored.
             host.log("failure", kind="overrun", about=[host.name], jobs=[piece.output.job])
             return None
         return held
 
     def add_spools(self, spools: Mapping[str, Piece]) -> None:
-        """Take in a new output, whose pieces are on the shelf of spools under these keys."""
+        """Store an output that was made here, and whose pieces have been spooled to the disk under these keys."""
         added = []
         for key, piece in spools.items():
             self._serial += 1
@@ -145,9 +152,10 @@ class Store:
             self._index(held)
             self._disk.move(SPOOLS, key, PIECES, held.key, _encode(held))
         self._disk.sync()
-        self._log("stored", added, **{"from": None})
+        self._log_runs("stored", added, **{"from": None})
 
     def move_out(self, held: Held, shelf: str, key: str, label: bytes) -> None:
+        """Move a piece's bytes to another shelf of the disk, without copying them or logging a release."""
         self._disk.move(PIECES, held.key, shelf, key, label)
         self.remove([held])
 
@@ -158,25 +166,26 @@ class Store:
         return self.pieces(held.piece.output).get(held.piece.index) is held
 
     def read(self, held: Held) -> bytes | None:
-        """The piece's bytes. If they have gone bad, it is released instead."""
+        """Return the piece's bytes. If they fail their checksum, release the piece and return None."""
         data = self._disk.get(PIECES, held.key)
         if data is not None and is_intact(held.piece, data):
             return data
-        self._log("released", [held], why="corrupt")
+        self._log_runs("released", [held], why="corrupt")
         self.remove([held])
-        self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.piece.output.job])
+        self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
         self._on_corrupt(held)
         return None
 
     def read_whole(self, output: Output) -> bytes | None:
+        """Return the output's bytes, or None if a piece is missing or corrupt."""
         if self.label(output) is None:
             return None
         parts = [self.read(held) for _, held in sorted(self.pieces(output).items())]
         return None if None in parts else b"".join(filter(None, parts))
 
     def scrub(self) -> None:
-        """Find bad bytes while there is still a good copy to replace them from."""
-        self._scrub(iter([held for job in self.jobs for held in self.of_job(job)]))
+        """Read every piece, to find corruption while another holder still has a good copy."""
+        self._scrub(iter(self.everything()))
 
     def _scrub(self, pieces: Iterator[Held]) -> None:
         read_bytes = 0
@@ -187,11 +196,11 @@ class Store:
 
     def release(self, pieces: Iterable[Held]) -> None:
         leaving = list(pieces)
-        self._log("released", leaving)
+        self._log_runs("released", leaving)
         self.remove(leaving)
 
     def remove(self, pieces: Iterable[Held]) -> None:
-        """Delete without a word: the bytes have been logged as released, or live on on another shelf."""
+        """Delete pieces without logging it, because they were logged as released or have moved to another shelf."""
         for held in pieces:
             piece = held.piece
             outputs = self.jobs[piece.output.job]
@@ -213,10 +222,9 @@ class Store:
         if source_route is None:
             held.resting = True
         else:
-            held.source_routes = [
-                w for w in held.source_routes if w.destination != source_route.destination
-            ] + [source_route]
-        # Written even if it was here already: the old bytes may have gone bad unnoticed.
+            others = [old for old in held.source_routes if old.destination != source_route.destination]
+            held.source_routes = [*others, source_route]
+        # A piece that is here already is written again, because its old bytes may have gone bad unnoticed.
         self._disk.put(PIECES, held.key, _encode(held), data)
         return held
 
@@ -225,8 +233,8 @@ class Store:
         self.jobs.setdefault(output.job, {}).setdefault(output, {})[held.piece.index] = held
         self.used_mb += held.piece.size_mb
 
-    def _log(self, event: str, pieces: Sequence[Held], **more: object) -> None:
-        """One line for each run of neighbouring pieces."""
+    def _log_runs(self, event: str, pieces: Sequence[Held], **more: object) -> None:
+        """Log one event for each run of consecutive pieces."""
         runs: list[list[Piece]] = []
         for held in pieces:
             piece = held.piece

@@ -144,11 +144,8 @@ class StationCore(Agent):
     def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(Downlinked(body))
 
-    def report_missed_contact(self, silence: MissedContact) -> None:
-        self._tell_leader(MissedPass(self.host.name, silence))
-
-    def wants(self, job: str) -> bool:
-        return True
+    def report_missed_contact(self, missed: MissedContact) -> None:
+        self._tell_leader(MissedPass(self.host.name, missed))
 
     def arrived(self, held: Held) -> None:
         self._forward([held])
@@ -227,7 +224,7 @@ class StationCore(Agent):
         ) != self._roster or now_s > self._forwarded_s + FORWARD_AGAIN_S:
             # A product site has come or gone, or a note may have been lost, so pieces may lack their second copy.
             self._roster, self._forwarded_s = roster, now_s
-            self._forward([held for job in self.store.jobs for held in self.store.of_job(job)])
+            self._forward(self.store.everything())
         for job in self._mentioned_s.keys() - self.store.jobs.keys():
             del self._mentioned_s[job]  # The vault takes the pieces of a bulky product without a word.
         self._notice_wait_for_leader()

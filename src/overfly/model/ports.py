@@ -111,6 +111,12 @@ class Host(NodeClock, Protocol):
     def reject(self, service: str, caller: str, why: str, /) -> None:
         """Log that something was turned away."""
 
+    def store_deadline_s(self, closes_s: float) -> float:
+        """Return by when a piece that has just arrived must be durable, to count as having crossed in its contact.
+
+        `closes_s` is the end of that contact, or infinity between stations. Only a real host can be too slow.
+        """
+
     def transmit(self, peer: str, bundle: Bundle) -> None:
         """Hand a bundle to the radio, between `link_up` and `link_down` for that peer."""
 

@@ -20,7 +20,7 @@ _PLANNING_S = 60
 _FAILURES = {
     "missed_contact": "{node} found that a contact carried nothing ({about})",
     "overrun": "{node} fell behind the clock, because its host was too slow",
-    "missed_look": "{node} could not start a capture while its target was in view",
+    "missed_access_window": "{node} could not start a capture while its target was in view",
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
     "paused_sender": "{node} was frozen while it had data to send",
     "operation_failed": "{node} could not run a step",

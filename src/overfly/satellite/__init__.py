@@ -1,1 +1,1 @@
-"""The satellite's core: takes orders, captures, processes and reports."""
+"""The satellite's core, which takes commands, captures and processes images, and reports to ground control."""

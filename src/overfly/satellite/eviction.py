@@ -1,13 +1,14 @@
-"""What a full store can give up, so that a job that is on plan gets the room that it has booked.
+"""Chooses what a full store evicts, so that a job that is on plan gets the room that it has reserved.
 
-After a fault, the data of the jobs that it set back stays for longer than was booked. The job that booked the room
-next had no part in the fault, and must not pay for it. Nothing here ever had two holders and is still needed, so the
-promise about saved data is not touched. In the order in which they go:
+After a fault, the jobs that it set back keep their data for longer than they reserved. The job that reserved the
+room next had no part in the fault, and must not suffer for it. Nothing is evicted that has had two holders and is
+still needed, so the promise about saved data holds. Outputs are evicted in this order:
 
-1. Outputs whose every reader is saved. They are no longer needed.
-2. Outputs that never left this satellite and whose every reader has run here. They would be of use only if a later
-   output turned out corrupt.
-3. Other outputs that never left this satellite, of jobs that are off plan already. Ground control has them made again.
+1. Outputs whose readers are all saved. They are no longer needed.
+2. Outputs that never left this satellite and whose readers have all run here. They would be of use only if a later
+   output turned out to be corrupt.
+3. Other outputs that never left this satellite, of jobs that are already off plan. Ground control has them made
+   again.
 """
 
 from collections.abc import Iterator, Mapping
@@ -21,8 +22,8 @@ from overfly.satellite.assignment import Assignment
 def evictable(
     assignments: Mapping[str, Assignment], store: Store, custody: Custody, job: str, ending: Task | None
 ) -> Iterator[Output]:
-    """For the sake of `job`, whose step `ending` has just read its inputs."""
-    lone = [
+    """Yield the outputs that may be evicted for `job`, in order. `ending` is its step that has just finished."""
+    only_here = [
         (assignment, output)
         for assignment in assignments.values()
         for output in assignment.made
@@ -31,6 +32,6 @@ def evictable(
     ]
     for assignment in assignments.values():
         yield from assignment.unneeded_inputs()
-    yield from (output for assignment, output in lone if assignment.is_used_up(output, ending))
+    yield from (output for assignment, output in only_here if assignment.is_used_up(output, ending))
     if job not in assignments or not assignments[job].is_off_plan:
-        yield from (output for assignment, output in lone if assignment.is_off_plan)
+        yield from (output for assignment, output in only_here if assignment.is_off_plan)

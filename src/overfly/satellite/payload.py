@@ -1,7 +1,7 @@
-"""Captures and processing steps: when each can start, and what it yields.
+"""The satellite's camera and processor: when a capture or a processing step can start, and what it produces.
 
-The real bytes are worked out as a task begins, so that the wall time this takes passes within the task's own time.
-At its end, it would make every step of a chain later than the one before.
+The real bytes are computed when a task starts, so that the wall time this takes passes within the task's own slot.
+Computing them at its end would make every step of a chain later than the one before.
 """
 
 from collections.abc import Callable, Iterable
@@ -21,30 +21,36 @@ from overfly.orbits.sky import Sky
 from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
 
-Yield = bytes | Spool
-"""A task's bytes: in hand, or on their way to the disk already."""
+TaskOutput = bytes | Spool
+"""A task's bytes, either in memory or being written to the disk."""
 
 
 class Owner(Protocol):
+    """The satellite core, as the camera and the processor see it."""
+
     def is_product(self, task: Task) -> bool: ...
 
     def made(
-        self, task: Task, data: Yield, lineage: dict[str, int], event: str, **fields: object
-    ) -> None: ...
+        self, task: Task, data: TaskOutput, lineage: dict[str, int], event: str, **fields: object
+    ) -> None:
+        """Store the output of a task that has ended, and log this event for it."""
 
     def drop(self, task: Task, kind: str) -> None:
-        """This attempt will never run."""
+        """Record that this attempt will never run, and log a failure of this kind."""
 
     def failed(self, task: Task, why: str) -> None:
-        """Its plug-in has raised, crashed, broken a limit, or returned what is no raster."""
+        """Record that the task's plug-in raised, crashed, broke a limit, or returned an invalid raster."""
 
-    def behind(self, job: str) -> None: ...
+    def report_setback(self, job: str) -> None: ...
 
     def is_capturing(self, task: Task) -> bool: ...
 
 
 def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
-    """None if two inputs rest on different attempts of one step, as in a diamond after a second capture."""
+    """Merge the inputs' lineages, or return None if two come from different attempts of one step.
+
+    That can happen where a job's graph forks and joins again, after its capture has been repeated.
+    """
     merged: dict[str, int] = {}
     for lineage in lineages:
         for step, attempt in lineage.items():
@@ -53,8 +59,11 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
     return merged
 
 
-def _begun(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
-    """`make`, run as soon as what the last task yielded has left. An error is raised to whoever asks."""
+def _start_early(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
+    """Run `make` on the next turn of the loop, and return a function that gives its result or raises its error.
+
+    Waiting for one turn lets the previous task's output leave first.
+    """
     made = cache(make)
 
     def begin() -> None:
@@ -68,7 +77,9 @@ def _begun(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
 class Camera:
     def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: Owner) -> None:
         self._host = host
-        self._capture_s = fleet.satellite.capture_s
+        camera = fleet.capabilities[host.name].camera
+        assert camera is not None
+        self._capture_s = camera.capture_s
         self._fleet = fleet
         self._sky = Sky(fleet)
         self._imager = imager
@@ -84,25 +95,27 @@ class Camera:
             return None
         shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
         if not self._fleet.settings.is_large(task.size_mb):
-            data = _begun(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
+            data = _start_early(
+                self._host, partial(self._imager.capture, shot, task.size_mb, product=product)
+            )
             return partial(self._finish, execution, shot, data)
-        film = self._imager.stream(shot, task.size_mb, product=product)
+        stream = self._imager.stream(shot, task.size_mb, product=product)
         count = self._fleet.artifact(task.size_mb).piece_count
-        spool = Spool(self._host, task.output, film, count, lambda: self._owner.is_capturing(task))
+        spool = Spool(self._host, task.output, stream, count, lambda: self._owner.is_capturing(task))
         return partial(self._finish, execution, shot, spool)
 
     def overdue(self, task: Task) -> None:
-        self._owner.drop(task, "missed_look")
+        self._owner.drop(task, "missed_access_window")
 
     def abandon(self, execution: Execution) -> None:
-        """A spool sees for itself that its capture is no longer wanted."""
+        """Do nothing, since a spool notices by itself that its capture is no longer wanted."""
 
     def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
         task, target = execution.task, execution.task.target
         assert target is not None
         now_s = self._host.now()
         if execution.stalled or now_s > target.until_s:
-            # It began in time, so if it was not frozen it is the host that fell behind.
+            # The capture began in time, so unless the satellite was frozen, the host has fallen behind.
             self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
             return
         data = begun if isinstance(begun, Spool) else begun()
@@ -120,7 +133,7 @@ class Camera:
 class Processor:
     def __init__(self, host: SatelliteHost, fleet: Fleet, store: Store, imager: Imager, owner: Owner) -> None:
         self._host = host
-        self._ops = fleet.ops
+        self._ops = fleet.capabilities[host.name].operations
         self._store = store
         self._imager = imager
         self._owner = owner
@@ -148,7 +161,7 @@ class Processor:
             execution.plug_in = self._host.plug_ins.run(call, execution.end_s)
             result = execution.plug_in.result
         else:
-            result = _begun(
+            result = _start_early(
                 self._host, partial(self._imager.compute, task.op, inputs, task.size_mb, product=product)
             )
 
@@ -161,17 +174,17 @@ class Processor:
             attempts = {source.step: source.attempt for source in task.inputs}
             self._owner.made(task, data, lineage, "computed", start=execution.start_s, inputs=attempts)
             if execution.stalled:
-                name, job = self._host.name, task.output.job
+                output, about = task.output, [self._host.name]
                 self._host.log(
-                    "failure", kind="step_suspended", about=[name], jobs=[job], step=task.output.step
+                    "failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step
                 )
             if execution.start_s > task.start_s + ON_TIME_S or execution.stalled:
-                self._owner.behind(task.output.job)
+                self._owner.report_setback(task.output.job)
 
         return finish
 
     def overdue(self, task: Task) -> None:
-        self._owner.behind(task.output.job)
+        self._owner.report_setback(task.output.job)
 
     def abandon(self, execution: Execution) -> None:
         if execution.plug_in is not None:

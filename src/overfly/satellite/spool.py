@@ -1,7 +1,7 @@
-"""A bulky capture on its way to the disk: a piece on each turn of the loop, from the moment that it begins.
+"""Writes a large capture to the disk while it is being taken, one piece on each turn of the event loop.
 
-The pieces lie on a shelf of their own until all are there and the capture has ended well. So the store never
-holds part of one, and whatever is on that shelf at a start is rubbish.
+The pieces stay on a shelf of their own until all are written and the capture has succeeded. So the store never holds
+part of a capture, and whatever is on that shelf when the node starts can be deleted.
 """
 
 from collections.abc import Callable
@@ -15,16 +15,16 @@ from overfly.model.ports import SPOOLS, Host, call_next_turn
 
 class Spool:
     def __init__(
-        self, host: Host, output: Output, film: StreamedCapture, count: int, wanted: Callable[[], bool]
+        self, host: Host, output: Output, capture: StreamedCapture, count: int, wanted: Callable[[], bool]
     ) -> None:
-        """It is thrown away if, before `keep`, it is no longer `wanted`."""
+        """Start writing. The pieces are discarded if `wanted` returns False before `keep` is called."""
         self._host, self._count = host, count
         self._name = f"{output.attempt}/{output.step}/{output.job}/{host.now()}"
-        self._parts = film.parts(count)
+        self._parts = capture.parts(count)
         self._wanted = wanted
         self._on_done: Callable[[], None] | None = None
         self.crcs: dict[str, int] = {}
-        """Of each piece so far, by its key on the shelf."""
+        """The checksum of each piece that has been written, by its key on the shelf."""
         call_next_turn(host, self._work)
 
     @property
@@ -32,7 +32,7 @@ class Spool:
         return len(self.crcs) == self._count
 
     def keep(self, on_done: Callable[[], None]) -> None:
-        """Whoever is called back moves the pieces off the shelf, or discards them."""
+        """Call `on_done` once every piece is written. The callback must move the pieces or discard them."""
         self._on_done, self._wanted = on_done, lambda: True
         if self.done:
             on_done()

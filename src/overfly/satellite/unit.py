@@ -1,13 +1,13 @@
-"""The camera or the processor: runs one task at a time, by the timetable.
+"""Runs the tasks of the camera or of the processor, one at a time and in their reserved slots.
 
-A task does not start before its slot, because an order for that time may still be on its way. One that has
-missed its slot, or whose slot a repair has put off, runs as soon as there is a gap. It is interrupted if the gap
-turns out to be booked, so a job in trouble takes nothing from a job that is not.
+A task does not start before its slot, because a command for that time may still be on its way. A task that has
+missed its slot, or whose slot a repair has postponed, runs as soon as there is a gap. It is interrupted if the gap
+turns out to be reserved, so a job in trouble takes nothing from a job that is on plan.
 
-Time for which the satellite was frozen is no work: it puts the end of a task off, and marks it as stalled.
+Time for which the satellite was frozen does not count as work. It postpones the task's end, and marks it as stalled.
 
-A plug-in runs apart from the satellite, and may need longer than its task's time. The task then leaves the unit to
-the next one all the same, and ends when the plug-in does.
+A plug-in runs in another process, and may need longer than its task's slot. The task then frees the unit for the
+next one, and ends when the plug-in does.
 """
 
 from collections.abc import Callable
@@ -20,6 +20,8 @@ from overfly.model.ports import Host
 
 
 class Execution:
+    """One run of a task, from its start."""
+
     def __init__(self, host: Host, task: Task, duration_s: float) -> None:
         self._host = host
         self._frozen_s = host.frozen_s
@@ -39,12 +41,15 @@ class Execution:
 
 
 class Work(Protocol):
+    """What a unit does with its tasks. `payload.py` has the camera's and the processor's."""
+
     def duration_s(self, task: Task) -> float: ...
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
-        """What to do when the task has had its time, or None if it cannot start now."""
+        """Start the task, and return what to call at its end. Return None if it cannot start now."""
 
-    def overdue(self, task: Task) -> None: ...
+    def overdue(self, task: Task) -> None:
+        """Handle a task that is not running in its slot."""
 
     def abandon(self, execution: Execution) -> None:
         """Stop whatever `prepare` has started."""
@@ -61,12 +66,12 @@ class Unit:
         self.pending: dict[Output, Task] = {}
         self.running: Execution | None = None
         self.overrunning: dict[Output, Execution] = {}
-        """Executions that have had their time, and wait for their plug-in."""
-        self._put_off: set[Output] = set()
-        """Tasks that a repair has given a later slot. Their inputs may yet come sooner, by a detour."""
+        """The executions whose time is up, and that are waiting for their plug-in."""
+        self._postponed: set[Output] = set()
+        """The tasks that a repair has given a later slot. They may run sooner if a detour brings their inputs."""
 
     def assign(self, job: str, tasks: list[Task]) -> None:
-        """Make these the job's tasks here, in place of any others."""
+        """Replace the job's tasks on this unit with these."""
         wanted = {task.output: task for task in tasks}
         for execution in self._under_way(job):
             if wanted.pop(execution.task.output, None) is None:
@@ -76,13 +81,13 @@ class Unit:
         for task in wanted.values():
             if self.pending.get(task.output) != task:
                 if task.output in self.pending:
-                    self._put_off.add(task.output)
+                    self._postponed.add(task.output)
                 self._schedule(task)
-        self._put_off.intersection_update(self.pending)
+        self._postponed.intersection_update(self.pending)
         self.advance()
 
     def interrupt(self) -> None:
-        """Stop the running task. It has made nothing, so it may start again."""
+        """Stop the running task and queue it again. It has made nothing, so it still runs at most once."""
         if self.running is not None:
             task = self.running.task
             self._abandon(self.running)
@@ -92,9 +97,10 @@ class Unit:
         return not self._under_way(job) and all(output.job != job for output in self.pending)
 
     def runs(self, job: str) -> list[Run]:
-        """The job's executions that are under way, and when each should end.
+        """Return the job's executions that are under way, each with its expected end.
 
-        One that overruns is expected to need as long again, so that the ground need not plan its job anew too often.
+        One that overruns is expected to overrun by as much again, so that ground control does not replan its job too
+        often.
         """
         now_s = self._host.now()
         return [
@@ -108,11 +114,12 @@ class Unit:
         return late | {output.job for output, e in self.overrunning.items() if now_s > e.end_s + ON_TIME_S}
 
     def advance(self) -> None:
+        """Start the first task that is due and can run, if the unit is idle."""
         if self.running is not None or not self.pending:
             return
         now_s = self._host.now()
         due = [
-            task for task in self.pending.values() if task.start_s <= now_s or task.output in self._put_off
+            task for task in self.pending.values() if task.start_s <= now_s or task.output in self._postponed
         ]
         for task in sorted(due, key=lambda t: t.start_s):
             execution = Execution(self._host, task, self._work.duration_s(task))
@@ -151,7 +158,7 @@ class Unit:
         self._host.at(task.start_s, when_due)
 
     def _is_in_the_way(self, task: Task) -> bool:
-        """Whether the running task took a gap that has since been booked for this one."""
+        """Return whether the running task took a gap that has since been reserved for this one."""
         running = self.running
         if (
             running is None

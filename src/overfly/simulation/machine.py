@@ -1,5 +1,6 @@
 """The simulated host that a node's core runs on, from one start until it is killed."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -52,6 +53,10 @@ class Machine:
 
     def reject(self, service: str, caller: str, why: str) -> None:
         self.log("rejected", service=service, caller=caller, why=why)
+
+    def store_deadline_s(self, closes_s: float) -> float:
+        """Return infinity, since a write takes no virtual time."""
+        return math.inf
 
     def call(self, callback: Callable[[], None]) -> None:
         """Run the callback now. A paused machine runs it when it resumes, and a dead one never does."""

@@ -1,1 +1,1 @@
-"""What contacts carry, byte for byte: BPv7 bundles over TCPCLv4 sessions. No I/O."""
+"""The wire format of a contact: BPv7 bundles (RFC 9171) over TCPCLv4 sessions (RFC 9174). Nothing here does I/O."""

@@ -56,27 +56,27 @@ class Block(Struct, array_like=True, forbid_unknown_fields=True, gc=False, kw_on
 
 
 def frame(primary: Primary, blocks: list[Block]) -> bytes:
-    return b"".join([_OPEN, _sealed(primary), *map(_sealed, blocks), _CLOSE])
+    return b"".join([_OPEN, _with_crc(primary), *map(_with_crc, blocks), _CLOSE])
 
 
 def unframe(data: bytes) -> tuple[Primary, list[Block]]:
-    """The blocks of a bundle, each with its CRC checked. The last is the payload."""
+    """Parse a bundle into its blocks, and check each one's CRC. The last block is the payload."""
     if not data.startswith(_OPEN):
         raise WireError("bundle: not an indefinite-length array")
     items = read(data, list, "bundle")
     if len(items) < 2:
         raise WireError("bundle: needs a primary block and a payload")
-    primary = _shaped(items[0], Primary, "primary block")
-    blocks = _shaped(items[1:], list[Block], "canonical blocks")
+    primary = _convert(items[0], Primary, "primary block")
+    blocks = _convert(items[1:], list[Block], "canonical blocks")
 
-    # Sealing a block again must give the bytes that came, which checks its CRC and its form at once.
+    # Encoding a block again must give the bytes that arrived, which checks both its CRC and its form.
     offset = len(_OPEN)
     parts: list[Primary | Block] = [primary, *blocks]
     for position, part in enumerate(parts):
-        sealed = _sealed(part)
-        if not data.startswith(sealed, offset):
+        encoded = _with_crc(part)
+        if not data.startswith(encoded, offset):
             raise WireError(f"block {position} at byte {offset}: bad CRC or encoding")
-        offset += len(sealed)
+        offset += len(encoded)
     if data[offset:] != _CLOSE:
         raise WireError(f"byte {offset}: data after the last block")
 
@@ -90,28 +90,28 @@ def unframe(data: bytes) -> tuple[Primary, list[Block]]:
 
 
 def write(value: object) -> bytes:
-    """A value, structs and all, as CBOR."""
+    """Encode a value, which may contain structs, as CBOR."""
     return cbor2.dumps(msgspec.to_builtins(value, builtin_types=(bytes,)))
 
 
 def read(data: bytes, shape: type[T], place: str) -> T:
-    """CBOR from a peer, as a value of the given type."""
+    """Decode CBOR from a peer as a value of the given type. `place` names it in errors."""
     try:
         value = cbor2.loads(data, semantic_decoders=_NO_TAGS, max_depth=8, allow_duplicate_keys=False)
     except cbor2.CBORDecodeError as error:
         raise WireError(f"{place}: bad CBOR: {error}") from error
-    return _shaped(value, shape, place)
+    return _convert(value, shape, place)
 
 
-def _shaped(value: object, shape: type[T], place: str) -> T:
+def _convert(value: object, shape: type[T], place: str) -> T:
     try:
         return msgspec.convert(value, shape, builtin_types=(bytes,))
     except msgspec.ValidationError as error:
         raise WireError(f"{place}: {error}") from error
 
 
-def _sealed(block: Primary | Block) -> bytes:
-    """The CRC covers the whole block, with zeros in its own place."""
+def _with_crc(block: Primary | Block) -> bytes:
+    """Encode a block with its CRC, which covers the whole block with zeros in the CRC's own place."""
     blank = cbor2.dumps((*msgspec.structs.astuple(block)[:-1], _BLANK_CRC))
     crc: int = google_crc32c.value(blank)
     return blank[:-4] + crc.to_bytes(4)

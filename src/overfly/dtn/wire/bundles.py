@@ -1,13 +1,13 @@
-"""Data bundles, control bundles and custody signals as BPv7 bundles (RFC 9171).
+"""Encodes data bundles, control bundles and custody signals as BPv7 bundles (RFC 9171).
 
-Each crossing is a bundle of its own, from this node to its peer, because every holder rewrites the route.
-The two ends of the whole journey ride in a private block.
+Each hop is a bundle of its own, from this node to its peer, because every holder rewrites the route. The source and
+the destination of the whole route are in a private extension block.
 
-    data bundle   block 13: custody request   block 192: [piece, source route]   payload: the piece's bytes
-    control bundle                               block 193: its envelope       payload: its body
-    signal                                                             payload: administrative record 13
+    data bundle      block 13: custody request   block 192: piece, source route   payload: the piece's bytes
+    control bundle                               block 193: its envelope          payload: its body
+    custody signal                                                                payload: administrative record 13
 
-Whatever `decode` returns is fit for a core: types, node names and numbers have been checked.
+`decode` checks all types, node names and numbers, so a core can trust what it returns.
 """
 
 import itertools
@@ -34,7 +34,7 @@ ENVELOPE_BLOCK = 193
 _DTN_EPOCH = datetime(2000, 1, 1, tzinfo=UTC)
 _SERVICE = "overfly"
 _SIGNAL_LIFETIME_S = 3600
-_LONGEST_LIFETIME_S = 365 * 86400
+_MAX_LIFETIME_S = 365 * 86400
 
 
 class _Label(Struct, array_like=True, forbid_unknown_fields=True):
@@ -78,7 +78,7 @@ class Codec:
             destination=_endpoint(peer, service),
             source=self._source,
             created=(max(1, int((self._epoch_s + now_s) * 1000)), next(self._serial)),
-            lifetime_ms=int(min(max(lifetime_s, 0), _LONGEST_LIFETIME_S) * 1000),
+            lifetime_ms=int(min(max(lifetime_s, 0), _MAX_LIFETIME_S) * 1000),
         )
         parts = [
             Block(type=kind, number=number, flags=ESSENTIAL, data=blocks.write(content))
@@ -107,34 +107,25 @@ class Codec:
         raise WireError(f"bundle: blocks {sorted(found)} make neither a data bundle nor a control bundle")
 
     def _control_bundle(self, envelope: bytes, body: bytes) -> ControlBundle:
-        control_bundle = blocks.read(envelope, ControlBundle, "envelope")
-        names = (control_bundle.source, control_bundle.destination, *control_bundle.avoid)
-        self._check("envelope", control_bundle.route, names, [control_bundle.expires_s])
-        return replace(control_bundle, body=body)
+        bundle = blocks.read(envelope, ControlBundle, "envelope")
+        self._check(
+            "envelope", bundle.route, (bundle.source, bundle.destination, *bundle.avoid), [bundle.expires_s]
+        )
+        return replace(bundle, body=body)
 
     def _data_bundle(self, label: bytes, request: bytes, data: bytes) -> DataBundle:
         sequence = blocks.read(request, custody.CustodyRequest, "custody block").sequence
         content = blocks.read(label, _Label, "label")
         piece, source_route = content.piece, content.source_route
         names = (source_route.origin, source_route.destination, *source_route.avoid)
-        self._check(
-            "label",
-            source_route.route,
-            names,
-            [piece.expires_s, source_route.needed_s, source_route.issued_s],
-        )
+        times_s = [piece.expires_s, source_route.needed_s, source_route.issued_s]
+        self._check("label", source_route.route, names, times_s)
         if not (0 <= piece.index < piece.count and 0 <= piece.output_mb < math.inf):
             raise WireError(
                 f"label: there is no piece {piece.index} of {piece.count} in {piece.output_mb} MB"
             )
-        counts = (
-            piece.count,
-            piece.crc32c,
-            piece.output.attempt,
-            source_route.detours,
-            *piece.lineage.values(),
-        )
-        if max(map(abs, counts)) >= 2**63:
+        counts = piece.count, piece.crc32c, piece.output.attempt, source_route.detours
+        if max(map(abs, (*counts, *piece.lineage.values()))) >= 2**63:
             raise WireError("label: a number is out of range")
         if not source_route.route:
             raise WireError("label: the route is empty")

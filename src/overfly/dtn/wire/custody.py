@@ -14,8 +14,8 @@ from overfly.model.bundles import CustodySignal
 
 SEQUENCE_ID: Final = 1
 """A node numbers all of its transfers in one sequence."""
-MOST_ANSWERS = 100_000
-"""In one signal. A run of any length takes a few bytes to claim, and memory to spell out."""
+MAX_ANSWERS = 100_000
+"""The limit for one signal. A run of any length takes a few bytes to send, but memory to expand."""
 
 _RECORD_TYPE = 13
 _ACCEPTED: Final = 1
@@ -46,8 +46,8 @@ def write_signal(signal: CustodySignal) -> bytes:
 
 def read_signal(data: bytes) -> CustodySignal:
     dispositions = read(data, _Record, "custody signal").dispositions
-    if sum(run.length for runs in dispositions.values() for run in runs) > MOST_ANSWERS:
-        raise WireError(f"custody signal: answers more than {MOST_ANSWERS} data bundles")
+    if sum(run.length for runs in dispositions.values() for run in runs) > MAX_ANSWERS:
+        raise WireError(f"custody signal: answers more than {MAX_ANSWERS} data bundles")
     return CustodySignal(_numbers(dispositions.get(_ACCEPTED, [])), _numbers(dispositions.get(_REFUSED, [])))
 
 

@@ -18,7 +18,7 @@ END, START = 0x01, 0x02
 REPLY = 0x01
 SEGMENT_MRU = 1 << 20
 
-_MOST_EXTENSION_BYTES = 4096
+_MAX_EXTENSION_BYTES = 4096
 _CRITICAL = 0x01
 _TRANSFER_LENGTH = 0x0001
 _PROOF = 0x8001
@@ -49,10 +49,10 @@ class Init(Struct, gc=False):
     transfer_mru: int
     node_id: str
     proof: bytes = b""
-    """What shows that the sender has a right to that name, in a session without TLS."""
+    """The proof that the sender has a right to its node id, in a session without TLS."""
 
     def pack(self) -> bytes:
-        """With keepalives off: a session lasts minutes, and silence is noticed by its missing acks."""
+        """Encode the message with keepalives off, since missing acknowledgements already show a dead peer."""
         name = self.node_id.encode()
         head = _INIT.pack(Type.SESS_INIT, 0, self.segment_mru, self.transfer_mru, len(name))
         items = _ITEM.pack(0, _PROOF, len(self.proof)) + self.proof if self.proof else b""
@@ -123,7 +123,7 @@ _FIXED: dict[int, tuple[struct.Struct, type[Message]]] = {
 
 
 def take_message(buffer: bytearray) -> Message | None:
-    """Remove the first message, which is of a known type, from the buffer. None if it is not whole yet."""
+    """Remove and return the buffer's first message, whose type is known. Return None if it is incomplete."""
     message: Message
     try:
         if buffer[0] == Type.XFER_SEGMENT:
@@ -159,9 +159,9 @@ def _init(buffer: bytearray) -> tuple[Init, int]:
 
 
 def _extension(buffer: bytearray, offset: int, place: str, known: int) -> tuple[bytes, int]:
-    """The value of the one extension item that is known, or b"", and the offset after all items."""
+    """Return the value of the one known extension item, or b"", and the offset after all the items."""
     (length,) = _U32.unpack_from(buffer, offset)
-    if length > _MOST_EXTENSION_BYTES:
+    if length > _MAX_EXTENSION_BYTES:
         raise WireError(f"{place}: {length} bytes of extension items")
     offset += _U32.size
     items, position, value = _slice(buffer, offset, length), 0, b""

@@ -7,7 +7,7 @@
     any state --SESS_TERM either way, or a WireError--> CLOSED
 
 - Bundles leave one after another, without waiting for acknowledgements, which overtake between segments.
-- Anything malformed or out of turn raises WireError, once. `data_to_send` then has the farewell.
+- Anything malformed or out of turn raises WireError, once. `data_to_send` then has the SESS_TERM.
 - With `tls`, SECURING comes between HEADERS and GREETING. The caller then runs TLS, beginning with what
   `take_unread` gives, and calls `secured`. A peer that does not offer TLS is turned away.
 - Without it, each SESS_INIT may carry a proof of its sender. The session only passes those on.
@@ -23,7 +23,7 @@ from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import END, START, Ack, Init, Reason, Refuse, Reject, Segment, Term, Type
 
 _SEGMENT_BYTES = 1 << 18
-_SMALLEST_SEGMENT_MRU = 64
+_MIN_SEGMENT_MRU = 64
 _TYPE_UNKNOWN, _UNEXPECTED = 1, 3
 """Reasons in MSG_REJECT."""
 
@@ -124,7 +124,7 @@ class Session:
         self.state = State.OPEN
 
     def send_bundle(self, bundle: bytes) -> int:
-        """Queue a bundle, and give its transfer id."""
+        """Queue a bundle, and return its transfer id."""
         assert self.state is State.OPEN
         if len(bundle) > self._theirs.transfer_mru:
             raise WireError(
@@ -143,7 +143,7 @@ class Session:
         self._leaving.clear()
 
     def data_to_send(self) -> bytes:
-        """What is waiting, with at most one segment, so that the caller can stop when its socket is full."""
+        """Return the bytes to write next: at most one segment, so that the caller can stop at a full socket."""
         if self._leaving:
             transfer, bundle = self._leaving[0]
             start = self._left_bytes
@@ -189,7 +189,7 @@ class Session:
             case Ack():
                 return self._on_ack(message)
             case Init():
-                if message.segment_mru < _SMALLEST_SEGMENT_MRU:
+                if message.segment_mru < _MIN_SEGMENT_MRU:
                     raise WireError(f"SESS_INIT: a segment MRU of {message.segment_mru} is too small")
                 self._theirs = message
                 self.state = State.OPEN if self.active else State.ASKED
@@ -198,7 +198,7 @@ class Session:
                 self.terminate(message.reason, messages.REPLY)
                 return Ended(message.reason)
             case Refuse() | Reject():
-                # Refusing a bundle is custody's business. Ending here hands all in flight back to the core.
+                # Only custody may refuse a bundle. Ending the session returns every bundle in flight to the core.
                 raise WireError(f"TCPCL: the peer answered {message}")
         return None
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
 from overfly.model.bundles import Bundle
-from overfly.model.ports import Planners, Records
+from overfly.model.ports import Clock, Planners, Records
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
@@ -20,6 +20,17 @@ from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
+
+_STORE_S, _STORE_WALL_S = 10.0, 0.25
+"""The contract allows the longer of these from a piece's last byte until it is durable."""
+
+
+def store_deadline_s(clock: Clock, closes_s: float) -> float:
+    """Return by when a piece that has just arrived must be durable. A host that takes longer has overrun.
+
+    Past the end of the contact no wall time is allowed for, since the speed that the run will reach is not known yet.
+    """
+    return min(clock.now() + max(_STORE_S, _STORE_WALL_S * clock.speed), closes_s + _STORE_S)
 
 
 class ProcessHost:
@@ -69,6 +80,9 @@ class ProcessHost:
         self._events.write(self.clock.now(), self.name, event, fields)
         for listener in self.listeners:
             listener(event, fields)
+
+    def store_deadline_s(self, closes_s: float) -> float:
+        return store_deadline_s(self, closes_s)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         self.radio.transmit(peer, bundle)

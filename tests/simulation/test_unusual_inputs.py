@@ -5,11 +5,16 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.audit.check import check
 from overfly.model.plan import Refusal
 from overfly.orbits.contacts import ContactPlan
+from overfly.simulation.run import simulate
+from overfly.traffic.scenario import Scenario
+from overfly.traffic.workload import Submission, write_workload
 from tests.fleets import kestrel, small
 from tests.planning.bench import Bench, tiled
 from tests.simulation.stage import Stage, chain, job
+from tests.swarm.fleets import SHAPES
 
 
 def test_the_smallest_capture_is_delivered(tmp_path: Path) -> None:
@@ -36,3 +41,12 @@ def test_a_dense_fleet_without_terminals_serves_a_job_by_passes_alone() -> None:
     fleet = replace(kestrel(), crosslink=replace(kestrel().crosslink, terminals=0))
     plan = Bench(fleet, ContactPlan(fleet)).admit(tiled("a", 2, hours=6))
     assert all(fleet.is_station(hop.to) for transfer in plan.transfers for hop in transfer.route)
+
+
+def test_a_run_waits_for_a_job_that_starts_over_twelve_hours_after_its_submission(tmp_path: Path) -> None:
+    scenario = Scenario(tmp_path / "fleet.toml", tmp_path / "workload.jsonl", None, tmp_path / "record")
+    scenario.fleet_path.write_text(SHAPES["five-sites"].text())
+    invalid = chain("b", not_before_s=86400, deadline_s=-1)
+    write_workload(scenario.workload_path, [Submission(5, chain(not_before_s=50000)), Submission(9, invalid)])
+    assert simulate(scenario, seed=0).delivered == 1
+    assert check(scenario.out).violations == []

@@ -9,9 +9,7 @@ from overfly.audit.outages import Outages
 from overfly.audit.record import Record
 from overfly.audit.tolerance import Tolerance
 from overfly.audit.verdict import Verdict
-
-RUN_LIMIT_S = 12 * 3600
-"""After the last submission, a run may stop whatever is left."""
+from overfly.traffic.workload import run_limit_s
 
 
 class Word(NamedTuple):
@@ -41,8 +39,7 @@ class Case:
             self._follow_repairs(events)
         self.overruns = [failure for failure in record.failures if failure.kind == "overrun"]
         self.overruns_s = [overrun.t for overrun in self.overruns]
-        last_s = max((line.at_s for line in record.workload), default=0.0)
-        self.ran_out = record.end_s >= last_s + RUN_LIMIT_S - self.tolerance.act_s
+        self.ran_out = record.end_s >= run_limit_s(record.workload, record.fleet) - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
 
     def _follow_repairs(self, events: Sequence[JobEvent]) -> None:

@@ -27,10 +27,9 @@ from overfly.traffic.faults import read_faults
 from overfly.traffic.record import Record
 from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
-from overfly.traffic.workload import read_workload
+from overfly.traffic.workload import read_workload, run_limit_s
 
 STRIDE_S = 120
-LONGEST_TAIL_S = 12 * 3600
 CONTACTS_AHEAD_S = 3 * 3600
 MAX_PLANNING_PROCESSES = 4
 """These keep up with the one process that runs every node."""
@@ -98,7 +97,7 @@ class Simulation:
             world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products
         )
         self.last_submission_s = workload[-1].at_s if workload else 0
-        self.limit_s = self.last_submission_s + LONGEST_TAIL_S
+        self.limit_s = run_limit_s(workload, fleet)
 
     def start(self) -> None:
         self.world.start()

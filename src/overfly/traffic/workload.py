@@ -1,6 +1,7 @@
 """Reads and writes workload files. A broken line is an error, but an invalid job is submitted as it is."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -8,7 +9,11 @@ from msgspec import Struct, field
 
 from overfly.model.errors import InputError
 from overfly.model.fields import convert
+from overfly.model.fleet import Fleet
+from overfly.model.job_format import parse_job
 from overfly.traffic.lines import Seconds, read_timed, write_timed
+
+MAX_TAIL_S = 12 * 3600
 
 
 class Submission(Struct, frozen=True):
@@ -36,3 +41,16 @@ def read_workload(path: Path) -> list[Submission]:
 
 def write_workload(path: Path, workload: Iterable[Submission]) -> None:
     write_timed(path, (submission.line() for submission in workload))
+
+
+def run_limit_s(workload: Iterable[Submission], fleet: Fleet) -> float:
+    """Return the time at which a run stops whatever is left: 12 hours after the last job's start."""
+    return max((line.at_s + _not_before_s(line.job, fleet) for line in workload), default=0) + MAX_TAIL_S
+
+
+def _not_before_s(job: object, fleet: Fleet) -> float:
+    """Return the job's `not_before_s`. An invalid job never starts, so its own is ignored."""
+    if isinstance(job, dict) and job.get("not_before_s"):
+        with suppress(InputError):
+            return parse_job(job, fleet).not_before_s
+    return 0

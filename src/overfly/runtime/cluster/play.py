@@ -15,11 +15,10 @@ from overfly.runtime.cluster.bundles import FLEET, HostBundle
 from overfly.runtime.cluster.host import follow_wall_clock
 from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import raise_file_limit, until_signalled
-from overfly.runtime.launch.run import PATIENCE_S
 from overfly.runtime.layout import Deployment, Folders
 from overfly.traffic.record import EVENTS_FOLDER, Record
 from overfly.traffic.scenario import RunStatus, Tally
-from overfly.traffic.workload import read_workload
+from overfly.traffic.workload import read_workload, run_limit_s
 
 _PULSE_WALL_S = 0.25
 
@@ -33,7 +32,7 @@ def play(
 ) -> Tally:
     """Raises KeyboardInterrupt if a signal stops it."""
     bundle, workload = HostBundle.open(bundle_folder), read_workload(workload_path)
-    limit_s = max((line.at_s for line in workload), default=0) + PATIENCE_S
+    limit_s = run_limit_s(workload, bundle.fleet)
     raise_file_limit()
 
     async def pulse_until(done: Callable[[], bool], note: str) -> None:

@@ -1,7 +1,7 @@
 """`overfly run`: a workload and its faults, played on real processes, leaving a record.
 
 A run ends once every admitted job has and the satellites' stores are empty, or 12 mission hours after the
-last submission. The stores are looked at from outside, on their disks. Those lie in a folder beside the
+last job's start. The stores are looked at from outside, on their disks. Those lie in a folder beside the
 record, which goes when the run is over. The nodes' logs stay, if they have anything to say. Until then
 the folder also has an endpoints.json, for whoever wants to look on.
 """
@@ -27,9 +27,8 @@ from overfly.traffic.faults import read_faults
 from overfly.traffic.record import EVENTS_FOLDER, Record
 from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
-from overfly.traffic.workload import read_workload
+from overfly.traffic.workload import read_workload, run_limit_s
 
-PATIENCE_S = 12 * 3600
 _PULSE_WALL_S = 0.25
 
 
@@ -55,7 +54,7 @@ class _Run:
         self._fleet = fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
-        self._limit_s = max((line.at_s for line in workload), default=0) + PATIENCE_S
+        self._limit_s = run_limit_s(workload, fleet)
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")

@@ -50,6 +50,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
+| [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |
 | [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
 | [input formats](input-formats.md) | one way to check input, and how it was compared with the old one |

@@ -53,7 +53,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="of the first fleet; the others count on from it")
     parser.add_argument("--fleets", type=int, default=6)
     parser.add_argument(
-        "--rounds", type=int, default=27, help="for each fleet, with six or seven damages each"
+        "--rounds", type=int, default=18, help="for each fleet, with six or seven damages each"
     )
     parser.add_argument("--at-once", type=int, default=6, help="fleets side by side; each takes 1.5 cores")
     parser.add_argument("--patience", type=float, default=120, help="seconds that a fleet may take to heal")

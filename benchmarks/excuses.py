@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Replanned
 from overfly.audit.feasibility import explained, overran
 from overfly.audit.job_log import JobLog, gather_job_logs
@@ -30,13 +30,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> bool:
-    case = Case(read_record(args.record))
-    logs = [s for s in gather_job_logs(case.record) if s.ending == "delivered" and not s.all(Replanned)]
-    excused = [s for s in map(made_late, logs) if explained(case, s) or overran(case, s)]
-    named = sum(bool(case.setbacks[log.key]) for log in logs)
+    audit = Audit(read_record(args.record))
+    logs = [s for s in gather_job_logs(audit.record) if s.ending == "delivered" and not s.all(Replanned)]
+    excused = [s for s in map(made_late, logs) if explained(audit, s) or overran(audit, s)]
+    named = sum(bool(audit.setbacks[log.key]) for log in logs)
     print(f"{len(logs)} jobs were delivered on their first plan, and a failure event names {named} of them.")
     print(f"{len(excused)} ({len(excused) / len(logs):.1%}) would pass the check had they been late.")
-    kinds = Counter(kind for log in excused for kind in {f.kind for f in case.setbacks[log.key]})
+    kinds = Counter(kind for log in excused for kind in {f.kind for f in audit.setbacks[log.key]})
     for kind, count in kinds.most_common():
         print(f"  {count} of those have a {kind} event")
     return True

@@ -31,7 +31,7 @@ from overfly.traffic.workload import Submission, read_workload, write_workload
 HOUR_S = 3600
 TAIL_S = 1.5 * HOUR_S
 """Faults go on for this long after the last submission. Then they lift, so that the run can end."""
-LEAST_SPEED_SHARE = 0.95
+MIN_SPEED_SHARE = 0.95
 """The contract counts no figure from a slower run."""
 SIZES = {"1 capture": (1, 1), "2-4 captures": (2, 4), "5-8 captures": (5, 8), "9+ captures": (9, math.inf)}
 LABELS = {"queue": "processor: queue", "work": "processor: work"}
@@ -118,7 +118,7 @@ def report(args: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
     print_waits(logs)
     print_paths(logs, record.fleet)
     summary = record.summary
-    kept_up = summary.simulated or summary.speed >= LEAST_SPEED_SHARE * args.speed
+    kept_up = summary.simulated or summary.speed >= MIN_SPEED_SHARE * args.speed
     print(f"\n{summary.refused} refused, {summary.failed} failed, {summary.late} late, lead-in included")
     print(f"speed {summary.speed:.0f}, {summary.wall_s:.0f} s of wall time, {summary.cpu_s:.0f} s of CPU")
     if not kept_up:

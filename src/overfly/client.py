@@ -5,7 +5,7 @@
         client.download(job.key, Path("out"))
 
 Any control site can answer any call, and every call is safe to repeat. So the client stays with a site that
-answers, and on silence or a 503 moves to the next, until its patience runs out.
+answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`.
 """
 
 import hashlib
@@ -34,14 +34,14 @@ from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.principal import Principal, QuotaChange
-from overfly.products.recipes import USUAL_TERMS, Terms, write_job
+from overfly.products.recipes import DEFAULT_TERMS, Terms, write_job
 
 T = TypeVar("T")
 _ALL = Query()
 
 
 class Files(NamedTuple):
-    """What a download leaves."""
+    """The files that a download writes."""
 
     product: Path
     quicklook: Path
@@ -56,7 +56,7 @@ class Update(NamedTuple):
 
 
 def files_for(key: str, to: Path) -> Files:
-    """Where `Client.download` would put a job's files. It makes their folder, and checks that they can go there."""
+    """Return the paths that `Client.download` would write. It makes their folder, and checks that they can go there."""
     product = to if to.suffix in (".tif", ".tiff") else to / product_file(key)
     files = Files(product, product.with_suffix(".png"), product.with_suffix(".json"))
     try:
@@ -72,16 +72,21 @@ def files_for(key: str, to: Path) -> Files:
 
 
 class Client:
+    """A connection to a fleet's control sites, which fails over between them."""
+
     def __init__(
         self,
         urls: Sequence[str],
         token: str,
         *,
         ca: Path | None = None,
-        patience_s: float = 30,
+        retry_for_s: float = 30,
         timeout_s: float = 10,
     ) -> None:
-        """`ca` is the fleet's ca.pem. Without it, https trusts what SSL_CERT_FILE names."""
+        """Set up a client for these URLs.
+
+        `ca` is the fleet's ca.pem; without it, HTTPS trusts what SSL_CERT_FILE names.
+        """
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise InputError(
                 "give at least one URL of a control site, each starting with http:// or https://"
@@ -89,7 +94,7 @@ class Client:
         if not (token and token.isascii() and token.isprintable()):
             raise InputError("the token is missing or garbled; copy it from endpoints.json")
         self._urls = [url.rstrip("/") for url in urls]
-        self._patience_s = patience_s
+        self._retry_for_s = retry_for_s
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
         except OSError as error:
@@ -99,8 +104,8 @@ class Client:
         )
 
     @classmethod
-    def from_folder(cls, data: Path, *, token: str | None = None, patience_s: float = 30) -> Self:
-        """From the data folder of `overfly up`, or the endpoints.json in it."""
+    def from_folder(cls, data: Path, *, token: str | None = None, retry_for_s: float = 30) -> Self:
+        """Return a client for the data folder of `overfly up`, or for the endpoints.json in it."""
         path = data if data.is_file() else data / ENDPOINTS
         try:
             endpoints = msgspec.json.decode(path.read_bytes(), type=Endpoints)
@@ -111,7 +116,7 @@ class Client:
         # The first site leads unless it has failed, and questions asked there slow admission.
         first, others = endpoints.urls[:1], endpoints.urls[1:]
         urls = random.sample(others, len(others)) + first
-        return cls(urls, token or endpoints.token, ca=ca, patience_s=patience_s)
+        return cls(urls, token or endpoints.token, ca=ca, retry_for_s=retry_for_s)
 
     def __enter__(self) -> Self:
         return self
@@ -120,35 +125,40 @@ class Client:
         self._http.close()
 
     def submit(self, job: object) -> JobRecord:
-        """Takes a job as decoded JSON. Submitting the same job again gives the same record."""
+        """Submit a job, given as decoded JSON. Submitting the same job again returns the same record."""
         return self._ask(JobRecord, "POST", "/v1/jobs", json.dumps(job).encode())
 
-    def order(self, recipe: str, area: object, terms: Terms = USUAL_TERMS) -> JobRecord:
-        """A "mosaic" or a "change" of an area, given as decoded GeoJSON."""
+    def order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> JobRecord:
+        """Order a "mosaic" or a "change" of an area, given as decoded GeoJSON."""
         return self.submit(job_to_json(write_job(recipe, area, terms)))
 
     def quote(self, job: object) -> Quote:
-        """A dry run of `submit`: it books nothing, and raises `Refused` if the job does not fit."""
+        """Do a dry run of `submit`. It reserves nothing, and raises `Refused` if the job does not fit."""
         return self._ask(Quote, "POST", "/v1/quotes", json.dumps(job).encode())
 
-    def quote_order(self, recipe: str, area: object, terms: Terms = USUAL_TERMS) -> Quote:
+    def quote_order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Quote:
+        """Do a dry run of `order`."""
         return self.quote(job_to_json(write_job(recipe, area, terms)))
 
     def status(self, key: str) -> JobRecord:
+        """Return a job's record. Raises `NotFound` if the job was never admitted."""
         return self._ask(JobRecord, "GET", _path(key))
 
     def cancel(self, key: str) -> JobRecord:
+        """Cancel a job. Raises `Refused` if it has already ended in another way."""
         return self._ask(JobRecord, "DELETE", _path(key))
 
     def history(self, key: str) -> JobHistory:
+        """Return a job's history: its steps, its latest plan, and why the plan changed."""
         return self._ask(JobHistory, "GET", f"{_path(key)}/history")
 
     def page(self, query: Query = _ALL) -> Page:
+        """Return one page of the jobs that match the query."""
         filters = asdict(query) | {"status": sorted(query.statuses), "statuses": None}
         return self._ask(Page, "GET", f"/v1/jobs?{_query_string(**filters)}")
 
     def jobs(self, query: Query = _ALL) -> Iterator[JobRecord]:
-        """Newest first, through all pages."""
+        """Yield the jobs that match the query, newest first, through all pages."""
         while True:
             page = self.page(query)
             yield from page.jobs
@@ -157,7 +167,7 @@ class Client:
             query = replace(query, after=page.next)
 
     def changes(self, after: Cursor | None = None, *, key: str | None = None) -> Iterator[Update]:
-        """Without end, from that cursor or from now. If a site goes, the next carries on where it stopped."""
+        """Yield every change after the cursor, or from now on. If a site fails, the next continues where it stopped."""
         cursor = after
         while True:
             path = f"/v1/changes?{_query_string(after=cursor, key=key)}"
@@ -182,7 +192,10 @@ class Client:
         poll_s: float = 0.5,
         on_status: Callable[[JobRecord], None] | None = None,
     ) -> JobRecord:
-        """The job once it has ended, or as it stands after `timeout_s` of wall time."""
+        """Wait for a job to end, and return its record.
+
+        After `timeout_s` of wall time, return the record as it stands.
+        """
         give_up_s = time.monotonic() + timeout_s
         while True:
             job = self.status(key)
@@ -194,12 +207,15 @@ class Client:
             time.sleep(min(poll_s, left_s))
 
     def product(self, key: str) -> bytes:
-        """The product's bytes, checked against the checksum that ground control accepted."""
+        """Return the product's bytes, checked against the checksum that ground control accepted."""
         with TemporaryDirectory() as folder:
             return self.fetch_product(key, Path(folder, "product.tif")).read_bytes()
 
     def download(self, key: str, to: Path) -> Files:
-        """Into a folder, or to a .tif file with the other two beside it. One that was cut short is resumed."""
+        """Download a product, its quick look and its STAC item.
+
+        `to` is a folder, or a .tif file beside which the other two go. A download that was cut short is resumed.
+        """
         files = files_for(key, to)
         self.fetch_product(key, files.product)
         files.quicklook.write_bytes(self._call("GET", f"{_path(key)}/quicklook").content)
@@ -210,7 +226,7 @@ class Client:
         return files
 
     def add_token(self, holder: Principal) -> str:
-        """For operators, like the next three."""
+        """Make a token and return it. Only an operator may manage tokens."""
         return str(self._call("POST", "/v1/tokens", msgspec.json.encode(holder)).json()["token"])
 
     def token_holders(self) -> list[Principal]:
@@ -224,21 +240,22 @@ class Client:
         self._call("DELETE", f"/v1/tokens/{_segment(name)}")
 
     def outages(self) -> PlannedOutages:
-        """For operators, like the next two."""
+        """Return the planned outages that are not over yet. Only an operator may read or change them."""
         return self._ask(PlannedOutages, "GET", "/v1/outages")
 
     def add_outage(self, outage: PlannedOutage) -> None:
         self._call("POST", "/v1/outages", msgspec.json.encode(outage))
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
-        """The node's outage that starts then, or all of them."""
+        """Call off the node's outage that starts at `from_s`, or all its outages."""
         self._call("DELETE", f"/v1/outages?{_query_string(node=node, from_s=from_s)}")
 
     def snapshot(self) -> Snapshot:
-        """The job records at one moment. For operators' backups, like the next one."""
+        """Return the job records at one moment, for a backup. Only an operator may."""
         return self._ask(Snapshot, "GET", "/v1/backup")
 
     def segment(self, number: int) -> list[SavedJob]:
+        """Return the jobs in one segment of the archive, for a backup. Only an operator may."""
         return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
 
     def fetch_product(self, key: str, path: Path) -> Path:
@@ -248,7 +265,7 @@ class Client:
             raise NotFound(f"job {key!r} has no product: it is {job.status}")
         sha256 = job.delivery.sha256
         part = path.with_name(f".{sha256[:16]}.part")
-        tries, most_bytes = 0, 0
+        tries, max_bytes = 0, 0
         while _sha256(path) != sha256:
             if _sha256(part) == sha256:
                 return part.replace(path)
@@ -261,12 +278,12 @@ class Client:
                 self._move_on()
                 if ended:
                     part.unlink()
-            tries = 0 if _size(part) > most_bytes else tries + 1
-            most_bytes = max(most_bytes, _size(part))
+            tries = 0 if _size(part) > max_bytes else tries + 1
+            max_bytes = max(max_bytes, _size(part))
         return path
 
     def _extend(self, key: str, part: Path) -> bool:
-        """Whether the site got to the product's end."""
+        """Append the rest of the product to a partial file, and return whether the site sent it to its end."""
         rest = {"Range": f"bytes={_size(part)}-"} if _size(part) else {}
         with closing(self._call("GET", f"{_path(key)}/product", stream=True, headers=rest)) as response:
             if response.status_code == 416:
@@ -300,7 +317,8 @@ class Client:
         stream: bool = False,
         headers: Mapping[str, str] | None = None,
     ) -> httpx.Response:
-        give_up_s = time.monotonic() + self._patience_s
+        """Send a request to one site after another until one answers. An answer in the 400s raises its error."""
+        give_up_s = time.monotonic() + self._retry_for_s
         headers = {"Content-Type": "application/json"} if body else headers
         pause_s = 0.05
         while True:

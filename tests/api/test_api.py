@@ -1,4 +1,4 @@
-"""The API on a real socket and through the relay, in front of a desk that only says what it was asked."""
+"""The API on a real socket and through the relay, in front of a service that only says what it was asked."""
 
 import asyncio
 import socket
@@ -25,7 +25,7 @@ from tests.runtime.memory_records import MemoryRecords
 RECORD = JobRecord("k", "delivered", "f", "routine", 0, 10800, 3000)
 
 
-class EchoDesk:
+class EchoService:
     def __init__(self) -> None:
         self.asked: list[tuple[str, object]] = []
         self.answer = Answer(200, RECORD)
@@ -40,18 +40,18 @@ class EchoDesk:
         return call
 
 
-def with_api(scenario: Callable[[EchoDesk, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
+def with_api(scenario: Callable[[EchoService, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
     async def main(held: ExitStack) -> None:
-        service, bugs, records = EchoDesk(), [], MemoryRecords()
+        service, bugs, records = EchoService(), [], MemoryRecords()
         tokens, path = Tokens(records, "secret"), Path(held.enter_context(TemporaryDirectory())) / "relay"
         relay = socket.create_server(str(path), family=socket.AF_UNIX)
         site = await answer_relayed(make_api(service, tokens), relay, bugs.append)
         front = make_front(relay_to(path), records, {}.get, tokens, Rejections(lambda *_, **__: None))
-        door = socket.create_server((LOOPBACK, 0))
-        porter = asyncio.create_task(serve(front, door, bugs.append))
+        listener = socket.create_server((LOOPBACK, 0))
+        front = asyncio.create_task(serve(front, listener, bugs.append))
         async with aiohttp.ClientSession(headers={"Authorization": "Bearer secret"}) as session:
-            await scenario(service, session, f"http://{LOOPBACK}:{door.getsockname()[1]}")
-        porter.cancel()
+            await scenario(service, session, f"http://{LOOPBACK}:{listener.getsockname()[1]}")
+        front.cancel()
         site.close()
         assert bugs == []
 
@@ -59,8 +59,8 @@ def with_api(scenario: Callable[[EchoDesk, aiohttp.ClientSession, str], Awaitabl
         uvloop.run(main(held))
 
 
-def test_any_key_reaches_the_desk_as_it_is() -> None:
-    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+def test_any_key_reaches_the_service_as_it_is() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             call = HttpTransport(session, {"site": url}, tasks)
             for key in ("a/product", "a%2Fb", "..", ".", "a b?c#d", "größe 🛰", "/", "a\nb"):
@@ -72,7 +72,7 @@ def test_any_key_reaches_the_desk_as_it_is() -> None:
 
 
 def test_each_kind_of_answer_reaches_the_client_whole() -> None:
-    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             call = HttpTransport(session, {"site": url}, tasks)
             for service.answer in (
@@ -87,8 +87,8 @@ def test_each_kind_of_answer_reaches_the_client_whole() -> None:
     with_api(scenario)
 
 
-def test_a_bad_request_is_explained_and_never_reaches_the_desk() -> None:
-    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+def test_a_bad_request_is_explained_and_never_reaches_the_service() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         for code, method, path, body, token in (
             (401, "GET", "/v1/jobs/k", None, "Bearer secre"),
             (401, "POST", "/v1/jobs", b"{}", "Basic secret"),

@@ -1,4 +1,4 @@
-"""The stream of changes, in front of a desk that has a list of them."""
+"""The stream of changes, in front of a service that has a list of them."""
 
 import asyncio
 import json
@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 import pytest
 
 from overfly.api import changes
-from overfly.api.changes import _Feed, _Stretch
+from overfly.api.changes import _Batch, _Feed
 from overfly.api.cursors import Cursors
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
@@ -16,7 +16,7 @@ from overfly.model.listing import Change, Changes
 from overfly.model.principal import FIRST_OPERATOR, Principal
 
 
-class Desk:
+class Service:
     def __init__(self) -> None:
         self.log: list[Change] = []
         self.reads = 0
@@ -48,8 +48,8 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
     monkeypatch.setattr(changes, "POLL_WALL_S", 0.001)
 
     async def scenario() -> None:
-        service = Desk()
-        feed, start = _Feed(service, Cursors(bytes(32))), _Stretch(0, 0, False, [])
+        service = Service()
+        feed, start = _Feed(service, Cursors(bytes(32))), _Batch(0, 0, False, [])
         slow, ada = (feed.watch(start, who, None) for who in (FIRST_OPERATOR, Principal("ada", "analyst")))
         crowd = [
             asyncio.create_task(cursors_in(feed.watch(start, FIRST_OPERATOR, None), 6)) for _ in range(200)

@@ -3,14 +3,14 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.job import Answer, Delivery, JobRecord, Parts
-from tests.api.test_api import RECORD, EchoDesk, with_api
+from tests.api.test_api import RECORD, EchoService, with_api
 
 PRODUCT = bytes(range(100))
 
 
-@pytest.mark.parametrize("parts", [None, Parts(7, len(PRODUCT))], ids=["whole", "bulky"])
+@pytest.mark.parametrize("parts", [None, Parts(7, len(PRODUCT))], ids=["whole", "large"])
 def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
-    async def scenario(service: EchoDesk, session: aiohttp.ClientSession, url: str) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         lost: set[int] = set()
 
         async def part(_: JobRecord, index: int) -> bytes | None:

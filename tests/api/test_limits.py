@@ -1,4 +1,4 @@
-"""The porter's limits, each in front of a site that only notes what reaches it."""
+"""The front's limits, each in front of a site that only notes what reaches it."""
 
 import asyncio
 import socket
@@ -29,8 +29,8 @@ class Site:
         self.may_answer.set()
         self.respond: ASGIApp = Response(b"{}", media_type="application/json")
         self.tokens = Tokens(MemoryRecords(), "secret")
-        self.door = socket.create_server((LOOPBACK, 0))
-        self.address = self.door.getsockname()
+        self.listener = socket.create_server((LOOPBACK, 0))
+        self.address = self.listener.getsockname()
         self.url = f"http://{LOOPBACK}:{self.address[1]}"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -50,11 +50,11 @@ def with_site(
         site, bugs = Site(), []
         asyncio.get_running_loop().set_exception_handler(lambda _, context: bugs.append(context))
         front = make_front(site, MemoryRecords(), {}.get, site.tokens, Rejections(lambda *_, **__: None))
-        porter = asyncio.create_task(serve(front, site.door, bugs.append, tls))
+        front = asyncio.create_task(serve(front, site.listener, bugs.append, tls))
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=False)) as session:
             await asyncio.wait_for(scenario(site, session), 120)
-        assert bugs == [] and not porter.done()
-        porter.cancel()
+        assert bugs == [] and not front.done()
+        front.cancel()
 
     uvloop.run(main())
 
@@ -126,7 +126,7 @@ def test_the_site_hears_of_a_request_only_once_it_is_whole() -> None:
     with_site(scenario)
 
 
-def test_strangers_share_the_sites_answers() -> None:
+def test_anonymous_clients_share_the_sites_answers() -> None:
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
         for _ in range(3):
             pages = [code_of(session, f"{site.url}/console/main.js?{n}") for n in range(50)]
@@ -174,8 +174,8 @@ def test_a_download_ends_when_its_token_is_revoked() -> None:
     with_site(scenario)
 
 
-def test_silent_strangers_in_tls_give_way_to_new_callers(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(server, "MOST_STRANGERS", 10)
+def test_idle_anonymous_clients_in_tls_give_way_to_new_callers(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(server, "MAX_ANONYMOUS", 10)
     monkeypatch.setattr(server, "HANDSHAKE_WALL_S", 600)
 
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:

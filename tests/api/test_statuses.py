@@ -1,4 +1,4 @@
-"""The porter's own answers, in front of a site that says 418 to whatever reaches it."""
+"""The front's own answers, in front of a site that says 418 to whatever reaches it."""
 
 import asyncio
 from collections.abc import Sequence
@@ -22,7 +22,7 @@ RECORD = JobRecord("k", "accepted", "f", "routine", 0, 10800, 3000, owner="ada")
 ARCHIVED = replace(RECORD, key="old", status="delivered")
 
 
-class Porter:
+class Front:
     def __init__(self, records: MemoryRecords) -> None:
         self.records = records
         self._app = with_statuses(Response(b"{}", 418), records, {"old": ARCHIVED}.get)
@@ -40,38 +40,36 @@ class Porter:
 
 def test_it_answers_for_what_it_finds_and_leaves_every_refusal_to_the_site() -> None:
     async def scenario() -> None:
-        porter = Porter(MemoryRecords())
-        assert (
-            await porter.ask("k") == await porter.ask("k", Principal("ada", "analyst")) == (200, "accepted")
-        )
-        assert await porter.ask("old") == (200, "delivered")
+        front = Front(MemoryRecords())
+        assert await front.ask("k") == await front.ask("k", Principal("ada", "analyst")) == (200, "accepted")
+        assert await front.ask("old") == (200, "delivered")
         for key in ("k", "old"):
-            assert await porter.ask(key, Principal("bob", "analyst")) == (418, None)
-        assert await porter.ask("unknown") == await porter.ask("k/history") == (418, None)
-        porter.records.down = True
-        assert await porter.ask("k") == await porter.ask("old") == (503, None)
+            assert await front.ask(key, Principal("bob", "analyst")) == (418, None)
+        assert await front.ask("unknown") == await front.ask("k/history") == (418, None)
+        front.records.down = True
+        assert await front.ask("k") == await front.ask("old") == (503, None)
 
     uvloop.run(scenario())
 
 
 def test_a_delivery_that_no_leader_has_logged_is_left_to_the_site() -> None:
     async def scenario() -> None:
-        porter = Porter(MemoryRecords())
-        porter.write(replace(RECORD, status="delivered", delivery=Delivery("ortho", {}, "", 1)))
-        porter.records.entries[UNLOGGED + "k"] = Entry(UNLOGGED + "k", encode(10800.0), 1)
-        assert await porter.ask("k") == (418, None)
-        del porter.records.entries[UNLOGGED + "k"]
-        assert await porter.ask("k") == (200, "delivered")
+        front = Front(MemoryRecords())
+        front.write(replace(RECORD, status="delivered", delivery=Delivery("ortho", {}, "", 1)))
+        front.records.entries[UNLOGGED + "k"] = Entry(UNLOGGED + "k", encode(10800.0), 1)
+        assert await front.ask("k") == (418, None)
+        del front.records.entries[UNLOGGED + "k"]
+        assert await front.ask("k") == (200, "delivered")
 
     uvloop.run(scenario())
 
 
 def test_a_crowd_shares_reads_and_each_gets_their_own_job() -> None:
     async def scenario() -> None:
-        porter = Porter(MemoryRecords())
-        answers = await asyncio.gather(*map(porter.ask, ["k", "old"] * (MAX_PER_READ // 2 + 1)))
+        front = Front(MemoryRecords())
+        answers = await asyncio.gather(*map(front.ask, ["k", "old"] * (MAX_PER_READ // 2 + 1)))
         assert answers == [(200, "accepted"), (200, "delivered")] * (MAX_PER_READ // 2 + 1)
-        assert porter.records.reads == 2
+        assert front.records.reads == 2
 
     uvloop.run(scenario())
 
@@ -83,13 +81,13 @@ def test_nobody_shares_a_read_that_began_before_they_asked() -> None:
             return slow if self.reads == 1 else read
 
     async def scenario() -> None:
-        porter = Porter(FirstIsSlow())
-        before = list(porter.records.entries.values())
-        early = asyncio.create_task(porter.ask("k"))
-        while not porter.records.reads:
+        front = Front(FirstIsSlow())
+        before = list(front.records.entries.values())
+        early = asyncio.create_task(front.ask("k"))
+        while not front.records.reads:
             await asyncio.sleep(0)
-        porter.write(replace(RECORD, status="capturing"))
-        late = asyncio.create_task(porter.ask("k"))
+        front.write(replace(RECORD, status="capturing"))
+        late = asyncio.create_task(front.ask("k"))
         await asyncio.sleep(0)
         slow.resolve([*before])
         assert (await early, await late) == ((200, "accepted"), (200, "capturing"))

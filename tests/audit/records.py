@@ -3,7 +3,7 @@
 24 satellites ring the equator, 15° apart, drifting east at 0.0586° a second. `e-000` is over the stations
 at 300 s, and `e-001` over the target at 152 s. The one job goes like this:
 
-     10  submitted and booked; its order goes up to e-000 and across to e-001
+     10  submitted and booked; its command goes up to e-000 and across to e-001
     145  e-001 captures 1,000 MB, and sends both halves to e-000
     210  e-000 masks the clouds
     320  the product reaches alpha, then beta, and is delivered; at 340 the satellites let go

@@ -79,13 +79,13 @@ def test_an_invalid_job(draft: Draft) -> None:
 
 def test_a_refusal_leaves_the_key_free(draft: Draft) -> None:
     draft.workload.insert(0, {"at": 1, "job": {**draft.job, "deadline_s": 60}})
-    draft.call(1, "submit", 409, reason="refused: no look in time")
+    draft.call(1, "submit", 409, reason="refused: no access in time")
     assert draft.passes().figures["wait_p50_s"] == 315
 
 
 def test_a_refused_job_counts_as_infinite_and_does_not_exist(draft: Draft) -> None:
     draft.workload.append({"at": 50, "job": {**draft.job, "key": "k"}})
-    draft.call(50, "submit", 409, key="k", reason="refused: no look in time")
+    draft.call(50, "submit", 409, key="k", reason="refused: no access in time")
     draft.summary |= {"jobs": 2, "refused": 1, "wait_p95_s": None, "wait_p99_s": None}
     assert draft.passes().figures["wait_p95_s"] is None
     draft.log(50, "alpha", "booked", job="k", nodes=[])

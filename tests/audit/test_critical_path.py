@@ -5,7 +5,7 @@ from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
 from tests.audit.records import CAMERA, SPARE, WORKER
 
-PLAIN = {"order": 72, "look": 78, "gathering": 45, "queue": 5, "work": 25, "downlink": 90, "repair": 0}
+PLAIN = {"command": 72, "access": 78, "gathering": 45, "queue": 5, "work": 25, "downlink": 90, "repair": 0}
 
 
 def path(draft):
@@ -39,7 +39,7 @@ def test_the_path_follows_the_input_that_came_last_and_not_the_one_made_last(dra
     draft.stored(190, WORKER, "near")
     assert spent(draft) == PLAIN
     draft.event("stored", step="near")["t"] = draft.event("captured", step="near")["t"] = 208
-    assert spent(draft) == PLAIN | {"order": 71, "look": 127, "gathering": 0, "queue": 2}
+    assert spent(draft) == PLAIN | {"command": 71, "access": 127, "gathering": 0, "queue": 2}
 
 
 def test_a_second_copy_and_a_piece_sent_twice_are_off_the_path(draft):
@@ -59,7 +59,7 @@ def test_the_time_before_the_plan_that_asked_for_the_capture_is_repair(draft):
     draft.event("booked")["nodes"] = [SPARE, WORKER]
     draft.drop("ordered", node=CAMERA)
     replan(draft, 60.5, CAMERA, 82)
-    assert spent(draft) == PLAIN | {"repair": 50, "order": 22}
+    assert spent(draft) == PLAIN | {"repair": 50, "command": 22}
 
 
 def test_a_new_plan_for_another_satellite_is_not_repair(draft):
@@ -67,7 +67,7 @@ def test_a_new_plan_for_another_satellite_is_not_repair(draft):
     assert spent(draft) == PLAIN
 
 
-def test_data_that_waits_for_new_orders_is_under_repair(draft):
+def test_data_that_waits_for_new_commands_is_under_repair(draft):
     replan(draft, 280, WORKER, 301)
     assert spent(draft) == PLAIN | {"repair": 66, "downlink": 24}
 

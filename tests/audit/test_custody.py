@@ -7,7 +7,7 @@ from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
 def test_a_release_that_leaves_one_holder(draft: Draft) -> None:
     draft.event("released", node=CAMERA)["t"] = 250
-    draft.breaks(Rule.TWO_HOLDERS, "e-001 let go at 250.0 s, leaving e-000")
+    draft.breaks(Rule.TWO_HOLDERS, "e-001 released it at 250.0 s, leaving e-000")
 
 
 def test_an_input_may_go_once_its_reader_is_saved(draft: Draft) -> None:
@@ -26,15 +26,15 @@ def make_a_third_copy(draft: Draft) -> None:
     draft.piece(340, SPARE, "released", "cap")
 
 
-def test_two_of_three_holders_let_go_on_each_others_word(draft: Draft) -> None:
+def test_two_of_three_holders_release_while_each_counts_the_other(draft: Draft) -> None:
     make_a_third_copy(draft)
     draft.event("released", node=CAMERA)["t"] = 260
     draft.passes()
     draft.event("released", node=SPARE)["t"] = 260.5
-    draft.breaks(Rule.TWO_HOLDERS, "e-023 let go")
+    draft.breaks(Rule.TWO_HOLDERS, "e-023 released it")
 
 
-def test_a_destroyed_copy_counts_until_word_of_it_arrives(draft: Draft) -> None:
+def test_a_destroyed_copy_counts_until_its_loss_is_known(draft: Draft) -> None:
     make_a_third_copy(draft)
     draft.fault(255, "dropout", CAMERA)
     draft.drop("released", node=CAMERA)
@@ -42,10 +42,10 @@ def test_a_destroyed_copy_counts_until_word_of_it_arrives(draft: Draft) -> None:
     draft.log(260, WORKER, "failure", kind="silent", about=[CAMERA], jobs=[])
     draft.passes()
     draft.event("failure")["node"] = SPARE
-    draft.breaks(Rule.TWO_HOLDERS, "e-023 let go")
+    draft.breaks(Rule.TWO_HOLDERS, "e-023 released it")
 
 
-def test_no_length_of_time_is_word_of_a_loss_to_a_satellite(draft: Draft) -> None:
+def test_no_length_of_time_tells_a_satellite_of_a_loss(draft: Draft) -> None:
     make_a_third_copy(draft)
     draft.fault(255, "dropout", CAMERA)
     draft.drop("released", node=CAMERA)
@@ -56,7 +56,7 @@ def test_no_length_of_time_is_word_of_a_loss_to_a_satellite(draft: Draft) -> Non
     assert Rule.TWO_HOLDERS in check(draft.write()).counts
 
 
-def test_an_order_from_a_repair_is_word_from_the_ground(draft: Draft) -> None:
+def test_a_command_from_a_repair_tells_of_the_loss(draft: Draft) -> None:
     make_a_third_copy(draft)
     draft.fault(255, "dropout", CAMERA)
     draft.drop("released", node=CAMERA)
@@ -65,14 +65,14 @@ def test_an_order_from_a_repair_is_word_from_the_ground(draft: Draft) -> None:
     draft.log(310, SPARE, "ordered", job="j", revision=1)
     draft.passes()
     draft.event("ordered", node=SPARE)["revision"] = 2
-    draft.breaks(Rule.TWO_HOLDERS, "e-023 let go")
+    draft.breaks(Rule.TWO_HOLDERS, "e-023 released it")
     draft.event("replanned")["t"] = 250  # about earlier trouble
     draft.passes()
 
 
 def test_only_a_copy_that_is_corrupt_may_go_as_corrupt(draft: Draft) -> None:
     draft.event("released", node=CAMERA).update(t=250, why="corrupt")
-    draft.breaks(Rule.TWO_HOLDERS, "e-001 let go")
+    draft.breaks(Rule.TWO_HOLDERS, "e-001 released it")
     draft.strike(240, "corrupt", CAMERA, 240)
     draft.passes()
 

@@ -5,7 +5,7 @@ import pytest
 from overfly.audit.verdict import Rule
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
-NO_OVERLAP = "names no fault that overlapped anything that the job had booked or held"
+NO_OVERLAP = "names no fault that overlapped anything that the job had reserved or held"
 
 
 def make_late(draft: Draft) -> None:
@@ -65,7 +65,9 @@ def test_a_fault_after_the_plan_has_done_with_a_node_is_no_excuse(draft: Draft) 
     draft.breaks(Rule.LATE, NO_OVERLAP)
 
 
-def test_a_fault_before_a_booking_counts_only_if_the_booking_was_given_up_for_it(draft: Draft) -> None:
+def test_a_fault_before_a_reservation_counts_only_if_the_reservation_was_given_up_for_it(
+    draft: Draft,
+) -> None:
     make_late(draft)
     booked = draft.event("booked")
     booked |= {"nodes": [*booked["nodes"], SPARE], "spans": {SPARE: [250, 300]}}

@@ -34,9 +34,9 @@ def test_a_product_at_one_site(draft: Draft) -> None:
     draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")
 
 
-def test_a_site_that_lets_a_product_go(draft: Draft) -> None:
+def test_a_site_that_releases_a_product(draft: Draft) -> None:
     draft.piece(500, "beta", "released", "mask")
-    draft.breaks(Rule.GROUND_COPIES, "let go by beta")
+    draft.breaks(Rule.GROUND_COPIES, "released by beta")
 
 
 def test_a_product_is_copied_again_after_a_site_loses_it(draft: Draft) -> None:

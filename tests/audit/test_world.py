@@ -42,12 +42,12 @@ def test_one_pass_at_a_time_per_antenna(draft: Draft, contact: list[object], nod
     draft.breaks(Rule.TERMINALS, f"antennas of {node}")
 
 
-def test_an_order_cannot_outrun_the_contacts(draft: Draft) -> None:
+def test_a_command_cannot_outrun_the_contacts(draft: Draft) -> None:
     draft.event("ordered", node=CAMERA)["t"] = 70
     draft.breaks(Rule.ORDER, "no chain of contacts")
 
 
-def test_an_order_cannot_use_a_pass_that_ended_before_it_was_booked(draft: Draft) -> None:
+def test_a_command_cannot_use_a_pass_that_ended_before_it_was_booked(draft: Draft) -> None:
     draft.contacts[2][3] = 90
     draft.event("ordered", node=CAMERA)["t"] = draft.event("ordered", node=WORKER)["t"] = 120
     draft.passes()
@@ -55,14 +55,14 @@ def test_an_order_cannot_use_a_pass_that_ended_before_it_was_booked(draft: Draft
     draft.breaks(Rule.ORDER, "left the ground after 92.0 s")
 
 
-def test_an_order_needs_a_plan(draft: Draft) -> None:
+def test_a_command_needs_a_plan(draft: Draft) -> None:
     draft.drop("booked")
     draft.breaks(Rule.ORDER, "before any `booked`")
 
 
-def test_a_capture_before_its_order(draft: Draft) -> None:
+def test_a_capture_before_its_command(draft: Draft) -> None:
     draft.event("ordered", node=CAMERA)["t"] = 150
-    draft.breaks(Rule.CAPTURE, "before an order")
+    draft.breaks(Rule.CAPTURE, "before a command")
 
 
 def test_a_capture_before_the_job_starts(draft: Draft) -> None:

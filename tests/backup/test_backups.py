@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.backup.aftermath import Aftermath, read_aftermath
 from overfly.backup.folder import Backup, DamagedBackup, write_manifest
+from overfly.backup.later_events import LaterEvents, read_later_events
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
@@ -127,7 +127,9 @@ def test_a_lost_product_stops_a_backup_unless_an_earlier_one_has_it_or_it_is_lef
 def test_a_restore_puts_a_large_product_at_two_sites_in_its_parts(tmp_path: Path) -> None:
     api, product = Api(), product_of("recent")
     api.deliver("recent", Parts(3, len(product)))
-    restored = restore_fleet(take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), Aftermath())
+    restored = restore_fleet(
+        take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), LaterEvents()
+    )
     assert (restored.under_way, restored.tokens_dropped) == (("under way",), ("ada",))
     disks = [SqliteDisk(tmp_path / "data/disks/nodes" / site) for site in small().sites]
     copies = [[disk.get(PARTS, f"{index}/recent") for index in range(3)] for disk in disks]
@@ -137,12 +139,12 @@ def test_a_restore_puts_a_large_product_at_two_sites_in_its_parts(tmp_path: Path
 def test_a_restore_with_bad_input_says_what_is_wrong_and_writes_nothing(tmp_path: Path) -> None:
     backup, data = take_backup(Api(), tmp_path / "backup"), tmp_path / "data"
     with pytest.raises(InputError, match="no token of 'adda'"):
-        restore_fleet(backup, SMALL, data, ["adda"], Aftermath())
+        restore_fleet(backup, SMALL, data, ["adda"], LaterEvents())
     other = replace(backup, manifest=replace(backup.manifest, epoch=small().epoch + timedelta(days=1)))
     with pytest.raises(InputError, match="epoch"):
-        restore_fleet(other, SMALL, data, (), Aftermath())
+        restore_fleet(other, SMALL, data, (), LaterEvents())
     with pytest.raises(InputError, match="is not empty"):
-        restore_fleet(backup, SMALL, backup.folder, (), Aftermath())
+        restore_fleet(backup, SMALL, backup.folder, (), LaterEvents())
     with pytest.raises(InputError, match="no event logs"):
-        read_aftermath([backup.folder])
+        read_later_events([backup.folder])
     assert list(tmp_path.iterdir()) == [Backup.verified(backup.folder).folder]

@@ -87,11 +87,11 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
 @pytest.mark.parametrize(
     ("arguments", "answer", "exit_code", "said"),
     [
-        (("submit", JOB), (409, {"reason": "refused: no look", "earliest_deadline_s": 9000}), 3, "9000"),
+        (("submit", JOB), (409, {"reason": "refused: no access", "earliest_deadline_s": 9000}), 3, "9000"),
         (("submit", JOB), (422, {"reason": "`lat` is missing"}), 2, "`lat` is missing"),
         (ORDER, (201, record("accepted")), 0, "accepted"),
         ((*ORDER, "--dry-run"), (200, QUOTE), 0, "a-007"),
-        ((*ORDER, "--dry-run"), (409, {"reason": "refused: no look"}), 3, "no look"),
+        ((*ORDER, "--dry-run"), (409, {"reason": "refused: no access"}), 3, "no access"),
         (("order", "mosaic", "--aoi", JOB), None, 2, "job.json: area: is not a GeoJSON"),
         (("list",), (200, {"jobs": [record("capturing")], "next": None, "cursor": 1}), 0, "capturing"),
         (("status", ""), None, 2, "key is empty"),
@@ -99,7 +99,7 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         (("status", "k"), (404, {"reason": "never admitted"}), 4, "never admitted"),
         (("status", "k"), (200, b"<html>"), 1, "check the URL"),
         (("status", "k"), (200, record("processing")), 0, "processing"),
-        (("wait", "k"), (200, record("failed", reason="no look left")), 1, "no look left"),
+        (("wait", "k"), (200, record("failed", reason="no access left")), 1, "no access left"),
         (("wait", "k", "--timeout", 0), (200, record("capturing")), 5, "capturing"),
         (("download", "k"), (200, record("capturing")), 4, "it is capturing"),
         (("cancel", "k"), (200, record("cancelled")), 0, "cancelled"),
@@ -160,7 +160,7 @@ def test_a_product_that_never_matches_its_checksum_is_not_kept(site, tmp_path):
 
 
 def test_the_client_gives_up_when_no_site_answers(dead_url):
-    with Client([dead_url], "secret", patience_s=0.1) as client, pytest.raises(NoAnswer, match=dead_url):
+    with Client([dead_url], "secret", retry_for_s=0.1) as client, pytest.raises(NoAnswer, match=dead_url):
         client.status("k")
 
 
@@ -190,16 +190,16 @@ def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
     jobs = [
         record("capturing", key="port-17", priority="urgent"),
         record("delivered", ended_s=12000, setback="a-007 is down"),
-        record("failed", ended_s=60, reason="no look left", setback="a-007 is down"),
+        record("failed", ended_s=60, reason="no access left", setback="a-007 is down"),
         record("accepted"),
     ]
     site.script += [(200, {"jobs": jobs, "next": None, "cursor": 1})] * 2
     result = overfly("list", "--limit", 3)
     assert result.stdout.splitlines() == [
-        "KEY      STATUS             WAIT",
+        "KEY      STATUS          LATENCY",
         "port-17  capturing      30.0 min  expected, urgent",
         "k        delivered     200.0 min  set back, late",
-        "k        failed                -  no look left",
+        "k        failed                -  no access left",
     ]
     assert "--limit" in result.stderr
     assert overfly("list", "--limit", 4).stderr == ""
@@ -212,10 +212,10 @@ def test_a_wait_that_times_out_says_how_to_go_on(site):
 
 def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_path):
     log = OperatorLog(tmp_path / OPERATOR_LOG, "svalbard", lambda: 60)
-    for key, reason in (("k", "no look"), ("k", "no processor"), ("other", "no store")):
+    for key, reason in (("k", "no access"), ("k", "no processor"), ("other", "no store")):
         log.note("refused", {"job": key, "priority": "routine", "reason": reason})
     with (tmp_path / OPERATOR_LOG).open("a") as torn:
         torn.write('{"event":"refused","job":"k","rea')
     site.script += [(404, {"reason": "never admitted"})] * 2
-    assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was booked")
+    assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was reserved")
     assert overfly("explain", "unheard of").exit_code == 4

@@ -84,7 +84,7 @@ class Hosts:
         shutil.rmtree(self.folder / name)
 
     def client(self) -> Client:
-        return Client.from_folder(self.bundles, patience_s=PATIENCE_WALL_S)
+        return Client.from_folder(self.bundles, retry_for_s=PATIENCE_WALL_S)
 
 
 @contextmanager

@@ -61,7 +61,7 @@ def up(fleet: Path, data: Path) -> Iterator[Client]:
 
 
 def connect(data: Path, token: str | None = None) -> Client:
-    return Client.from_folder(data, token=token, patience_s=PATIENCE_WALL_S)
+    return Client.from_folder(data, token=token, retry_for_s=PATIENCE_WALL_S)
 
 
 def deliver(client: Client, key: str) -> bytes:

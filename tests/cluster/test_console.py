@@ -69,7 +69,7 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
     sign_in(page, fleet.token)
     expect(page.locator("#age")).to_contain_text("live")
     expect(page.locator("#contacts")).to_contain_text("crosslinks open")
-    expect(page.locator("[data-figure='p95 wait'] b")).to_contain_text("min")
+    expect(page.locator("[data-figure='p95 latency'] b")).to_contain_text("min")
 
     fleet.ask("POST", "", JOB | {"key": "later", "not_before_s": 900})
     expect(page.locator("a.job").first).to_contain_text("later")
@@ -79,8 +79,8 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
         expect(
             page.locator("li.failure", has_text="Node down").filter(has_text="b-007").first
         ).to_be_attached()
-        expect(page.locator("[data-figure='Believed down'] b")).not_to_have_text("0")
-        expect(page.locator("[data-figure='Believed down'] small")).to_contain_text("b-007")
+        expect(page.locator("[data-figure='Nodes down'] b")).not_to_have_text("0")
+        expect(page.locator("[data-figure='Nodes down'] small")).to_contain_text("b-007")
     finally:
         satellite.resume()
 
@@ -101,7 +101,7 @@ def test_a_small_screen_has_room_for_jobs_and_another_day_has_its_date(fleet: Up
     page.set_viewport_size({"width": 1280, "height": 680})
     sign_in(page, fleet.token)
     expect(page.locator("a.job", has_text="next week")).to_contain_text("Jan 1")
-    expect(page.locator("[data-figure='Believed down']")).to_be_visible()
+    expect(page.locator("[data-figure='Nodes down']")).to_be_visible()
     assert page.locator("#list").evaluate("list => list.clientHeight") >= 5 * 28
 
 

@@ -39,13 +39,13 @@ class Fleet:
         self.data, self.launcher = data, launcher
         self.urls = json.loads((data / "endpoints.json").read_text())["urls"]
         self.ports = json.loads((data / "state.json").read_text())["layout"]["ports"]
-        self.operator = Client.from_folder(data, patience_s=PATIENCE_WALL_S)
+        self.operator = Client.from_folder(data, retry_for_s=PATIENCE_WALL_S)
 
     def analyst(self, name: str) -> str:
         return self.operator.add_token(Principal(name, "analyst"))
 
     def client(self, token: str) -> Client:
-        return Client(self.urls, token, patience_s=PATIENCE_WALL_S)
+        return Client(self.urls, token, retry_for_s=PATIENCE_WALL_S)
 
     def ask(self, token: str, method: str, path: str, **more: object) -> httpx.Response:
         def sure() -> httpx.Response | None:

@@ -64,7 +64,7 @@ def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts,
     hosts.erase("h2")
     hosts.start("h1", "h2")
     hosts.status("h1"), hosts.status("h2")
-    with Client.from_folder(hosts.bundles, patience_s=5) as client, pytest.raises(NoAnswer):
+    with Client.from_folder(hosts.bundles, retry_for_s=5) as client, pytest.raises(NoAnswer):
         client.status("first")
     hosts.start("h0")
     with hosts.client() as client:

@@ -59,7 +59,7 @@ def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
 
         endpoints = json.loads((data / "endpoints.json").read_text())
         if options:
-            trusts_others = Client(endpoints["urls"], endpoints["token"], patience_s=0)
+            trusts_others = Client(endpoints["urls"], endpoints["token"], retry_for_s=0)
             with trusts_others, pytest.raises(NoAnswer, match=r"CERTIFICATE_VERIFY_FAILED.*SSL_CERT_FILE"):
                 trusts_others.status(key)
         else:

@@ -122,7 +122,7 @@ def test_a_client_lists_watches_and_reads_histories_before_and_after_archiving(t
     fleet, data = three_site_fleet(tmp_path, "archive_after_h = 0.01"), tmp_path / "data"
     with (
         up(fleet, data) as running,
-        Client(running.urls, running.token, patience_s=PATIENCE_WALL_S) as client,
+        Client(running.urls, running.token, retry_for_s=PATIENCE_WALL_S) as client,
     ):
         began = client.page().cursor
         client.submit(JOB)

@@ -2,13 +2,13 @@ import pytest
 import shapely
 
 from overfly.model.job_format import job_to_json, parse_job
-from overfly.products.areas import MOST_TILES, tiles_of
+from overfly.products.areas import MAX_TILES, tiles_of
 from overfly.products.recipes import RECIPES, Terms, recipe_of, write_job
 from tests.fleets import small
 
 
 @pytest.mark.parametrize("recipe", RECIPES)
-@pytest.mark.parametrize(("side_deg", "count"), [(0.1, 1), (1.4, MOST_TILES)])
+@pytest.mark.parametrize(("side_deg", "count"), [(0.1, 1), (1.4, MAX_TILES)])
 def test_a_recipe_writes_a_valid_job_on_the_terms_given(recipe, side_deg, count):
     area = shapely.geometry.mapping(shapely.box(0, 0, side_deg, side_deg))
     terms = Terms(priority="urgent", deadline_s=5000, not_before_s=60, min_sun_elevation_deg=10, tile_mb=200)

@@ -25,7 +25,7 @@ def item_of(*shots):
 
 
 @pytest.mark.parametrize("lon", [23.6, 179.9])
-def test_an_item_is_valid_and_says_who_looked_when_and_from_where(lon):
+def test_an_item_is_valid_and_says_who_captured_when_and_from_where(lon):
     east = (lon + 0.2 + 180) % 360 - 180
     item, product = item_of(Shot("b-007", 38, east, 700, 41.5, -20), Shot("a-001", 38, lon, 60, 12, 80))
 

@@ -7,9 +7,9 @@ from typer.testing import CliRunner
 from overfly.cli.app import app
 from overfly.model.history import Cause, JobHistory, Leg, PlacedStep, PlannedTransfer, Revision
 from overfly.model.job import Job, JobRecord, Step
-from overfly.reports.planned import account_of_plan
-from overfly.reports.recorded import account_of_record
-from overfly.reports.telling import tell
+from overfly.reports.from_history import explain_history
+from overfly.reports.from_record import explain_record
+from overfly.reports.text import render
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
 
@@ -21,14 +21,14 @@ def explain(draft, *arguments):
 
 def test_a_record_tells_where_steps_ran_which_way_data_went_and_where_the_time_went(tmp_path):
     draft = Draft(tmp_path)
-    account = json.loads(explain(draft, "j", "--json").stdout)
-    assert [(run["step"], run["node"]) for run in account["executions"]] == [
+    explanation = json.loads(explain(draft, "j", "--json").stdout)
+    assert [(run["step"], run["node"]) for run in explanation["executions"]] == [
         ("cap", CAMERA),
         ("mask", WORKER),
     ]
-    ways = [(way["path"], way["size_mb"], way["arrival_s"]) for way in account["journeys"]]
+    ways = [(way["path"], way["size_mb"], way["arrival_s"]) for way in explanation["routes"]]
     assert ways == [([CAMERA, WORKER], 1000, 205), ([WORKER, "alpha"], 600, 320)]
-    assert sum(account["spent_s"].values()) == 315
+    assert sum(explanation["spent_s"].values()) == 315
     assert explain(draft, "j").stdout.startswith("j was delivered in 5.2 min, 174.8 min before its deadline.")
 
 
@@ -64,13 +64,15 @@ def test_a_long_list_of_setbacks_is_cut_unless_all_are_asked_for(tmp_path):
     assert explain(draft, "j", "--full").stdout.count("planned it again") == 20
 
 
-@pytest.mark.parametrize(("code", "said"), [(409, "k was refused: no look."), (422, "k was not a valid job")])
+@pytest.mark.parametrize(
+    ("code", "said"), [(409, "k was refused: no access."), (422, "k was not a valid job")]
+)
 def test_a_record_knows_why_a_job_was_turned_away(tmp_path, code, said):
     draft = Draft(tmp_path)
     draft.workload.append(
         {"at": 20, "job": {**draft.job, "key": "k", "deadline_s": 9 if code == 409 else -9}}
     )
-    draft.call(20, "submit", code, key="k", reason="refused: no look")
+    draft.call(20, "submit", code, key="k", reason="refused: no access")
     assert explain(draft, "k").stdout.startswith(said)
 
 
@@ -80,7 +82,7 @@ def test_a_failed_job_gives_its_reason(tmp_path):
     del draft.history[2:]
     draft.log(610, "alpha", "failed", job="j", reason="out of repairs")
     draft.log(235, WORKER, "failure", kind="operation_failed", jobs=["j"], detail="division by zero")
-    told = tell(account_of_record(draft.write(), "j"))
+    told = render(explain_record(draft.write(), "j"))
     assert told.startswith("j failed after 10.0 min: out of repairs.")
     assert f"{WORKER} could not run a step: division by zero" in told
 
@@ -91,7 +93,7 @@ def test_a_mistyped_key_gets_a_suggestion(tmp_path):
     assert "did you mean j?" in result.stderr
 
 
-def test_a_live_account_follows_the_input_that_comes_last():
+def test_a_live_explanation_follows_the_input_that_comes_last():
     steps = (
         Step("a", "capture"),
         Step("b", "capture"),
@@ -112,19 +114,19 @@ def test_a_live_account_follows_the_input_that_comes_last():
             PlannedTransfer("m", 2, (0,), 18, "s1", (Leg("troll", 1090, 1100),)),
         ),
     )
-    account = account_of_plan(history)
+    explanation = explain_history(history)
     spent_s = {
-        "order": 2,
+        "command": 2,
         "repair": 198,
-        "look": 200,
+        "access": 200,
         "gathering": 300,
         "queue": 40,
         "work": 60,
         "downlink": 200,
     }
-    assert account.spent_s == spent_s
-    assert [run.note for run in account.executions] == ["planned", "", "planned"]
-    told = tell(account)
+    assert explanation.spent_s == spent_s
+    assert [run.note for run in explanation.executions] == ["planned", "", "planned"]
+    told = render(explanation)
     assert "arrive 1.7 min after its deadline" in told
     assert "could no longer be kept (s9)" in told
     assert "s2 > s3 > s1" in told
@@ -139,4 +141,4 @@ def test_every_cause_of_a_new_plan_has_words(cause):
         tasks=(),
         transfers=(),
     )
-    assert "(s9), so it was planned again" in tell(account_of_plan(history))
+    assert "(s9), so it was planned again" in render(explain_history(history))

@@ -57,7 +57,7 @@ def test_a_page_compares_runs_escapes_their_words_and_loads_nothing(tmp_path):
     ]
     assert CliRunner().invoke(app, command, catch_exceptions=False).exit_code == 0
     page = (tmp_path / "r.html").read_text()
-    assert "<th>Wait, p95</th><td>5.2 min</td><td>15.2 min</td><td>no jobs</td>" in page
+    assert "<th>Latency, p95</th><td>5.2 min</td><td>15.2 min</td><td>no jobs</td>" in page
     assert "<th>blackout</th><td>0</td><td>1</td>" in page
     assert page.count("<svg") == len(PLOTS)
     assert "<rough>" not in page

@@ -1,4 +1,4 @@
-"""Who may come in at the API, and the calls with which operators decide that."""
+"""Authenticates requests by their bearer token, and serves the calls with which operators manage tokens."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -17,7 +17,7 @@ from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
 
 ON_TOKEN = "on token"
-"""In a request's scope: what the server wants called with the holder's name, if the token is valid."""
+"""The key, in a request's scope, of a callback that the server wants called with the name of a valid token's holder."""
 
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
@@ -51,7 +51,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
 
 
 def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
-    """A `send` that checks the token again before each part of a streamed answer, and ends it if that fails."""
+    """Return a `send` that checks the token again before each part of a streamed answer, and ends it if that fails."""
     has_length = False
 
     async def checked(message: Message) -> None:
@@ -75,6 +75,7 @@ async def _is_valid(token: bytes, tokens: Tokens) -> bool:
 
 
 def holder_of(request: Request) -> Principal:
+    """Return the holder of the request's token."""
     return cast(Principal, request.scope["holder"])
 
 

@@ -1,4 +1,5 @@
-"""Puts the API together: the guard, the limits and the statuses in a site's porter, and the routers in the site.
+"""Assembles the API. Authentication, limits and status reads run in a site's API process, and the routers in the
+site.
 
 - Everything under /v1 needs a bearer token. `holder_of` gives a route the principal that it stands for.
 - An error is JSON with a `reason`. Whatever a client sends gets a 4xx.
@@ -38,12 +39,12 @@ def make_front(
     tokens: Tokens,
     reject: Rejections,
 ) -> ASGIApp:
-    """What the porter serves. `site` leads to `make_api`'s."""
+    """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
     return guard(with_statuses(with_limits(site), records, archived), public_pages(site), tokens, reject)
 
 
 def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
-    """`more` is for the areas that need something besides the desk."""
+    """Return the application that the site serves. `more` are the routers that need more than the job service."""
     app, cursors = described_app(), Cursors(tokens.derived_key("cursors"))
     for routes in (
         job_routes(service),

@@ -1,4 +1,4 @@
-"""What `overfly backup` reads besides histories and products. Any site answers, and the leader is not asked."""
+"""Serves the snapshot and the archive that `overfly backup` reads. Any site can answer without asking the leader."""
 
 from collections.abc import Awaitable
 
@@ -24,7 +24,7 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
 
     @routes.get("")
     async def snapshot() -> Response:
-        """The job records at one moment, with the planned outages and the hashes of the tokens."""
+        """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
         try:
             hashes = await tokens.hashes()
         except Unavailable:
@@ -33,7 +33,7 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
-        """The jobs in one segment of the archive, counted from 1."""
+        """Get the jobs in one segment of the archive, counted from 1."""
         return await awaited(spawn(_answer(_segment(site, number))))
 
     return routes
@@ -48,7 +48,9 @@ async def _answer(reading: Awaitable[object]) -> Response:
 
 
 async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
-    """One read takes the jobs together with the archive's head, so a job that is being archived is in just one."""
+    """Read the jobs and the archive's head in one read, so that a job that is being archived is in exactly one of
+    them.
+    """
     outages = tuple(await read_outages(site.host.records))
     entries = await site.host.records.changed(JOBS_AND_HEAD, 0)
     head = head_of(next((entry for entry in entries if entry.key == HEAD), None))

@@ -32,12 +32,12 @@ from overfly.model.principal import FIRST_OPERATOR, Principal
 POLL_WALL_S = 0.25
 KEEP_ALIVE_WALL_S = 3.0
 LONGEST_WALL_S = 300.0
-_MOST_CATCHING_UP = 4
-"""Watchers that read for themselves at one time. Each read can take the loop for some milliseconds."""
+_MAX_CATCHING_UP = 4
+"""The number of watchers that may read the records at one time. Each read can hold the loop for some milliseconds."""
 
 
-class _Stretch(NamedTuple):
-    """All that changed after one cursor, up to another."""
+class _Batch(NamedTuple):
+    """All changes after one cursor, up to another."""
 
     after: int
     cursor: int
@@ -45,48 +45,48 @@ class _Stretch(NamedTuple):
     events: list[tuple[Change, bytes]]
 
     @classmethod
-    def of(cls, after: int | None, changes: Changes) -> "_Stretch":
+    def of(cls, after: int | None, changes: Changes) -> "_Batch":
         events = [(change, msgspec.json.encode(change.job)) for change in changes.changes]
         return cls(changes.cursor if after is None else after, changes.cursor, changes.more, events)
 
 
 class _Feed:
-    """Polls the desk for as long as anyone is waiting."""
+    """Polls the job service for changes while anyone is watching, and shares each batch among all watchers."""
 
     def __init__(self, service: JobService, cursors: Cursors) -> None:
         self._service, self._cursors = service, cursors
-        self._catching_up = asyncio.Semaphore(_MOST_CATCHING_UP)
-        self._next: asyncio.Future[_Stretch | None] | None = None
+        self._catching_up = asyncio.Semaphore(_MAX_CATCHING_UP)
+        self._next: asyncio.Future[_Batch | None] | None = None
         self._polling: asyncio.Task[None] | None = None
 
-    async def watch(self, first: _Stretch, who: Principal, key: str | None) -> AsyncIterator[bytes]:
+    async def watch(self, first: _Batch, who: Principal, key: str | None) -> AsyncIterator[bytes]:
         def id_of(revision: int) -> bytes:
             return f"id: {self._cursors.write(revision, who)}\n".encode()
 
-        stretch: _Stretch | None = first
+        batch: _Batch | None = first
         cursor, began_s, said_s = first.after, time.monotonic(), -KEEP_ALIVE_WALL_S
-        while stretch is not None and (now_s := time.monotonic()) < began_s + LONGEST_WALL_S:
+        while batch is not None and (now_s := time.monotonic()) < began_s + LONGEST_WALL_S:
             events = b"".join(
                 id_of(change.cursor) + b"event: job\ndata: %b\n\n" % job
-                for change, job in stretch.events
+                for change, job in batch.events
                 if change.cursor > cursor and who.may_see(change.job) and key in (None, change.job.key)
             )
-            cursor = max(cursor, stretch.cursor)
+            cursor = max(cursor, batch.cursor)
             if events or now_s > said_s + KEEP_ALIVE_WALL_S:
                 said_s = now_s
                 yield events or id_of(cursor) + b"\n"
-            stretch = None if stretch.more else await self._next_poll()
-            if stretch is None or stretch.after > cursor:
+            batch = None if batch.more else await self._next_poll()
+            if batch is None or batch.after > cursor:
                 async with self._catching_up:
-                    stretch = await self._read(cursor, who)
+                    batch = await self._read(cursor, who)
 
-    async def _read(self, after: int | None, who: Principal) -> _Stretch | None:
+    async def _read(self, after: int | None, who: Principal) -> _Batch | None:
         changes = await awaited(self._service.changes(after, who))
         if isinstance(changes, Answer):
             return None
-        return _Stretch.of(after, changes)
+        return _Batch.of(after, changes)
 
-    async def _next_poll(self) -> _Stretch | None:
+    async def _next_poll(self) -> _Batch | None:
         self._next = self._next or asyncio.get_running_loop().create_future()
         if self._polling is None or self._polling.done():
             self._polling = asyncio.create_task(self._poll())
@@ -95,10 +95,10 @@ class _Feed:
     async def _poll(self) -> None:
         cursor = None
         while self._next is not None:
-            stretch = await self._read(cursor, FIRST_OPERATOR)
-            cursor = stretch.cursor if stretch else None
+            batch = await self._read(cursor, FIRST_OPERATOR)
+            cursor = batch.cursor if batch else None
             waiting, self._next = self._next, None
-            waiting.set_result(stretch)
+            waiting.set_result(batch)
             await asyncio.sleep(POLL_WALL_S)
 
 
@@ -112,13 +112,13 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
         key: Annotated[str | None, Query(description="Only this job.")] = None,
         last_event_id: Annotated[str | None, Header()] = None,
     ) -> Response:
-        """Each job's record whenever it changes, as server-sent events; for an analyst, only their own."""
+        """Stream each job's record whenever it changes, as server-sent events. An analyst gets only their own jobs."""
         cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
         revision = None if cursor is None else cursors.read(cursor, who)
         first = await awaited(service.changes(revision, who))
         if isinstance(first, Answer):
             return respond(first)
-        events = feed.watch(_Stretch.of(revision, first), who, key)
+        events = feed.watch(_Batch.of(revision, first), who, key)
         return StreamingResponse(
             events, headers={"Cache-Control": "no-store"}, media_type="text/event-stream"
         )

@@ -1,4 +1,4 @@
-"""The console's files. They hold nothing of the fleet, so they need no token."""
+"""Serves the console's static files. They contain nothing about the fleet, so they need no token."""
 
 from importlib.resources import files
 
@@ -33,7 +33,7 @@ def console_routes() -> APIRouter:
 
     @routes.get("/")
     @routes.get("/console")
-    async def lead_there() -> Response:
+    async def redirect() -> Response:
         return RedirectResponse("console/")
 
     @routes.get("/console/{name:path}")

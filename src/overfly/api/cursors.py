@@ -1,4 +1,4 @@
-"""Cursors as clients see them.
+"""Encodes and decodes the cursors that clients see.
 
 Within a site a cursor is a revision of the records, which counts everybody's writes. An operator gets that number.
 An analyst gets it encrypted, with a new nonce each time, so two cursors do not even show whether anything happened
@@ -31,7 +31,10 @@ class Cursors:
         return base64.urlsafe_b64encode(nonce + hidden).decode()
 
     def read(self, cursor: str, who: Principal) -> int:
-        """The revision. An analyst may give no number but 0: by trying numbers, one could find a revision."""
+        """Return the revision of a cursor.
+
+        An analyst may give no number but 0, since trying numbers would reveal revisions.
+        """
         if cursor == "0" or (who.is_operator and cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
             return int(cursor)
         try:

@@ -27,7 +27,7 @@ class _Call(NamedTuple):
     answer: object
     """A type that is sent as JSON, or a media type."""
     codes: tuple[int, ...]
-    """Besides 401 and 503, which any call can get."""
+    """The status codes of the call, besides 401 and 503, which any call can get."""
     body: object = None
 
 
@@ -87,7 +87,7 @@ The same jobs can be ordered through the [Sensor Tasking API](/docs/stapi)."""
 
 
 def described_app() -> FastAPI:
-    """With no routes yet but `/docs` and `/openapi.json`."""
+    """Return an application whose only routes so far are `/docs` and `/openapi.json`."""
     app = offline_app("Overfly", _INTRODUCTION, "/docs", "/openapi.json")
     outline = app.openapi
 

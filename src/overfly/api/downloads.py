@@ -1,4 +1,4 @@
-"""A product over HTTP: whole or one range of it (RFC 9110, section 14), and a bulky one a part at a time.
+"""Sends a product over HTTP, whole or one range of it (RFC 9110, section 14). A large one is streamed part by part.
 
 A product never changes, so its checksum is its ETag and a download can be resumed at any site.
 """
@@ -36,7 +36,7 @@ def send_whole(product: bytes, delivery: Delivery, asked: Mapping[str, str]) -> 
 
 
 async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Mapping[str, str]) -> Response:
-    """Raises `Unavailable` if the first part cannot be had."""
+    """Stream a large product. Raises `Unavailable` if its first part cannot be read."""
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
     async def chunks() -> AsyncIterator[bytes]:
@@ -64,7 +64,7 @@ async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Ma
 def _choose(
     size_bytes: int, delivery: Delivery, asked: Mapping[str, str]
 ) -> tuple[range, int, dict[str, str]]:
-    """The bytes to send, the status and the headers. A range that is not understood is ignored."""
+    """Return the bytes to send, the status code and the headers. A range that is not understood is ignored."""
     tag = f'"{delivery.sha256}"'
     headers = {"Accept-Ranges": "bytes", "ETag": tag}
     found = _ONE_RANGE.fullmatch(asked.get("range", ""))

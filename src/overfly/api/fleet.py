@@ -1,4 +1,4 @@
-"""The fleet as a whole: what it consists of, where it is, and what the leader knows of it."""
+"""Serves the state of the whole fleet: its nodes, their positions and contacts, and the leader's state estimate."""
 
 import asyncio
 from functools import cache, lru_cache
@@ -15,7 +15,7 @@ from overfly.ground.site import SiteCore
 from overfly.orbits.contacts import ContactPlan, ContactTable
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 
-STRETCH_S = 600
+INTERVAL_S = 600
 
 
 def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
@@ -26,14 +26,14 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         return {"now_s": host.now(), "speed": round(host.speed, 1)}
 
     @lru_cache(maxsize=4)
-    def stretch(number: int) -> asyncio.Task[bytes]:
-        from_s = number * STRETCH_S
+    def interval(number: int) -> asyncio.Task[bytes]:
+        from_s = number * INTERVAL_S
         table = contacts.near(from_s).table
         return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
 
     @routes.get("")
     async def describe(request: Request) -> Response:
-        """The fleet's nodes, in the order by which the other calls number them. For any token."""
+        """List the fleet's nodes, in the order by which the other calls number them. Any token may."""
         satellites = [satellite.name for satellite in fleet.satellites]
         nodes = {
             "name": fleet.name,
@@ -41,37 +41,48 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "satellites": satellites,
             "stations": fleet.stations,
         }
-        here = {"site": host.name, "role": holder_of(request).role, "clock": clock(), "stretch_s": STRETCH_S}
+        here = {
+            "site": host.name,
+            "role": holder_of(request).role,
+            "clock": clock(),
+            "interval_s": INTERVAL_S,
+        }
         return as_json(200, nodes | here)
 
     @routes.get("/clock")
     async def tell_time() -> Response:
-        """Mission time and the speed of the clock. For any token."""
+        """Get the mission time and the speed of the clock. Any token may."""
         return as_json(200, clock())
 
     @routes.get("/overview", dependencies=[OPERATORS_ONLY])
     async def overview() -> Response:
-        """Nodes believed down, the age of each one's last word, the fullest resources and the failure log."""
+        """Get the nodes that are taken to be down, each node's telemetry age, the fullest resources and the failure
+        log.
+        """
         answer = await awaited(site.operators.overview())
         return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
 
     @routes.get("/sky/{number}", dependencies=[OPERATORS_ONLY])
     async def sky(number: int) -> Response:
-        """Positions and contacts in one stretch of time: the present one, or one next to it."""
-        if number < 0 or abs(number - int(host.now() // STRETCH_S)) > 2:
+        """Get the positions and contacts in one interval of time, which is the present one or one near it."""
+        if number < 0 or abs(number - int(host.now() // INTERVAL_S)) > 2:
             raise HTTPException(
-                404, f"that stretch is not near: the present one is {host.now() // STRETCH_S:.0f}"
+                404, f"that interval is not near: the present one is {host.now() // INTERVAL_S:.0f}"
             )
-        return Response(await asyncio.shield(stretch(number)), media_type="application/json")
+        return Response(await asyncio.shield(interval(number)), media_type="application/json")
 
     return routes
 
 
 def encode_sky(propagator: Propagator, table: ContactTable, from_s: float) -> bytes:
-    """`km` is Earth-fixed, by time, three numbers a satellite. A contact is two nodes, its start and its end."""
-    times_s = from_s + np.arange(0.0, STRETCH_S + 1, KNOT_S)
+    """Encode the positions and contacts of one interval as JSON.
+
+    `km` has a row for each time, with three Earth-fixed coordinates for each satellite. A contact is two nodes, a
+    start and an end.
+    """
+    times_s = from_s + np.arange(0.0, INTERVAL_S + 1, KNOT_S)
     km = propagator.positions_km(times_s).round().reshape(len(times_s), -1)
-    rows = np.flatnonzero((table.end_s > from_s) & (table.start_s < from_s + STRETCH_S))
+    rows = np.flatnonzero((table.end_s > from_s) & (table.start_s < from_s + INTERVAL_S))
     sender = np.searchsorted(table.first, rows, "right") - 1
     columns = np.stack([sender, table.peer[rows], table.start_s[rows], table.end_s[rows]], axis=1)
     contacts = columns[sender < table.peer[rows]].astype(np.int64)

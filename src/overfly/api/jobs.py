@@ -1,4 +1,4 @@
-"""The contract's four calls, a dry run, and a job's history."""
+"""Serves the contract's four calls, dry runs, and a job's history."""
 
 from fastapi import APIRouter, Request, Response
 
@@ -21,17 +21,17 @@ def job_routes(service: JobService) -> APIRouter:
 
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:
-        """Whether a job fits, and when its product would arrive. Nothing is booked."""
+        """Ask whether a job fits, and when its product would arrive. Nothing is reserved."""
         return respond(await awaited(service.quote(await json_body(request), holder_of(request))))
 
     @routes.get("/v1/jobs/{key}")
     async def status(request: Request, key: str) -> Response:
-        """A job's record. Its status never moves backward, whichever site is asked."""
+        """Get a job's record. Its status never moves backward, whichever site is asked."""
         return respond(await awaited(service.status(key_in(key), holder_of(request))))
 
     @routes.get("/v1/jobs/{key}/product")
     async def product(request: Request, key: str) -> Response:
-        """The product of a delivered job, or the one `Range` of it that is asked for."""
+        """Get the product of a delivered job, or one `Range` of it."""
         answer = await awaited(service.product(key_in(key), holder_of(request)))
         if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
             return respond(answer)
@@ -49,7 +49,9 @@ def job_routes(service: JobService) -> APIRouter:
 
     @routes.get("/v1/jobs/{key}/history")
     async def history(request: Request, key: str) -> Response:
-        """The job as submitted, its latest plan, when each step really ended, and why the plan changed."""
+        """Get a job's history: the job as submitted, its latest plan, when each step ended, and why the plan
+        changed.
+        """
         return respond(await awaited(service.history(key_in(key), holder_of(request))))
 
     @routes.delete("/v1/jobs/{key}")

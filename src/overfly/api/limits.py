@@ -1,4 +1,4 @@
-"""What one token's holder may ask of the site at a time. This runs in the porter, in front of the relay.
+"""Limits the requests of each token's holder. This runs in the API process, before a request is relayed to the site.
 
 The site's loop is also ground control's. So a request reaches it only once its body is whole and of a legal size.
 An analyst has only a few requests there at a time, and they start at a pace that falls with the size of their
@@ -18,21 +18,23 @@ from overfly.model.principal import Principal
 
 
 class Allowance(NamedTuple):
+    """The limits for one role."""
+
     in_progress: int
-    """Requests that are arriving, waiting or being answered, and open streams of changes."""
+    """The most requests that may be arriving, waiting or being answered, including open streams of changes."""
     at_site: int
-    """Those of them that the site is working on. A stream of changes counts only until it has begun."""
+    """The most of those that the site may be working on. A stream of changes counts only until it has begun."""
     requests_per_s: float = math.inf
     body_bytes_per_s: float = math.inf
     json_bytes_per_s: float = math.inf
-    """Of answers."""
+    """The rate limit on the bytes of JSON answers."""
     reading_s_per_s: float = math.inf
-    """Of the time from a GET's turn until its answer begins. All four rates draw on the same second."""
+    """The rate limit on the time from a GET's turn until its answer begins. All four rates share one budget."""
 
 
 ALLOWANCES = {"analyst": Allowance(128, 8, 200, 400e3, 4e6, 0.5), "operator": Allowance(4096, 4096)}
 BURST_WALL_S = 1.0
-"""How much of the rates can be saved up."""
+"""The number of seconds of unused rate that a holder can save up."""
 TURN_WALL_S = 5.0
 """The longest wait for a turn."""
 
@@ -63,10 +65,10 @@ class _Account:
         self._turns = asyncio.Semaphore(allowance.at_site)
         self._queue = asyncio.Lock()
         self._paid_wall_s = -math.inf
-        """When the rates will have made up for all that was used."""
+        """The time at which the rates will have paid for all that was used."""
 
     async def serve(self, scope: Scope, receive: Receive, send: Send) -> bool:
-        """False if the request is beyond the allowance, and has not been answered."""
+        """Serve a request. Returns False, without answering it, if the request is beyond the allowance."""
         if self._in_progress >= self._allowance.in_progress:
             return False
         self._in_progress += 1
@@ -118,7 +120,7 @@ class _Account:
 
 
 def replaying(body: bytes, receive: Receive) -> Receive:
-    """A `receive` that gives a body that has been read already, and after that whatever the real one gives."""
+    """Return a `receive` that gives a body that was already read, and after that whatever the real one gives."""
     unread: list[Message] = [{"type": "http.request", "body": body}]
 
     async def again() -> Message:
@@ -128,7 +130,7 @@ def replaying(body: bytes, receive: Receive) -> Receive:
 
 
 async def _whole_body(scope: Scope, receive: Receive, send: Send) -> bytes | None:
-    """The body. None if the client has gone, or has been told that it is too large."""
+    """Read the whole body. Returns None if the client has gone, or has been told that the body is too large."""
     body = bytearray()
     announced_bytes = float(dict(scope["headers"]).get(b"content-length", 0))
     while max(announced_bytes, len(body)) <= BODY_BYTES:

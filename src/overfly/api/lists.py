@@ -1,4 +1,4 @@
-"""The list of jobs, a page at a time."""
+"""Serves the list of jobs, a page at a time."""
 
 import math
 from typing import Annotated, Literal
@@ -38,7 +38,7 @@ def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
         after: Annotated[str, Parameter(pattern=_NEXT, description="The `next` of the page before.")] = "",
         limit: Annotated[int, Parameter(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
-        """Jobs, newest first; for an analyst, only their own. Go on until `next` is null."""
+        """List jobs, newest first. An analyst gets only their own. Ask for pages until `next` is null."""
         # Ignored, a misspelt filter would pass every job.
         if name := next((name for name in request.query_params if name not in _PARAMETERS), None):
             raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, _PARAMETERS)}")

@@ -14,7 +14,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Proc
 from overfly.ground.site import SiteCore
 
 LAG_PROBE_WALL_S = 0.1
-_WAITS_S = [60 * minutes for minutes in (10, 20, 30, 40, 50, 60, 75, 90, 110, 140, 180, 240, 360, 720)]
+_LATENCIES_S = [60 * minutes for minutes in (10, 20, 30, 40, 50, 60, 75, 90, 110, 140, 180, 240, 360, 720)]
 _PAUSES_S = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5)
 
 
@@ -29,8 +29,8 @@ class Metrics:
         self._repairs = Counter("repairs", "Plans changed after admission.", **own)
         self._failures = Counter("failures", "Failures that this site noticed.", ["kind"], **own)
         self._elections = Counter("elections", "Terms that this site has begun.", **own)
-        self._waits = Histogram(
-            "wait_seconds", "Start to delivery, in mission time.", ["priority"], buckets=_WAITS_S, **own
+        self._latencies = Histogram(
+            "wait_seconds", "Start to delivery, in mission time.", ["priority"], buckets=_LATENCIES_S, **own
         )
         self._plans = Histogram(
             "plan_seconds", "A worker's time for one plan.", ["kind"], buckets=_PAUSES_S, **own
@@ -39,7 +39,7 @@ class Metrics:
             "loop_lag_seconds", "How late the site's timers fire.", buckets=_PAUSES_S, **own
         )
         for priority in ("routine", "urgent"):
-            for metric in (self._admitted, self._refused, self._waits):
+            for metric in (self._admitted, self._refused, self._latencies):
                 metric.labels(priority)
         for status in ("delivered", "failed", "cancelled"):
             self._ended.labels(status)
@@ -64,7 +64,7 @@ class Metrics:
                 "Damaged disks that any node has reported in this term.",
                 lambda: site.damage_reports,
             ),
-            ("nodes_down", "Nodes believed to be down.", lambda: site.nodes_down),
+            ("nodes_down", "Nodes that the leader takes to be down.", lambda: site.nodes_down),
         ):
             Gauge(name, words, **own).set_function(read)
 
@@ -76,7 +76,7 @@ class Metrics:
                 self._refused.labels(fields["priority"]).inc()
             case "delivered":
                 self._ended.labels(event).inc()
-                self._waits.labels(fields["priority"]).observe(fields["wait_s"])
+                self._latencies.labels(fields["priority"]).observe(fields["wait_s"])
             case "failed" | "cancelled":
                 self._ended.labels(event).inc()
             case "planned":

@@ -1,4 +1,4 @@
-"""What a supervisor, a load balancer and Prometheus ask of a site. The two checks need no token."""
+"""Serves the health checks and the Prometheus metrics. The two health checks need no token."""
 
 from fastapi import APIRouter, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
@@ -14,19 +14,19 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
 
     @routes.get("/healthz")
     async def alive() -> Response:
-        """200 whenever the site's loop turns."""
+        """Check that the site is alive. The answer is 200 whenever its event loop runs."""
         return as_json(200, {"status": "alive"})
 
     @routes.get("/readyz")
     async def ready() -> Response:
-        """200 while the site hears a leader. One that loses its majority resigns, and then this is 503."""
+        """Check that the site is ready. The answer is 200 while it hears a leader, and otherwise 503."""
         if site.serving:
             return as_json(200, {"status": "ready"})
         return as_json(503, {"reason": "this site hears no leader; ask another"})
 
     @routes.get("/metrics", response_class=Response, dependencies=[OPERATORS_ONLY])
     async def scrape() -> Response:
-        """Prometheus metrics. For an operator's token."""
+        """Get the Prometheus metrics. This needs an operator's token."""
         return Response(metrics.text(), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     return routes

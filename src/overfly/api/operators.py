@@ -1,4 +1,4 @@
-"""All that a site serves to those who run the fleet."""
+"""Collects the routes that a site serves to operators."""
 
 from fastapi import APIRouter
 

@@ -1,4 +1,4 @@
-"""Planned outages, for operators."""
+"""Serves the calls with which operators announce and call off planned outages."""
 
 from typing import Annotated
 
@@ -18,7 +18,7 @@ def outage_routes(service: OperatorService) -> APIRouter:
 
     @routes.get("")
     async def list_outages() -> Response:
-        """The outages that are not yet over, and the mission time."""
+        """List the outages that are not over yet, and give the mission time."""
         return respond(await awaited(service.outages()))
 
     @routes.post("", status_code=201)

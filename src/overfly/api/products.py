@@ -1,4 +1,4 @@
-"""What goes with a product: its STAC item and a quick look. Both are made when asked for, off the event loop."""
+"""Serves a product's STAC item and its quick look. Both are made on request, in a thread."""
 
 import asyncio
 
@@ -17,7 +17,7 @@ def product_routes(service: JobService) -> APIRouter:
     routes = APIRouter(prefix="/v1/jobs/{key}", tags=["jobs"])
 
     async def head_of(request: Request, key: str) -> Answer:
-        """As for a product, but a bulky one's `product` is only its first parts."""
+        """Return the answer to a request for the product, but with only the first parts of a large one."""
         answer = await awaited(service.product(key_in(key), holder_of(request)))
         record = answer.record
         if answer.code != 200 or record is None or record.delivery is None or record.delivery.parts is None:
@@ -39,7 +39,7 @@ def product_routes(service: JobService) -> APIRouter:
 
     @routes.get("/stac")
     async def stac(request: Request, key: str) -> Response:
-        """The product's STAC item: satellites, capture times, view angles, checksum and accepted attempts."""
+        """Get the product's STAC item: satellites, capture times, view angles, checksum and accepted attempts."""
         answer = await head_of(request, key)
         if answer.body is None or answer.record is None:
             return respond(answer)
@@ -49,7 +49,7 @@ def product_routes(service: JobService) -> APIRouter:
 
     @routes.get("/quicklook")
     async def picture(request: Request, key: str) -> Response:
-        """The product as a PNG, transparent where clouds were cut out."""
+        """Get the product as a PNG, which is transparent where clouds were cut out."""
         answer = await head_of(request, key)
         if answer.body is None:
             return respond(answer)

@@ -1,10 +1,10 @@
-"""What is served without a token: the health checks, the console's files and the API's description.
+"""Serves what needs no token: the health checks, the console's files and the API's description.
 
-Anyone can ask for these without end, so the porter answers, and asks the site only at a pace of its own choosing.
+Anyone can ask for these without limit, so the API process answers them, and asks the site only at a limited rate.
 
-- All who ask for a health check at about the same time share one answer of the site's.
-- Any other page is fetched once and kept, since it never changes. Those that do not exist take turns.
-- The site is told only the path. Nothing else that a stranger sent reaches it.
+- All who ask for a health check at about the same time share one answer from the site.
+- Any other page is fetched once and cached, since it never changes. Requests for pages that do not exist take turns.
+- The site is told only the path. Nothing else that an anonymous client sent reaches it.
 """
 
 import asyncio
@@ -15,12 +15,12 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.api.replies import as_json
 
 PAUSE_WALL_S = 0.02
-"""Between two questions to the site about one health check, or about other pages."""
+"""The least time between two requests to the site for one health check, or for other pages."""
 
 _CHECKS = ("/healthz", "/readyz")
 _PAGE = re.compile(r"(/[\w-][\w.-]{0,63}){0,4}/?", re.ASCII)
-"""It leaves a file one spelling and, with a final slash, one more. So there are only so many pages to keep."""
-_MOST_WAITING = 64
+"""The form of a page's path. A file has at most two spellings, so the number of cached pages is bounded."""
+_MAX_WAITING = 64
 
 
 def public_pages(site: ASGIApp) -> ASGIApp:
@@ -48,7 +48,7 @@ def public_pages(site: ASGIApp) -> ASGIApp:
             reason = "outside /v1 there are only pages to GET"
             return await as_json(405, {"reason": reason}, {"Allow": "GET, HEAD"})(scope, receive, send)
         if path not in kept and path not in fetches:
-            if len(fetches) >= _MOST_WAITING and path not in _CHECKS:
+            if len(fetches) >= _MAX_WAITING and path not in _CHECKS:
                 reason = "too many pages are being asked for without a token; ask again"
                 return await as_json(503, {"reason": reason}, {"Retry-After": "1"})(scope, receive, send)
             fetches[path] = asyncio.create_task(fetch(path))

@@ -1,4 +1,4 @@
-"""Passes requests from a site's porter to the site, as ASGI messages on a Unix socket.
+"""Relays requests from a site's API process to the site, as ASGI messages on a Unix socket.
 
 Each request has a connection to itself, so a slow client holds up only its own answer. The messages are pickles,
 so the site reads nothing until the kernel has told it that the caller is in its own process group.
@@ -22,11 +22,11 @@ from overfly.ground.network.calls import UNSURE
 
 _DISCONNECT = "http.disconnect"
 _PEER = struct.Struct("iII")
-"""A process, its user and its group."""
+"""The layout of SO_PEERCRED: a process id, a user id and a group id."""
 
 
 def relay_to(path: Path) -> ASGIApp:
-    """The porter's end."""
+    """Return the API process's end of the relay, which passes each request to the socket at `path`."""
 
     async def relay(scope: Scope, receive: Receive, send: Send) -> None:
         try:
@@ -58,7 +58,7 @@ def relay_to(path: Path) -> ASGIApp:
 async def answer_relayed(
     api: ASGIApp, listener: socket.socket, on_bug: Callable[[Exception], None]
 ) -> asyncio.Server:
-    """The site's end."""
+    """Start the site's end of the relay, which passes each request to `api`."""
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def receive() -> Message:
@@ -73,7 +73,7 @@ async def answer_relayed(
                     await api(scope, receive, partial(_write, writer))
                 except Exception as error:
                     on_bug(error)
-            # The porter hangs up first. Hanging up on a body that is still coming could lose it the answer.
+            # The API process closes first. Closing while a body is still arriving could lose the answer.
             await _write(writer, None)
             while await read_frame(reader):
                 pass
@@ -91,7 +91,7 @@ def _is_own_process(writer: asyncio.StreamWriter) -> bool:
 
 
 async def _write(writer: asyncio.StreamWriter, message: Message | None) -> None:
-    """None ends the answer."""
+    """Send one message. None marks the end of the answer."""
     if not writer.is_closing():
         writer.write(frame(b"" if message is None else pickle.dumps(message)))
         with suppress(OSError):

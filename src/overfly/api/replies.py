@@ -1,4 +1,4 @@
-"""From a request's path and body to a key and JSON, and from the desk's answers to HTTP."""
+"""Decodes a request's key and body, and turns the job service's answers into HTTP responses."""
 
 from collections.abc import Mapping
 from itertools import accumulate
@@ -12,17 +12,17 @@ from starlette.requests import ClientDisconnect
 from overfly.model.job import Answer, ErrorBody
 
 BODY_BYTES = 1024 * 1024
-"""The largest job. One of a thousand steps takes a tenth of it."""
+"""The largest body. A job of a thousand steps takes a tenth of this."""
 TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most"
-MOST_VALUES = 20_000
-"""In one body. What a body costs to decode and to check follows from this, more than from its size."""
-MOST_NESTING = 32
+MAX_VALUES = 20_000
+"""The most JSON values in one body. The cost of decoding and checking a body depends on this more than on its size."""
+MAX_NESTING = 32
 
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[]{},"))
 
 
 def key_in(segment: str) -> str:
-    """The key that a segment of a path stands for."""
+    """Return the key that a percent-encoded segment of a path stands for."""
     try:
         return unquote_to_bytes(segment.encode("latin-1")).decode()
     except UnicodeDecodeError:
@@ -30,7 +30,7 @@ def key_in(segment: str) -> str:
 
 
 async def json_body(request: Request) -> object:
-    """The decoded body, whose size the porter has checked."""
+    """Return the decoded body. The API process has already checked its size."""
     try:
         _check_shape(body := await request.body())
         return msgspec.json.decode(body)
@@ -42,24 +42,24 @@ async def json_body(request: Request) -> object:
 
 def _check_shape(body: bytes) -> None:
     """Refuse JSON with too many values or too deep a nesting, without decoding it."""
-    most_quotes = 4 * MOST_VALUES
-    between_quotes = body.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', most_quotes)
+    max_quotes = 4 * MAX_VALUES
+    between_quotes = body.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', max_quotes)
     structure = b"".join(between_quotes[::2]).translate(None, _NOT_STRUCTURE)
     brackets = structure.replace(b",", b"")
     if (
-        max(accumulate(1 if mark in b"[{" else -1 for mark in brackets[: 2 * MOST_VALUES]), default=0)
-        > MOST_NESTING
+        max(accumulate(1 if mark in b"[{" else -1 for mark in brackets[: 2 * MAX_VALUES]), default=0)
+        > MAX_NESTING
     ):
-        raise HTTPException(422, f"the body may nest lists and objects {MOST_NESTING} deep at most")
-    if len(between_quotes) > most_quotes or len(structure) - len(brackets) // 2 > MOST_VALUES:
+        raise HTTPException(422, f"the body may nest lists and objects {MAX_NESTING} deep at most")
+    if len(between_quotes) > max_quotes or len(structure) - len(brackets) // 2 > MAX_VALUES:
         raise HTTPException(
             422,
-            f"the body may hold {MOST_VALUES:,} values at most; simplify its `geometry`, or split the job",
+            f"the body may hold {MAX_VALUES:,} values at most; simplify its `geometry`, or split the job",
         )
 
 
 def respond(answer: Answer | msgspec.Struct) -> Response:
-    """Anything but an `Answer` is what was asked for."""
+    """Return the HTTP response for an `Answer`. Any other struct is sent as JSON with 200."""
     if not isinstance(answer, Answer):
         return as_json(200, answer)
     if answer.body is not None:

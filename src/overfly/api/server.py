@@ -1,4 +1,5 @@
-"""Speaks HTTP on the running loop, and bounds what one connection can hold: bytes, time, and a place at the port.
+"""Serves HTTP on the running loop, and bounds the bytes, the time and the number of connections that clients can
+use.
 
 uvicorn parses and answers, but it has no limit on a request's head, on the time that a request takes to arrive, on
 pipelined requests, or on a client that does not read. So its protocol is subclassed here to add them.
@@ -24,17 +25,20 @@ from overfly.security.connections import ConnectionLimit, accept_for_ever
 from overfly.security.identity import HANDSHAKE_WALL_S, Identity
 
 HEAD_BYTES = 32 * 1024
-"""The request line and the headers together."""
-MOST_HEADERS = 100
-MOST_PIPELINED = 32
+"""The largest size of the request line and the headers together."""
+MAX_HEADERS = 100
+MAX_PIPELINED = 32
 ARRIVAL_WALL_S = 15.0
-"""For the whole of a request, from its first byte. For a connection's first request, from when it was opened."""
+"""The time allowed for a whole request to arrive.
+
+It counts from the first byte, or from the opening of a new connection.
+"""
 UNREAD_WALL_S = 30.0
 """How long a client may read nothing of an answer that is waiting for it."""
 IDLE_WALL_S = 120
-MOST_STRANGERS = 1024
-"""Connections that have not shown a valid token yet."""
-MOST_WITH_TOKENS = 8192
+MAX_ANONYMOUS = 1024
+"""The most connections that have not shown a valid token yet."""
+MAX_WITH_TOKENS = 8192
 
 _SLICE_BYTES = 4096
 _WRITE_BYTES = 1 << 16
@@ -42,11 +46,14 @@ _ROUND_WALL_S = 0.5
 
 
 async def serve(
-    api: ASGIApp, door: socket.socket, on_bug: Callable[[Exception], None], identity: Identity | None = None
+    api: ASGIApp,
+    listener: socket.socket,
+    on_bug: Callable[[Exception], None],
+    identity: Identity | None = None,
 ) -> None:
-    """Until cancelled. With an identity, in TLS."""
+    """Serve `api` until cancelled. With an identity, connections use TLS."""
     loop, state = asyncio.get_running_loop(), ServerState()
-    strangers, holders = ConnectionLimit(MOST_STRANGERS), ConnectionLimit(MOST_WITH_TOKENS)
+    anonymous, holders = ConnectionLimit(MAX_ANONYMOUS), ConnectionLimit(MAX_WITH_TOKENS)
     tls = identity.for_clients() if identity else None
     config = uvicorn.Config(
         api,
@@ -60,11 +67,11 @@ async def serve(
         timeout_keep_alive=IDLE_WALL_S,
     )
 
-    async def attend(line: socket.socket, _: str) -> None:
+    async def attend(sock: socket.socket, _: str) -> None:
         def on_token(name: str) -> None:
             if not connection.closed.is_set():
-                strangers.discard(line)
-                holders.add(line, name)
+                anonymous.discard(sock)
+                holders.add(sock, name)
 
         async def answer(scope: Scope, receive: Receive, send: Send) -> None:
             try:
@@ -74,18 +81,21 @@ async def serve(
 
         connection = _Connection(config, state, answer)
         try:
-            line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             await loop.connect_accepted_socket(
-                lambda: connection, line, ssl=tls, ssl_handshake_timeout=HANDSHAKE_WALL_S if tls else None
+                lambda: connection, sock, ssl=tls, ssl_handshake_timeout=HANDSHAKE_WALL_S if tls else None
             )
             await connection.closed.wait()
         except OSError:
-            line.close()
+            sock.close()
         finally:
-            holders.discard(line)
+            holders.discard(sock)
 
     async def keep_time() -> None:
-        """Time is counted in rounds, so that a site that was frozen does not hold that against its clients."""
+        """Apply the time limits.
+
+        Time is counted in rounds, so that a pause of the site does not count against clients.
+        """
         while True:
             state.default_headers = [(b"date", formatdate(usegmt=True).encode())]
             for connection in list(state.connections):
@@ -93,7 +103,7 @@ async def serve(
                 connection.count_time(_ROUND_WALL_S)
             await asyncio.sleep(_ROUND_WALL_S)
 
-    await asyncio.gather(keep_time(), accept_for_ever(door, strangers, attend))
+    await asyncio.gather(keep_time(), accept_for_ever(listener, anonymous, attend))
 
 
 class _Connection(HttpToolsProtocol):
@@ -104,15 +114,15 @@ class _Connection(HttpToolsProtocol):
         self._answering: RequestResponseCycle | None = None
         """The request that is being answered. uvicorn's `cycle` is the one that came last."""
         self._arriving_s: float | None = 0.0
-        """For how long a request has been arriving. None between requests."""
+        """How long the current request has been arriving. It is None between requests."""
         self._room_bytes = HEAD_BYTES
-        """How much more of that request may come."""
+        """The number of bytes of the current request that may still come."""
         self._in_body = False
         self._unread = (0, 0.0)
         """The size of the write buffer, and for how long it has had that size."""
 
     async def send_in_parts(self, send: Send, message: Message) -> None:
-        """`send` waits while the socket is full, so little more than one part is buffered for a slow reader."""
+        """Send a message in parts. `send` waits while the socket is full, so little is buffered for a slow reader."""
         body, more = message.get("body", b""), message.get("more_body", False)
         for start in range(0, len(body) or 1, _WRITE_BYTES):
             if self.transport.is_closing():  # A write would raise.
@@ -134,10 +144,10 @@ class _Connection(HttpToolsProtocol):
             part = data[start : start + _SLICE_BYTES]
             self._room_bytes -= len(part)
             if self._room_bytes < 0 and self._in_body:
-                self._turn_away(413, TOO_LARGE)
+                self._reject(413, TOO_LARGE)
             elif self._room_bytes < 0:
-                self._turn_away(431, f"the URL and the headers may take {HEAD_BYTES} bytes at most")
-            elif len(self.pipeline) > MOST_PIPELINED:
+                self._reject(431, f"the URL and the headers may take {HEAD_BYTES} bytes at most")
+            elif len(self.pipeline) > MAX_PIPELINED:
                 self.transport.abort()
             else:
                 super().data_received(part)
@@ -147,8 +157,8 @@ class _Connection(HttpToolsProtocol):
         super().on_message_begin()
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        if len(self.headers) >= MOST_HEADERS:
-            self._turn_away(431, f"a request may have {MOST_HEADERS} headers at most")
+        if len(self.headers) >= MAX_HEADERS:
+            self._reject(431, f"a request may have {MAX_HEADERS} headers at most")
             raise ValueError("too many headers")  # This stops the parser.
         if not self._in_body:  # A trailer must not pass for a header.
             super().on_header(name, value)
@@ -163,7 +173,7 @@ class _Connection(HttpToolsProtocol):
         super().on_message_complete()
 
     def send_400_response(self, msg: str) -> None:
-        self._turn_away(400, "this is not a valid HTTP/1.1 request")
+        self._reject(400, "this is not a valid HTTP/1.1 request")
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -184,7 +194,7 @@ class _Connection(HttpToolsProtocol):
         elif self._arriving_s is not None:
             self._arriving_s += passed_s
             if self._arriving_s > ARRIVAL_WALL_S:
-                self._turn_away(408, f"a request must arrive whole within {ARRIVAL_WALL_S:.0f} s")
+                self._reject(408, f"a request must arrive whole within {ARRIVAL_WALL_S:.0f} s")
 
     def _start_asgi_task(self, cycle: RequestResponseCycle, app: ASGI3Application) -> None:
         self._answering = cycle
@@ -195,7 +205,7 @@ class _Connection(HttpToolsProtocol):
             self._answering.disconnected = True
             self._answering.message_event.set()
 
-    def _turn_away(self, code: int, reason: str) -> None:
+    def _reject(self, code: int, reason: str) -> None:
         """Close the connection, with an answer unless one to this request or an earlier one is under way."""
         if self.transport.is_closing():
             return

@@ -1,4 +1,4 @@
-"""Most requests ask for a status, so a site's porter answers those itself.
+"""Answers status requests in a site's API process, because most requests are for a status.
 
 It gives only two answers: the record, after a linearizable read that began once the request had come, or 503 if
 that read fails. Whatever it does not find goes on to the site, which alone can tell that its archive is whole, and
@@ -23,8 +23,8 @@ from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, Records
 
 GATHER_WALL_S = 0.01
-"""The least time between two shared reads. Each is a round of heartbeats among all the sites."""
-MOST_REMEMBERED = 50_000
+"""The least time between two shared reads. Each read costs a round of heartbeats among all the sites."""
+MAX_REMEMBERED = 50_000
 
 
 def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], JobRecord | None]) -> ASGIApp:
@@ -41,7 +41,7 @@ def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], Job
         if record.delivery and key not in logged:
             if await reads.get(UNLOGGED + key):
                 return None
-            if len(logged) >= MOST_REMEMBERED:
+            if len(logged) >= MAX_REMEMBERED:
                 logged.clear()
             logged.add(key)
         return record
@@ -70,7 +70,7 @@ def _key_asked_for(scope: Scope) -> str | None:
 
 
 class _SharedReads:
-    """Callers share a round trip. It starts after the last of them has asked, so it is as fresh as their own."""
+    """Batches reads into one round trip. It starts after the last caller has asked, so it is fresh for all of them."""
 
     def __init__(self, records: Records) -> None:
         self._records = records

@@ -1,1 +1,1 @@
-"""Reads the record of a run and checks the promises."""
+"""The checker behind `overfly check`. It judges a run by its record alone, and shares no logic with the nodes."""

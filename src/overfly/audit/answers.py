@@ -1,9 +1,9 @@
-"""Promise 1: every call gets an answer that the contract allows, and no admitted job vanishes.
+"""Checks promise 1: every call gets an answer that the contract allows, and no admitted job vanishes.
 
-503 and a timeout are always allowed, and leave open whether a submission took effect.
+A 503 and a timeout are always allowed. They leave open whether a submission took effect.
 """
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Call, Delivered, Failed
 from overfly.audit.job_log import ANSWERED, ENDINGS, JobLog, status_shown
 from overfly.audit.tolerance import SKEW_S
@@ -14,9 +14,10 @@ _UNKNOWN = (None, 503)
 _CODES = {"submit": ANSWERED, "status": (200, 404), "product": (200, 404, 409), "cancel": (200, 404, 409)}
 
 
-def check_answers(case: Case, log: JobLog) -> None:
+def check_answers(audit: Audit, log: JobLog) -> None:
+    """Check the answer to each call about one job, and that the job was submitted and came to an end."""
     for call in log.calls:
-        if call.code in _UNKNOWN or call.returned >= case.outages.records_lost_s:
+        if call.code in _UNKNOWN or call.returned >= audit.outages.records_lost_s:
             continue
         if call.code not in _CODES[call.call]:
             wrong: str | None = "which the contract does not allow"
@@ -26,9 +27,9 @@ def check_answers(case: Case, log: JobLog) -> None:
             wrong = _wrong_question(log, call)
         if wrong:
             rule = Rule.VANISHED if call.code == 404 else Rule.ANSWER
-            case.flag(rule, f"job {log.key}: {call} got {call.code}, {wrong}")
-    _check_submitted(case, log)
-    _check_ended(case, log)
+            audit.flag(rule, f"job {log.key}: {call} got {call.code}, {wrong}")
+    _check_submitted(audit, log)
+    _check_ended(audit, log)
 
 
 def _admitted_before(log: JobLog, call: Call) -> bool:
@@ -36,7 +37,7 @@ def _admitted_before(log: JobLog, call: Call) -> bool:
 
 
 def _may_have_admitted(log: JobLog, call: Call) -> list[Call]:
-    """The other submissions that can have made the job exist by the time this call returned."""
+    """Return the other submissions that may have admitted the job before this call returned."""
     return [
         other
         for other in log.submits
@@ -45,6 +46,7 @@ def _may_have_admitted(log: JobLog, call: Call) -> list[Call]:
 
 
 def _wrong_submit(log: JobLog, call: Call) -> str | None:
+    """Return what is wrong with the answer to a submission, or None if it is allowed."""
     lines = log.carried(call)
     jobs = [line.job for line in lines if line.job]
     if call.code == 422:
@@ -65,6 +67,7 @@ def _wrong_submit(log: JobLog, call: Call) -> str | None:
 
 
 def _wrong_question(log: JobLog, call: Call) -> str | None:
+    """Return what is wrong with the answer to a status, product or cancel call, or None if it is allowed."""
     if call.code == 404:
         if call.call == "product":
             known = log.endings.get("delivered", call.sent) + SKEW_S < call.sent
@@ -85,36 +88,38 @@ def _wrong_question(log: JobLog, call: Call) -> str | None:
     return None
 
 
-def _check_submitted(case: Case, log: JobLog) -> None:
+def _check_submitted(audit: Audit, log: JobLog) -> None:
     if not log.job:
         return
     at_s = log.lines[0].at_s
     if not log.submits:
-        case.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but never submitted")
+        audit.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but never submitted")
         return
     sent_s = log.submits[0].sent
-    overran = any(at_s <= t <= sent_s + case.tolerance.act_s for t in case.overruns_s)
-    if sent_s < at_s - SKEW_S or (sent_s > at_s + case.tolerance.act_s and not overran):
-        case.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but sent at {sent_s:.1f} s")
+    overran = any(at_s <= t <= sent_s + audit.tolerance.act_s for t in audit.overruns_s)
+    if sent_s < at_s - SKEW_S or (sent_s > at_s + audit.tolerance.act_s and not overran):
+        audit.flag(
+            Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but sent at {sent_s:.1f} s"
+        )
     answered = sum(call.code in ANSWERED for call in log.submits)
-    if answered < sum(line.job is not None for line in log.lines) and not case.ends_without_control:
-        case.flag(Rule.ANSWER, f"job {log.key}: a submission was never answered")
+    if answered < sum(line.job is not None for line in log.lines) and not audit.ends_without_control:
+        audit.flag(Rule.ANSWER, f"job {log.key}: a submission was never answered")
 
 
-def _check_ended(case: Case, log: JobLog) -> None:
+def _check_ended(audit: Audit, log: JobLog) -> None:
     name = f"job {log.key}"
     for event in log.all(Failed):
         if not event.reason:
-            case.flag(Rule.VANISHED, f"{name}: {event.node} gave it up at {event.t:.1f} s with no reason")
+            audit.flag(Rule.VANISHED, f"{name}: {event.node} gave it up at {event.t:.1f} s with no reason")
     if log.events and not log.admission and all(call.code in (409, 422) for call in log.submits):
         first = log.events[0]
-        case.flag(Rule.ANSWER, f"{name}: never admitted, but {first.node} worked on it at {first.t:.1f} s")
-    if not log.admission or case.ends_without_control:
+        audit.flag(Rule.ANSWER, f"{name}: never admitted, but {first.node} worked on it at {first.t:.1f} s")
+    if not log.admission or audit.ends_without_control:
         return
     if log.ending is None:
-        if not (case.ran_out and log.due_s > case.record.end_s):
-            case.flag(Rule.VANISHED, f"{name}: admitted at {log.admission.returned:.1f} s, and never ended")
+        if not (audit.ran_out and log.due_s > audit.record.end_s):
+            audit.flag(Rule.VANISHED, f"{name}: admitted at {log.admission.returned:.1f} s, and never ended")
     elif not any(status_shown(call) in ENDINGS for call in log.calls):
-        case.flag(Rule.VANISHED, f"{name}: {log.ending} at {log.ended_s:.1f} s, but no client was told")
+        audit.flag(Rule.VANISHED, f"{name}: {log.ending} at {log.ended_s:.1f} s, but no client was told")
     elif log.ending != "cancelled" and not log.all(Delivered) and not log.all(Failed):
-        case.flag(Rule.EVENTS, f"{name}: clients saw it {log.ending}, but there is no such event")
+        audit.flag(Rule.EVENTS, f"{name}: clients saw it {log.ending}, but there is no such event")

@@ -1,15 +1,16 @@
-"""`overfly check`: holds the record of a run against the contract, from outside.
+"""`overfly check`: checks the record of a run against the contract.
 
-Nearly every rule is about one job, so jobs are taken one at a time and only what spans them is kept:
-the use of cameras, processors, links and stores.
+Nearly every rule is about one job, so jobs are checked one at a time. Only what spans jobs is kept: the use of
+cameras, processors, links and stores.
 """
 
 from collections.abc import Sequence
 from pathlib import Path
 
 from overfly.audit.answers import check_answers
-from overfly.audit.case import Case
+from overfly.audit.commands import check_commands
 from overfly.audit.contacts import check_contacts
+from overfly.audit.context import Audit
 from overfly.audit.crossings import Crossings
 from overfly.audit.custody import Custody
 from overfly.audit.events import OutputEvent, PieceEvent
@@ -18,9 +19,8 @@ from overfly.audit.feasibility import check_feasibility
 from overfly.audit.figures import Figures, check_summary, job_figures, percentiles, repair_figures
 from overfly.audit.geometry import Orbits
 from overfly.audit.holdings import trace_outputs
-from overfly.audit.injection import check_injection, check_stillness
+from overfly.audit.injection import check_inactive_nodes, check_injection
 from overfly.audit.job_log import JobLog, gather_job_logs
-from overfly.audit.orders import check_orders
 from overfly.audit.products import Products
 from overfly.audit.record import gc_paused, read_record
 from overfly.audit.status import check_status
@@ -33,34 +33,35 @@ from overfly.model.job_format import output_sizes_mb
 
 @gc_paused()
 def check(folder: Path) -> Verdict:
-    """Raises `InputError` if the folder is not the readable record of a run."""
-    case = Case(read_record(folder))
-    logs = gather_job_logs(case.record)
-    orbits = Orbits(case.fleet)
-    check_contacts(case, orbits)
-    check_injection(case)
+    """Check the record in `folder`. Raises `InputError` if it is not the readable record of a run."""
+    audit = Audit(read_record(folder))
+    logs = gather_job_logs(audit.record)
+    orbits = Orbits(audit.fleet)
+    check_contacts(audit, orbits)
+    check_injection(audit)
     for log in logs:
-        check_stillness(case, log.events)
-        check_answers(case, log)
-        check_status(case, log)
-        check_feasibility(case, log)
-    check_orders(case, logs)
-    data_figures = _follow_data(case, orbits, logs)
-    case.verdict.figures = job_figures(case, logs) | data_figures | repair_figures(case, logs)
-    check_summary(case, logs)
-    return case.verdict
+        check_inactive_nodes(audit, log.events)
+        check_answers(audit, log)
+        check_status(audit, log)
+        check_feasibility(audit, log)
+    check_commands(audit, logs)
+    data_figures = _follow_data(audit, orbits, logs)
+    audit.verdict.figures = job_figures(audit, logs) | data_figures | repair_figures(audit, logs)
+    check_summary(audit, logs)
+    return audit.verdict
 
 
-def _follow_data(case: Case, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
-    executions, crossings, stores = Executions(case), Crossings(case), Stores(case)
-    custody, products = Custody(case), Products(case)
+def _follow_data(audit: Audit, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
+    """Apply the rules that follow each output from node to node, and return their figures."""
+    executions, crossings, stores = Executions(audit), Crossings(audit), Stores(audit)
+    custody, products = Custody(audit), Products(audit)
     for log in logs:
         job = log.job
         if job is None or not log.events:
             continue
-        sizes_mb = output_sizes_mb(job, case.fleet)
-        if _makes_sense(case, log, job, sizes_mb):
-            traces = trace_outputs(case, log, sizes_mb)
+        sizes_mb = output_sizes_mb(job, audit.fleet)
+        if _makes_sense(audit, log, job, sizes_mb):
+            traces = trace_outputs(audit, log, sizes_mb)
             executions.add(log, job, sizes_mb, traces)
             crossings.add(traces)
             stores.add(log, traces)
@@ -74,7 +75,7 @@ def _follow_data(case: Case, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
         **percentiles("exposure_p{}_s", custody.exposures_s, (50, 95)),
         "moved_tb": (crossings.moved_mb["crosslinks"] + crossings.moved_mb["passes"]) / 1e6,
         **{f"moved_{way}_tb": size_mb / 1e6 for way, size_mb in crossings.moved_mb.items()},
-        "control_tb": sum(contact.control_mb for contact in case.record.contacts) / 1e6,
+        "control_tb": sum(contact.control_mb for contact in audit.record.contacts) / 1e6,
         "peak_storage_mb": stores.peak_mb,
         "left_in_orbit_mb": stores.left_mb,
         "saved_outputs_lost": custody.saved_outputs_lost,
@@ -85,11 +86,11 @@ def _follow_data(case: Case, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
     }
 
 
-def _makes_sense(case: Case, log: JobLog, job: Job, sizes_mb: dict[str, float]) -> bool:
-    """Whether the events name only nodes, steps and bytes that exist. The other rules count on it."""
+def _makes_sense(audit: Audit, log: JobLog, job: Job, sizes_mb: dict[str, float]) -> bool:
+    """Return whether the events name only nodes, steps and bytes that exist. The other rules rely on that."""
     limits_mb = {step.id: sizes_mb[step.id] + SIZE_MB for step in job.steps if step.op != DOWNLINK}
     for event in log.events:
-        if event.node not in case.fleet.index:
+        if event.node not in audit.fleet.index:
             wrong = "is from no node of the fleet"
         elif isinstance(event, OutputEvent) and event.step not in limits_mb:
             wrong = "names no step of the job that has an output"
@@ -99,6 +100,6 @@ def _makes_sense(case: Case, log: JobLog, job: Job, sizes_mb: dict[str, float]) 
             wrong = f"lies outside the output's {sizes_mb[event.step]:.2f} MB"
         else:
             continue
-        case.flag(Rule.EVENTS, f"job {log.key}: {event!r} {wrong}")
+        audit.flag(Rule.EVENTS, f"job {log.key}: {event!r} {wrong}")
         return False
     return True

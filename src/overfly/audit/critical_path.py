@@ -1,11 +1,11 @@
-"""Where a delivered job's wait went, read from the record of a run.
+"""Finds the critical path of a delivered job in the record of a run, to show where its latency came from.
 
-The critical path is walked back from the delivery: the product's last piece to the step that made it, that
-step to the input that was whole there last, and so on to a capture and its order. Its legs cover the wait
-exactly, without gap or overlap.
+The path is followed backward from the delivery: from the product's last piece to the step that made it, from that
+step to the input that arrived last, and so on to a capture and its command. Its legs cover the latency exactly,
+without gap or overlap.
 
-A wait at a node is *repair* up to the moment when that node restarted, or took in the orders of a new plan.
-A holder's own detour leaves no such sign, so it counts as gathering or downlink.
+Time spent waiting at a node counts as *repair* until that node restarted, or received the commands of a new plan. A
+holder's own detour leaves no such event, so it counts as gathering or downlink.
 """
 
 from bisect import bisect_right
@@ -17,8 +17,12 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.model.fleet import Fleet
 
-Part = Literal["order", "look", "queue", "work", "gathering", "downlink", "repair"]
-"""`order` includes admission, and `look` the capture itself. `queue` and `work` are a processor's."""
+Part = Literal["command", "access", "queue", "work", "gathering", "downlink", "repair"]
+"""The kinds of leg.
+
+`command` includes admission, and `access` includes the capture itself. `queue` and `work` are the wait for a
+processor and the time on it.
+"""
 PARTS: tuple[Part, ...] = get_args(Part)
 
 
@@ -26,13 +30,16 @@ class Leg(NamedTuple):
     part: Part
     step: str
     node: str
-    """Where the work or the data was."""
+    """The node where the work or the data was."""
     from_s: float
     until_s: float
 
 
 def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
-    """In order of time. Empty unless the record shows the job's delivery and every step on the way."""
+    """Return the legs in order of time.
+
+    The list is empty unless the record shows the delivery and every step before it.
+    """
     deliveries = log.all(Delivered)
     if log.job is None or log.ending != "delivered" or not deliveries:
         return []
@@ -50,11 +57,12 @@ def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
         output = piece.output
     if made is None:
         return []
-    walk.order(made)
+    walk.command(made)
     return walk.legs[::-1]
 
 
 def time_spent_s(legs: Iterable[Leg]) -> dict[Part, float]:
+    """Return the total time of the legs of each kind."""
     spent_s = dict.fromkeys(PARTS, 0.0)
     for leg in legs:
         spent_s[leg.part] += leg.until_s - leg.from_s
@@ -62,7 +70,7 @@ def time_spent_s(legs: Iterable[Leg]) -> dict[Part, float]:
 
 
 class _Walk:
-    """Goes back in time from the delivery, and never forward: clocks may disagree a little."""
+    """Collects legs backward in time from the delivery. It never moves forward, since clocks may disagree a little."""
 
     def __init__(self, log: JobLog) -> None:
         self.legs: list[Leg] = []
@@ -70,23 +78,27 @@ class _Walk:
         self._now_s = log.ended_s
         self._plans = log.all(Booked)
         replanned_s = self._plans[1].t if len(self._plans) > 1 else log.ended_s
-        # An order of the first plan may be slow on its way up, and is no sign of repair.
-        again = (order for order in log.all(Ordered) if order.t >= replanned_s and order.revision != 1)
+        # A command of the first plan may be slow on its way up, and is no sign of repair.
+        again = (
+            command for command in log.all(Ordered) if command.t >= replanned_s and command.revision != 1
+        )
         self._resumptions: list[Ordered | Kept] = [*again, *log.all(Kept)]
 
     def back(self, part: Part, step: str, node: str, to_s: float) -> None:
+        """Add a leg that reaches back to `to_s`, unless the walk is already there."""
         to_s = max(to_s, self._log.start_s)
         if to_s < self._now_s:
             self.legs.append(Leg(part, step, node, to_s, self._now_s))
             self._now_s = to_s
 
     def wait(self, part: Part, step: str, node: str, since_s: float) -> None:
+        """Add the legs of a wait at a node. The time before the node's latest restart or new command is repair."""
         resumed_s = (e.t for e in self._resumptions if e.node == node and since_s < e.t <= self._now_s)
         self.back(part, step, node, max(resumed_s, default=since_s))
         self.back("repair", step, node, since_s)
 
     def last_piece(self, outputs: Collection[Output], nodes: Collection[str], by_s: float) -> Stored | None:
-        """The piece that completed these outputs there. A piece that comes twice counts when it first did."""
+        """Return the piece that completed these outputs at these nodes. Only a piece's first arrival counts."""
         firsts: dict[tuple[Output, float], Stored] = {}
         for piece in self._log.all(Stored):
             if piece.node in nodes and piece.t <= by_s + SKEW_S and piece.output in outputs:
@@ -112,16 +124,16 @@ class _Walk:
         if made := self._log.made.get(output):
             self.back(part, made.step, made.node, made.t)
 
-    def order(self, capture: Captured) -> None:
-        """All that came before the plan that asked for this capture is repair, if that was not the first."""
+    def command(self, capture: Captured) -> None:
+        """Add the legs before a capture. If a later plan asked for it, all the time before that plan is repair."""
         step, node = capture.step, capture.node
         known = self._plans[: bisect_right(self._plans, capture.start, key=lambda plan: plan.t)]
         asking = next((plan for plan in known if plan.revision == capture.attempt), None)
         asking = asking or next((plan for plan in known if node in plan.nodes), None)
         asked_s = asking.t if asking else self._log.start_s
-        orders = (o.t for o in self._log.all(Ordered) if o.node == node and o.t >= asked_s - SKEW_S)
-        self.back("look", step, node, min(next(orders, asked_s), capture.start))
+        commands = (o.t for o in self._log.all(Ordered) if o.node == node and o.t >= asked_s - SKEW_S)
+        self.back("access", step, node, min(next(commands, asked_s), capture.start))
         if asking and asking is not known[0]:
-            self.back("order", step, node, asked_s)
+            self.back("command", step, node, asked_s)
             self.back("repair", step, node, known[0].t)
-        self.back("order", step, node, self._log.start_s)
+        self.back("command", step, node, self._log.start_s)

@@ -1,34 +1,36 @@
-"""A piece comes from a node that held it, within one contact that was alive and had room for it.
+"""Checks that each piece came from a node that held it, within one working contact that had room for it.
 
-Time for which the sender was paused is no airtime. Between stations there are no contacts and no rates, but
-nothing passes an isolation.
+Time for which the sender was paused is not airtime. Between stations there are no contacts and no rates, but nothing
+crosses a partition.
 """
 
 import math
 from bisect import bisect_right
 from collections import defaultdict
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Stored
 from overfly.audit.holdings import Traces, piece_named
-from overfly.audit.outages import SILENCES, Outage
+from overfly.audit.outages import NO_CONTACT, Outage
 from overfly.audit.record import Contact
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 
 
 class Crossings:
-    """Takes jobs one by one. `finish` then fits every piece into a contact."""
+    """Collects the arrivals of pieces, one job at a time. `finish` then fits every piece into a contact."""
 
-    def __init__(self, case: Case) -> None:
-        self._case = case
+    def __init__(self, audit: Audit) -> None:
+        self._audit = audit
         self._arrivals: defaultdict[tuple[str, str], list[tuple[Stored, float, float]]] = defaultdict(list)
-        """By sender and receiver: each piece, and from when until when the sender held it."""
+        """Each piece that arrived, with the span in which its sender held it, keyed by sender and receiver."""
         self._carried_mb: defaultdict[tuple[Contact, str], float] = defaultdict(float)
         self._around_pause: defaultdict[tuple[Contact, str], list[tuple[float, float]]] = defaultdict(list)
-        """For a contact in which the sender was paused: when it got each piece that crossed, and its size."""
+        """For each contact in which the sender was paused: when the sender got each piece that crossed, and its
+        size.
+        """
         self._arrived_s: defaultdict[Contact, list[float]] = defaultdict(list)
-        """Only of the pieces that can have crossed in no other contact."""
+        """The arrival times in each contact. It has only the pieces that cannot have crossed in another contact."""
         self.moved_mb = {"crosslinks": 0.0, "passes": 0.0, "ground": 0.0}
 
     def add(self, traces: Traces) -> None:
@@ -49,13 +51,13 @@ class Crossings:
                     self._arrivals[event.source, event.node].append((event, since_s, until_s))
 
     def finish(self) -> None:
-        case = self._case
+        audit = self._audit
         between: defaultdict[tuple[str, str], list[Contact]] = defaultdict(list)
-        for contact in case.record.contacts:
+        for contact in audit.record.contacts:
             between[contact.a, contact.b].append(contact)
             between[contact.b, contact.a].append(contact)
         for ends, arrivals in self._arrivals.items():
-            on_ground = sum(end in case.stations for end in ends)
+            on_ground = sum(end in audit.stations for end in ends)
             self.moved_mb[("crosslinks", "passes", "ground")[on_ground]] += sum(
                 a[0].size_mb for a in arrivals
             )
@@ -64,32 +66,36 @@ class Crossings:
                     self._check_terrestrial(event, ends, until_s)
                 else:
                     self._fit(event, ends, between[ends], since_s, until_s)
-        for contact in case.record.contacts:
+        for contact in audit.record.contacts:
             self._check_volume(contact)
-        for miss in case.outages.all:
+        for miss in audit.outages.all:
             if miss.kind == "miss":
                 self._check_miss(miss)
 
     def _earliest_s(self, event: Stored, allowed_s: float) -> float:
-        """The earliest that the last byte can have come. A receiver may be frozen before it logs."""
+        """Return the earliest time at which the piece's last byte can have arrived.
+
+        The receiver may have been paused before it logged the piece.
+        """
         earliest_s = event.t - allowed_s
-        for pause in self._case.outages.during(event.node, earliest_s - allowed_s, event.t, ("pause",)):
-            earliest_s = min(earliest_s, pause.begin_s - self._case.tolerance.act_s)
+        for pause in self._audit.outages.during(event.node, earliest_s - allowed_s, event.t, ("pause",)):
+            earliest_s = min(earliest_s, pause.begin_s - self._audit.tolerance.act_s)
         return earliest_s
 
     def _check_terrestrial(self, event: Stored, ends: tuple[str, str], until_s: float) -> None:
-        earliest_s = self._earliest_s(event, self._case.tolerance.act_s)
+        earliest_s = self._earliest_s(event, self._audit.tolerance.act_s)
         if until_s < earliest_s:
             self._flag(Rule.CROSSING, event, f"which had not held it since {until_s:.1f} s")
         for end in ends:
-            cut = self._case.outages.throughout(end, earliest_s, event.t, ("isolate",))
+            cut = self._audit.outages.throughout(end, earliest_s, event.t, ("isolate",))
             if cut and not set(ends) <= set(cut.nodes):
                 self._flag(Rule.OUTAGE, event, f"across {cut}")
 
     def _fit(
         self, event: Stored, ends: tuple[str, str], contacts: list[Contact], since_s: float, until_s: float
     ) -> None:
-        sender, store_s = ends[0], self._case.tolerance.store_s
+        """Assign a piece to the first contact that can have carried it, or report why none can."""
+        sender, store_s = ends[0], self._audit.tolerance.store_s
         earliest_s = self._earliest_s(event, store_s)
         opened = bisect_right(contacts, event.t + SKEW_S, key=lambda contact: contact.start_s)
         # A piece logged just after one contact ends may belong to it, or to the next.
@@ -98,12 +104,12 @@ class Crossings:
             self._flag(Rule.CROSSING, event, "with no contact between them")
             return
         for end in ends:
-            if outage := self._case.outages.throughout(end, earliest_s, event.t, SILENCES):
+            if outage := self._audit.outages.throughout(end, earliest_s, event.t, NO_CONTACT):
                 self._flag(Rule.OUTAGE, event, f"during {outage}")
         for contact in candidates:
             mb_per_s, by_s = self._mbps(contact, sender) / 8, min(event.t, contact.end_s) + SKEW_S
             carried_mb = self._carried_mb[contact, sender] + event.size_mb
-            paused = self._case.outages.during(sender, contact.start_s, contact.end_s, ("pause",))
+            paused = self._audit.outages.during(sender, contact.start_s, contact.end_s, ("pause",))
             pieces = [*self._around_pause[contact, sender], (since_s, event.size_mb)] if paused else []
             if until_s < contact.start_s - SKEW_S:
                 wrong = Rule.CROSSING, f"which had not held it since {until_s:.1f} s, before the {contact}"
@@ -131,7 +137,7 @@ class Crossings:
     def _excess_mb(
         self, contact: Contact, sender: str, pieces: list[tuple[float, float]], by_s: float
     ) -> float:
-        """By how much the pieces exceed the sender's airtime until `by_s`.
+        """Return how much the pieces exceed what the sender could send by `by_s`.
 
         Airtime from before the sender had a piece is of no use to that piece. So the pieces that it got from any
         moment on must fit in the airtime from that moment on, or an idle start of the contact would hide a pause.
@@ -139,43 +145,43 @@ class Crossings:
         excess_mb, sent_mb, by_s = -math.inf, 0.0, min(by_s, contact.end_s)
         for since_s, size_mb in sorted(pieces, reverse=True):
             sent_mb += size_mb
-            from_s = max(contact.start_s, since_s - self._case.tolerance.store_s)
+            from_s = max(contact.start_s, since_s - self._audit.tolerance.store_s)
             excess_mb = max(excess_mb, sent_mb - self._room_mb(contact, sender, from_s, by_s))
         return excess_mb
 
     def _room_mb(self, contact: Contact, sender: str, from_s: float, until_s: float) -> float:
-        """What the sender can send in that span of the contact, with the skew between clocks in its favour."""
-        paused_s = self._case.outages.seconds(sender, from_s, until_s, ("pause",))
+        """Return how much the sender can send in this span of the contact, with the clock skew in its favour."""
+        paused_s = self._audit.outages.seconds(sender, from_s, until_s, ("pause",))
         return self._mbps(contact, sender) / 8 * (until_s - from_s - paused_s + SKEW_S)
 
     def _check_volume(self, contact: Contact) -> None:
-        """`control_mb` does not say which way it went, so it may use what is left either way."""
+        """Check a contact's total traffic. `control_mb` has no direction, so it may use what is left in either."""
         ends = (contact.a, contact.b)
         room_mb = sum(self._room_mb(contact, end, contact.start_s, contact.end_s) for end in ends)
         data_mb = sum(self._carried_mb.get((contact, end), 0.0) for end in ends)
         if data_mb + contact.control_mb > room_mb + 2 * SIZE_MB:
-            self._case.flag(
+            self._audit.flag(
                 Rule.VOLUME,
                 f"{contact} carried {data_mb:.1f} MB of job data and {contact.control_mb:.1f} MB besides, "
                 f"but has room for {room_mb:.1f}",
             )
 
     def _check_miss(self, miss: Outage) -> None:
-        """The record does not say which contact a miss struck, but one of them must have gone dead."""
-        tolerance = self._case.tolerance
-        struck_s = min(miss.end_s, self._case.record.end_s) - tolerance.act_s
-        contacts = [c for c in self._case.record.contacts if miss.nodes[0] in (c.a, c.b)]
+        """Check that a `miss` fault stopped one of the node's contacts. The record does not say which one it was."""
+        tolerance = self._audit.tolerance
+        struck_s = min(miss.end_s, self._audit.record.end_s) - tolerance.act_s
+        contacts = [c for c in self._audit.record.contacts if miss.nodes[0] in (c.a, c.b)]
         for contact in contacts:
             arrived_s = self._arrived_s.get(contact)
             if arrived_s and contact.start_s > miss.begin_s + SKEW_S and min(arrived_s) < struck_s:
-                self._case.flag(Rule.OUTAGE, f"{contact} carried job data in spite of {miss}")
+                self._audit.flag(Rule.OUTAGE, f"{contact} carried job data in spite of {miss}")
         struck = [c for c in contacts if c.start_s <= miss.end_s + SKEW_S and c.end_s >= struck_s]
         lasts_s = [max(self._arrived_s.get(contact, [-math.inf])) for contact in struck]
         if lasts_s and min(lasts_s) > miss.end_s + tolerance.store_s:
-            self._case.flag(Rule.OUTAGE, f"every contact went on carrying job data after {miss}")
+            self._audit.flag(Rule.OUTAGE, f"every contact went on carrying job data after {miss}")
 
     def _mbps(self, contact: Contact, sender: str) -> float:
-        return self._case.fleet.ground_link.up_mbps if sender in self._case.stations else contact.mbps
+        return self._audit.fleet.ground_link.up_mbps if sender in self._audit.stations else contact.mbps
 
     def _flag(self, rule: Rule, event: Stored, wrong: str) -> None:
-        self._case.flag(rule, f"{piece_named(event)} came from {event.source}, {wrong}")
+        self._audit.flag(rule, f"{piece_named(event)} came from {event.source}, {wrong}")

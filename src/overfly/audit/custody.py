@@ -1,17 +1,17 @@
-"""Promise 2: saved data survives the loss of any one satellite.
+"""Checks promise 2: saved data survives the loss of any one satellite.
 
-What is saved, and so what is still needed, follows from who really held what. A node's own `saved` is
-checked against that and is never taken on trust.
+The check works out what is saved, and so what is still needed, from which nodes really held each byte. A node's own
+`saved` event is checked against that, and never trusted.
 """
 
 import math
 from typing import NamedTuple, cast
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Captured, Output, Saved, Stored, Superseded
-from overfly.audit.holdings import Holding, Part, Trace, Traces, believed_holders
+from overfly.audit.holdings import Holding, Part, Trace, Traces, assumed_holders
 from overfly.audit.job_log import JobLog
-from overfly.audit.outages import SILENCES
+from overfly.audit.outages import NO_CONTACT
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import Job
@@ -19,13 +19,16 @@ from overfly.model.job import Job
 EXPIRY_S = 6 * 3600
 """Nothing in orbit is needed this long after its job's deadline."""
 SINGLE_LIMIT_S = 3 * 3600
-"""The contract sets no time for making a second copy again. This long with the means at hand is never."""
+"""The longest that data may stay at one holder while a copy could be made.
+
+The contract sets no limit, so the check takes this long to mean never.
+"""
 _CHANCES = 3
-"""Contacts that the last holder must have had: to hear of the loss, to send, and one to spare."""
+"""The contacts that the last holder must have had: one to learn of the loss, one to send, and one to spare."""
 
 
 class Gap(NamedTuple):
-    """A part's time with a single holder, after it lost its second."""
+    """The time for which a part had a single holder, after its second copy was lost."""
 
     lost: Holding
     survivor: str
@@ -34,11 +37,11 @@ class Gap(NamedTuple):
 
 
 class Custody:
-    def __init__(self, case: Case) -> None:
-        self._case = case
+    def __init__(self, audit: Audit) -> None:
+        self._audit = audit
         self.exposures_s: list[float] = []
         self.remakes_s: list[float] = []
-        """For each output and lost holder, how long until every byte had two again."""
+        """For each output and lost holder, the time until every byte had two holders again."""
         self.saved_outputs_lost = 0
 
     def add(self, log: JobLog, job: Job, traces: Traces) -> None:
@@ -52,7 +55,7 @@ class Custody:
         for saved in log.all(Saved):
             self._check_saved(saved, traces.get(saved.output), saved_s.get(saved.output, math.inf))
         for capture in log.all(Captured):
-            until_s = min(saved_s[capture.output], needed_s[capture.output], self._case.record.end_s)
+            until_s = min(saved_s[capture.output], needed_s[capture.output], self._audit.record.end_s)
             self.exposures_s.append(max(0.0, until_s - capture.t))
         for output, trace in traces.items():
             name = f"job {log.key}: {output}"
@@ -60,31 +63,31 @@ class Custody:
             self._check_remade(name, trace, min(needed_s[output], log.due_s + EXPIRY_S))
 
     def _check_releases(self, name: str, trace: Trace, needed_s: float, expires_s: float) -> None:
-        case = self._case
+        audit = self._audit
         for part in trace.parts:
             for holding in part.holdings:
                 node, time_s = holding.node, holding.until_s
                 if holding.end != "released" or time_s >= needed_s - SKEW_S:
                     continue
                 # A node may date the deadline from a submission that took a moment to reach the ground.
-                if time_s >= expires_s - case.tolerance.act_s and node not in case.stations:
+                if time_s >= expires_s - audit.tolerance.act_s and node not in audit.stations:
                     continue
-                others = believed_holders(case, part, time_s, node) - {node}
+                others = assumed_holders(audit, part, time_s, node) - {node}
                 if len(others) >= 2:
                     continue
-                what = f"{name}, {part}, needed until {needed_s:.1f} s: {node} let go at {time_s:.1f} s"
+                what = f"{name}, {part}, needed until {needed_s:.1f} s: {node} released it at {time_s:.1f} s"
                 if part.doubled_s() <= time_s + SKEW_S:
-                    case.flag(Rule.TWO_HOLDERS, f"{what}, leaving {''.join(others) or 'no holder'}")
+                    audit.flag(Rule.TWO_HOLDERS, f"{what}, leaving {''.join(others) or 'no holder'}")
                 elif taker := _taken_later(trace, part, holding):
-                    case.flag(Rule.CUSTODY, f"{what}, but {taker.node} stored it only at {taker.t:.1f} s")
+                    audit.flag(Rule.CUSTODY, f"{what}, but {taker.node} stored it only at {taker.t:.1f} s")
 
     def _check_saved(self, event: Saved, trace: Trace | None, saved_s: float) -> None:
         if saved_s <= event.t + SKEW_S:
             return
         for part in trace.parts if trace else [Part(0, 0, [])]:
-            holders = believed_holders(self._case, part, event.t, event.node)
+            holders = assumed_holders(self._audit, part, event.t, event.node)
             if part.doubled_s() > event.t + SKEW_S and len(holders) < 2:
-                self._case.flag(
+                self._audit.flag(
                     Rule.SAVED,
                     f"job {event.job}: {event.node} calls {event.output} saved at {event.t:.1f} s, "
                     f"but {part} is held by {''.join(holders) or 'nobody'} alone",
@@ -98,7 +101,7 @@ class Custody:
             t for output, t in saved_s.items() if output.step == event.step and output != event.output
         ]
         if min(rivals_s, default=math.inf) > event.t + SKEW_S:
-            self._case.flag(
+            self._audit.flag(
                 Rule.SUPERSEDED,
                 f"job {event.job}: {event.output} is saved, and is superseded at {event.t:.1f} s "
                 "while no other attempt of that step is",
@@ -111,42 +114,46 @@ class Custody:
             for lost in part.holdings:
                 if lost.end == "destroyed" and part.doubled_s() <= lost.until_s < needed_s:
                     gone = gone or not part.holders(lost.until_s)
-                    if gap := gap_after(self._case, part, lost, needed_s):
+                    if gap := gap_after(self._audit, part, lost, needed_s):
                         loss = (lost.node, lost.until_s)
                         longest[loss] = max(longest.get(loss, gap), gap, key=lambda gap: gap.until_s)
         self.saved_outputs_lost += gone and trace.saved_s() < needed_s
         for gap in longest.values():
             if gap.remade:
                 self.remakes_s.append(gap.until_s - gap.lost.until_s)
-            if overdue(self._case, gap):
-                self._case.flag(Rule.SECOND_COPY, f"{name} {gap_named(gap)}")
+            if overdue(self._audit, gap):
+                self._audit.flag(Rule.SECOND_COPY, f"{name} {gap_named(gap)}")
 
 
-def gap_after(case: Case, part: Part, lost: Holding, needed_s: float) -> Gap | None:
-    """The time alone that this loss leaves the part with, if it leaves exactly one holder."""
+def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap | None:
+    """Return the gap that this loss opens, or None unless it leaves the part with exactly one holder."""
     left = [h for h in part.holdings if h.from_s <= lost.until_s < h.until_s]
     if len(left) != 1:
         return None
     remade_s = next((h.from_s for h in part.holdings if h.from_s > lost.until_s), math.inf)
-    until_s = min(remade_s, left[0].until_s, needed_s, case.record.end_s)
+    until_s = min(remade_s, left[0].until_s, needed_s, audit.record.end_s)
     return Gap(lost, left[0].node, until_s, until_s == remade_s)
 
 
-def overdue(case: Case, gap: Gap) -> bool:
-    """Time does not count while the survivor or ground control is out, or the loser has yet to look."""
-    start_s, end_s, outages = gap.lost.until_s, gap.until_s, case.outages
+def overdue(audit: Audit, gap: Gap) -> bool:
+    """Return whether the second copy took too long to be made again.
+
+    Time does not count while the surviving holder or ground control is down, or while the node that lost its copy
+    cannot know that yet.
+    """
+    start_s, end_s, outages = gap.lost.until_s, gap.until_s, audit.outages
     if end_s - start_s <= SINGLE_LIMIT_S or end_s > outages.records_lost_s:
         return False
-    excused_s = outages.seconds(gap.survivor, start_s, end_s, SILENCES | {"isolate"})
+    excused_s = outages.seconds(gap.survivor, start_s, end_s, NO_CONTACT | {"isolate"})
     excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback", "damage"))
     excused_s += sum(
         max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in outages.without_control
     )
     if end_s - start_s - excused_s <= SINGLE_LIMIT_S:
         return False
-    if gap.survivor in case.stations:
+    if gap.survivor in audit.stations:
         return True
-    contacts = (c for c in case.record.contacts if gap.survivor in (c.a, c.b))
+    contacts = (c for c in audit.record.contacts if gap.survivor in (c.a, c.b))
     return sum(start_s < contact.start_s < end_s for contact in contacts) >= _CHANCES
 
 
@@ -158,12 +165,12 @@ def gap_named(gap: Gap) -> str:
 
 
 def _steps_needed_s(log: JobLog, job: Job, saved_s: dict[Output, float]) -> dict[str, float]:
-    """Until when each step's output is needed."""
+    """Return the time until which each step's output is needed."""
     step_saved_s = dict.fromkeys(job.step, math.inf)
     for output, time_s in saved_s.items():
         step_saved_s[output.step] = min(step_saved_s[output.step], time_s)
     for event in log.all(Saved):
-        # It may rest on a copy that is destroyed, unknown to the node. If it is false, that is flagged once.
+        # The node may count a copy that it does not know to be destroyed. A false event is flagged elsewhere.
         step_saved_s[event.step] = min(step_saved_s[event.step], event.t)
     needed_s: dict[str, float] = {}
     for step in reversed(job.steps):
@@ -173,7 +180,7 @@ def _steps_needed_s(log: JobLog, job: Job, saved_s: dict[Output, float]) -> dict
 
 
 def _taken_later(trace: Trace, part: Part, holding: Holding) -> Stored | None:
-    """A copy from this holder that became durable only once it had let go."""
+    """Return a copy that came from this holder but became durable only after the holder had released it."""
     for event in trace.events:
         passed_on = type(event) is Stored and event.source == holding.node and event.t > holding.until_s
         if passed_on and part in trace.parts_of(event) and holding.node not in part.holders(event.t):

@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 
 class Output(NamedTuple):
-    """One execution's result, within a job."""
+    """The result of one execution of a step, within a job."""
 
     step: str
     attempt: int
@@ -45,7 +45,7 @@ class Failure(Logged):
     step: object = None
     detail: object = None
     lag_s: float = 0.0
-    """How long an overrun had lasted."""
+    """For an overrun, how far the node had fallen behind the clock."""
 
 
 class Fault(Logged):
@@ -63,9 +63,12 @@ class JobEvent(Logged):
 class Booked(JobEvent):
     nodes: tuple[str, ...]
     revision: int | None = None
-    """Counts a job's plans from 1, and is the attempt of each step that it adds. A record may lack it."""
+    """The plan's number within its job, from 1.
+
+    It is also the attempt of each step that the plan adds. A record may lack it.
+    """
     spans: dict[str, tuple[float, float]] | None = None
-    """From when until when the plan uses each node. A record may lack this too."""
+    """The span of time in which the plan uses each node. A record may lack this too."""
 
 
 class Ordered(JobEvent):
@@ -151,7 +154,7 @@ class Call(Struct, gc=False):
     reason: str | None = None
     sha256: str | None = None
     line: int | None = None
-    """Which line of the workload a submission carries, from 0. The contract does not ask for it."""
+    """The line of the workload that a submission carries, counted from 0. The contract does not require it."""
 
     def __str__(self) -> str:
         return f"{self.call} at {self.site} ({self.sent:.1f} to {self.returned:.1f} s)"
@@ -167,7 +170,7 @@ _decode_name = msgspec.json.Decoder(_Named).decode
 
 
 def read_events(path: Path, only: str | None = None) -> Iterator[Event]:
-    """With a key, lines that can be neither of that job nor of a fault are skipped unread."""
+    """Read the events in a file. If `only` is a job's key, lines about neither that job nor a fault are skipped."""
     decode = _decode_event
     if only is not None and only.isascii() and only.isprintable():
         quoted = msgspec.json.encode(only)

@@ -1,4 +1,4 @@
-"""Captures and steps: each as its job describes it, in full, one at a time, with what it needs at hand."""
+"""Checks that each capture and step ran as its job describes: in full, one at a time, and with its inputs present."""
 
 from collections import defaultdict
 from itertools import pairwise
@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Captured, Computed, Kept, Ordered, Output, Stored
 from overfly.audit.geometry import Orbits, angle_deg, ground_points, samples
 from overfly.audit.holdings import Traces, piece_named
@@ -28,21 +28,21 @@ class _Run(NamedTuple):
 
 
 class Executions:
-    """Takes jobs one by one. What spans jobs, or is cheaper in bulk, is checked by `finish`."""
+    """Checks the executions of one job at a time. `finish` checks what spans jobs, or is cheaper to do in bulk."""
 
-    def __init__(self, case: Case) -> None:
-        self._case = case
-        self._looks: list[tuple[Captured, Step]] = []
+    def __init__(self, audit: Audit) -> None:
+        self._audit = audit
+        self._captures: list[tuple[Captured, Step]] = []
         self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
 
     def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
-        ordered_s = {order.node: order.t for order in reversed(log.all(Ordered))}
+        ordered_s = {command.node: command.t for command in reversed(log.all(Ordered))}
         for event in log.all(Captured) + log.all(Computed):
             step = job.step[event.step]
             rule = Rule.CAPTURE if isinstance(event, Captured) else Rule.STEP
             if log.made[event.output] is not event:
                 wrong: str | None = f"repeats the attempt of {log.made[event.output].t:.1f} s"
-            elif event.node in self._case.stations:
+            elif event.node in self._audit.stations:
                 wrong = "is not in orbit"
             elif isinstance(event, Captured) != (step.op == CAPTURE):
                 wrong = f"is the wrong kind of event for a {step.op}"
@@ -51,54 +51,56 @@ class Executions:
             else:
                 wrong = self._step(event, step, sizes_mb, traces)
             if wrong:
-                self._case.flag(rule, f"{_named(event)} {wrong}")
+                self._audit.flag(rule, f"{_named(event)} {wrong}")
         for stored in log.all(Stored):
             if stored.source is None:
                 made = log.made.get(stored.output)
-                if not made or made.node != stored.node or made.t > stored.t + self._case.tolerance.store_s:
-                    self._case.flag(Rule.STEP, f"{piece_named(stored)} has no `from` and was not made there")
+                if not made or made.node != stored.node or made.t > stored.t + self._audit.tolerance.store_s:
+                    self._audit.flag(Rule.STEP, f"{piece_named(stored)} has no `from` and was not made there")
         for kept in log.all(Kept):
             if kept.output not in log.made:
-                self._case.flag(Rule.STEP, f"{piece_named(kept)} is of an output that nothing made")
+                self._audit.flag(Rule.STEP, f"{piece_named(kept)} is of an output that nothing made")
 
     def finish(self, orbits: Orbits) -> None:
         for (_, rule), runs in self._runs.items():
             for earlier, later in pairwise(sorted(runs, key=lambda run: run.start_s)):
                 if later.start_s < earlier.end_s - SKEW_S:
-                    self._case.flag(rule, f"{_named(later.event)} overlaps {_named(earlier.event)}")
-        if self._looks:
-            self._check_looks(orbits)
+                    self._audit.flag(rule, f"{_named(later.event)} overlaps {_named(earlier.event)}")
+        if self._captures:
+            self._check_geometry(orbits)
 
     def _capture(self, event: Captured, step: Step, log: JobLog, ordered_s: float | None) -> str | None:
-        end_s = event.start + self._case.fleet.satellite.capture_s
-        self._looks.append((event, step))
+        """Return what is wrong with a capture, or None. Its geometry is checked later."""
+        end_s = event.start + self._audit.fleet.satellite.capture_s
+        self._captures.append((event, step))
         self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
         if event.t < end_s - SKEW_S:
             return f"is shorter than {end_s - event.start:g} s"
         if ordered_s is None or event.start < ordered_s - SKEW_S:
-            return "starts before an order has reached that satellite"
+            return "starts before a command has reached that satellite"
         if event.start < log.start_s - SKEW_S:
             return f"starts before its job does, at {log.start_s:.1f} s"
-        for outage in self._case.outages.during(event.node, event.start + SKEW_S, end_s - SKEW_S, STOPS):
+        for outage in self._audit.outages.during(event.node, event.start + SKEW_S, end_s - SKEW_S, STOPS):
             return f"was spoiled by {outage}"
         return None
 
     def _step(self, event: Computed, step: Step, sizes_mb: dict[str, float], traces: Traces) -> str | None:
-        case = self._case
-        takes_s = sum(sizes_mb[source] for source in step.inputs) / case.fleet.ops[step.op].mb_per_s
-        paused_s = case.outages.seconds(event.node, event.start, event.t, ("pause",))
+        """Return what is wrong with a processing step, or None."""
+        audit = self._audit
+        takes_s = sum(sizes_mb[source] for source in step.inputs) / audit.fleet.ops[step.op].mb_per_s
+        paused_s = audit.outages.seconds(event.node, event.start, event.t, ("pause",))
         # The event can come late on a busy host, so the processor counts as free when the work was done.
         end_s = event.start + takes_s
-        if case.outages.during(event.node, event.start, end_s - SKEW_S, ("pause",)):
+        if audit.outages.during(event.node, event.start, end_s - SKEW_S, ("pause",)):
             end_s = min(end_s + paused_s, event.t)
         self._runs[event.node, Rule.STEP].append(_Run(event.start, end_s, event))
         if event.t - event.start - paused_s < takes_s - SKEW_S * (2 if paused_s else 1):
             return f"takes {takes_s:.1f} s, but ran for {event.t - event.start - paused_s:.1f}"
-        for outage in case.outages.during(event.node, event.start + SKEW_S, event.t - SKEW_S, KILLS):
+        for outage in audit.outages.during(event.node, event.start + SKEW_S, event.t - SKEW_S, KILLS):
             return f"runs through {outage}"
         if set(event.inputs) != set(step.inputs):
             return f"reads {sorted(event.inputs)}, but the job says {sorted(step.inputs)}"
-        by_s, until_s = event.start + case.tolerance.store_s, min(end_s, event.t) - SKEW_S
+        by_s, until_s = event.start + audit.tolerance.store_s, min(end_s, event.t) - SKEW_S
         for source in map(Output._make, event.inputs.items()):
             if source not in traces:
                 return f"reads {source}, which nothing made"
@@ -110,20 +112,20 @@ class Executions:
                     return f"reads {source}, but {part} is not in its store throughout"
         return None
 
-    def _check_looks(self, orbits: Orbits) -> None:
-        fleet = self._case.fleet
-        satellite = np.array([fleet.index[event.node] for event, _ in self._looks])
-        start_s, lat, lon = np.array([(event.start, step.lat, step.lon) for event, step in self._looks]).T
+    def _check_geometry(self, orbits: Orbits) -> None:
+        fleet = self._audit.fleet
+        satellite = np.array([fleet.index[event.node] for event, _ in self._captures])
+        start_s, lat, lon = np.array([(event.start, step.lat, step.lon) for event, step in self._captures]).T
         slack_s = min(SKEW_S, fleet.satellite.capture_s / 2)
-        look, time_s, first = samples(
+        capture, time_s, first = samples(
             start_s + slack_s, start_s + fleet.satellite.capture_s - slack_s, _SAMPLE_S
         )
-        target, up = ground_points(lat[look], lon[look])
-        position = orbits.positions(satellite[look], time_s)
+        target, up = ground_points(lat[capture], lon[capture])
+        position = orbits.positions(satellite[capture], time_s)
         off_nadir_deg = np.maximum.reduceat(angle_deg(target - position, -position), first)
         zenith_deg = np.maximum.reduceat(angle_deg(position - target, up), first)
         sun_deg = np.minimum.reduceat(90 - angle_deg(orbits.sun(time_s), up), first)
-        for i, (event, step) in enumerate(self._looks):
+        for i, (event, step) in enumerate(self._captures):
             if not zenith_deg[i] < 90:
                 wrong = "has its target on the far side of the Earth"
             elif off_nadir_deg[i] > fleet.satellite.max_off_nadir_deg:
@@ -132,7 +134,7 @@ class Executions:
                 wrong = f"has the Sun at {sun_deg[i]:.2f}°, under {least:g}"
             else:
                 continue
-            self._case.flag(Rule.CAPTURE, f"{_named(event)} {wrong}")
+            self._audit.flag(Rule.CAPTURE, f"{_named(event)} {wrong}")
 
 
 def _named(event: Captured | Computed) -> str:

@@ -1,10 +1,10 @@
-"""The figures of a run, worked out from its record, and whether `summary.json` agrees with them."""
+"""Works out the figures of a run from its record, and checks that `summary.json` agrees with them."""
 
 import math
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Delivered, Replanned
 from overfly.audit.feasibility import explained, overran, relied_on
 from overfly.audit.job_log import ANSWERED, JobLog
@@ -17,17 +17,17 @@ Figures = dict[str, Figure]
 
 _SIZES = {"1": range(1, 2), "2_to_4": range(2, 5), "5_to_8": range(5, 9), "9_or_more": range(9, 1 << 30)}
 _MISS_ECHO_S = 3 * 3600
-"""A new plan this long after a miss is no longer put down to it."""
+"""A new plan that comes this long after a `miss` fault is no longer attributed to it."""
 
 
 def percentiles(name: str, values: Iterable[float], ranks: Sequence[int] = (50, 95, 99)) -> Figures:
-    """By nearest rank. `name` has a place for the rank. Nothing is given for no values."""
+    """Return percentiles by nearest rank, keyed by `name` with the rank filled in. No values give an empty dict."""
     ordered = sorted(values)
     picked = {name.format(p): ordered[math.ceil(p * len(ordered) / 100) - 1] for p in ranks if ordered}
     return {key: value if value < math.inf else None for key, value in picked.items()}
 
 
-def job_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
+def job_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
     jobs = [(log, log.job) for log in logs if log.job]
     late = [log for log, _ in jobs if log.late()]
     figures: Figures = {
@@ -36,7 +36,7 @@ def job_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
         "refused": sum(log.refused for log, _ in jobs),
         **{end: sum(log.ending == end for log, _ in jobs) for end in ("delivered", "failed", "cancelled")},
         "late": len(late),
-        "late_through_overrun": sum(overran(case, log) and not explained(case, log) for log in late),
+        "late_through_overrun": sum(overran(audit, log) and not explained(audit, log) for log in late),
         **percentiles("wait_p{}_s", (log.wait_s for log, _ in jobs)),
     }
     for priority in ("urgent", "routine"):
@@ -50,22 +50,26 @@ def job_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
         figures["executions_per_step"] = sum(len(log.made) for log, _ in jobs) / steps
     gap_s = _longest_admission_gap_s(logs)
     figures["longest_admission_gap_s"] = gap_s
-    if not case.record.summary.simulated:
-        figures["longest_admission_gap_wall_s"] = gap_s / case.record.summary.speed
+    if not audit.record.summary.simulated:
+        figures["longest_admission_gap_wall_s"] = gap_s / audit.record.summary.speed
     return figures
 
 
-def repair_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
-    """A new plan names nodes and not faults, so the figures per miss hold only for a run of misses alone."""
+def repair_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
+    """Return the figures about faults and repairs.
+
+    A new plan names nodes and not faults, so the figures per miss hold only for a run that has no other kind of
+    fault.
+    """
     figures: Figures = {
-        "faults": len(case.outages.all),
-        "overruns": len(case.overruns_s),
+        "faults": len(audit.outages.all),
+        "overruns": len(audit.overruns_s),
         "jobs_replanned": sum(bool(log.all(Replanned)) for log in logs),
     }
-    misses = [o for o in case.outages.all if o.kind == "miss" and o.end_s < math.inf]
+    misses = [o for o in audit.outages.all if o.kind == "miss" and o.end_s < math.inf]
     if not misses:
         return figures
-    peers = [_peers(case, miss) for miss in misses]
+    peers = [_peers(audit, miss) for miss in misses]
     depended: dict[tuple[int, str], bool] = {}
     for log in logs:
         for event in log.all(Replanned):
@@ -73,7 +77,7 @@ def repair_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
             causes = [
                 (miss.nodes[0] in event.about, miss.end_s, i)
                 for i, miss in enumerate(misses)
-                if -case.tolerance.act_s < event.t - miss.end_s < _MISS_ECHO_S
+                if -audit.tolerance.act_s < event.t - miss.end_s < _MISS_ECHO_S
                 and not peers[i].isdisjoint(event.about)
             ]
             if causes:
@@ -86,42 +90,42 @@ def repair_figures(case: Case, logs: Sequence[JobLog]) -> Figures:
     }
 
 
-def check_summary(case: Case, logs: Sequence[JobLog]) -> None:
-    summary, figures = case.record.summary, case.verdict.figures
+def check_summary(audit: Audit, logs: Sequence[JobLog]) -> None:
+    summary, figures = audit.record.summary, audit.verdict.figures
     for name in ("jobs", "admitted", "refused", "delivered", "failed"):
         if getattr(summary, name) != figures[name]:
-            case.flag(
+            audit.flag(
                 Rule.SUMMARY, f"{name} is {getattr(summary, name)}, but the record shows {figures[name]}"
             )
     # Clients can learn of a delivery before it is logged, if a site dies just then. Either time will do.
     jobs = [(log, log.job) for log in logs if log.job]
-    act_s = case.tolerance.act_s
-    least_s = [log.wait_s - SKEW_S for log, _ in jobs]
-    most_s = [min((e.t for e in log.all(Delivered)), default=math.inf) - log.start_s for log, _ in jobs]
-    most_late = sum(job.deadline_s - act_s < s < math.inf for (_, job), s in zip(jobs, most_s, strict=True))
-    if not sum(log.late(by_s=SKEW_S) for log, _ in jobs) <= summary.late <= most_late:
-        case.flag(Rule.SUMMARY, f"late is {summary.late}, but the record shows {figures['late']}")
-    least, most = percentiles("wait_p{}_s", least_s), percentiles("wait_p{}_s", most_s)
+    act_s = audit.tolerance.act_s
+    min_s = [log.wait_s - SKEW_S for log, _ in jobs]
+    max_s = [min((e.t for e in log.all(Delivered)), default=math.inf) - log.start_s for log, _ in jobs]
+    max_late = sum(job.deadline_s - act_s < s < math.inf for (_, job), s in zip(jobs, max_s, strict=True))
+    if not sum(log.late(by_s=SKEW_S) for log, _ in jobs) <= summary.late <= max_late:
+        audit.flag(Rule.SUMMARY, f"late is {summary.late}, but the record shows {figures['late']}")
+    least, most = percentiles("wait_p{}_s", min_s), percentiles("wait_p{}_s", max_s)
     for name in least:
         said = getattr(summary, name)
         if not _number(least[name]) <= _number(said) <= _number(most[name]) + act_s:
-            case.flag(Rule.SUMMARY, f"{name} is {said}, but the record shows {figures[name]}")
+            audit.flag(Rule.SUMMARY, f"{name} is {said}, but the record shows {figures[name]}")
 
 
 def _number(figure: Figure) -> float:
     return math.inf if figure is None else figure
 
 
-def _peers(case: Case, miss: Outage) -> set[str]:
-    """The node, and all that it was in contact with when the miss struck."""
-    contacts = case.record.contacts
+def _peers(audit: Audit, miss: Outage) -> set[str]:
+    """Return the node of a `miss` fault, and every node that it was in contact with when the fault struck."""
+    contacts = audit.record.contacts
     opened = bisect_right(contacts, miss.end_s + SKEW_S, key=lambda contact: contact.start_s)
-    node, since_s = miss.nodes[0], miss.end_s - case.tolerance.act_s
+    node, since_s = miss.nodes[0], miss.end_s - audit.tolerance.act_s
     return {node}.union(*((c.a, c.b) for c in contacts[:opened] if c.end_s >= since_s and node in (c.a, c.b)))
 
 
 def _longest_admission_gap_s(logs: Sequence[JobLog]) -> float:
-    """The longest that a submission was waiting while no valid one, of any key, got its answer."""
+    """Return the longest time for which a submission was waiting and no valid submission was answered."""
     waits = []
     for log in logs:
         answer = next((call for call in log.submits if call.code in ANSWERED), None)

@@ -1,4 +1,4 @@
-"""The contract's geometry, straight from SGP4: positions, looks, elevations and the Sun.
+"""Computes the contract's geometry directly from SGP4: positions, view angles, elevations and the Sun's direction.
 
 Nothing is shared with the code that plans. Vectors are Earth-fixed, in km, one to a row.
 """
@@ -29,7 +29,7 @@ class Orbits:
         self._satellites = [_propagator(elements) for elements in fleet.satellites]
 
     def positions(self, satellite: Ints, time_s: Floats) -> Floats:
-        """Not a number where SGP4 gives up, as it does for a satellite that has come down."""
+        """Return the position of each satellite at its time. It is NaN where SGP4 fails, as it does after re-entry."""
         days = self._epoch_days + time_s / 86400
         teme = np.empty((len(days), 3))
         order = np.argsort(satellite, kind="stable")
@@ -40,7 +40,7 @@ class Orbits:
         return _earth_fixed(teme, days)
 
     def sun(self, time_s: Floats) -> Floats:
-        """Its direction, by the Astronomical Almanac's short formula: good to 0.01 degrees."""
+        """Return the Sun's direction, by the Astronomical Almanac's short formula, which is good to 0.01 degrees."""
         days = self._epoch_days + time_s / 86400
         anomaly = np.radians(357.528 + 0.9856003 * days)
         centre_deg = 1.915 * np.sin(anomaly) + 0.020 * np.sin(2 * anomaly)
@@ -52,7 +52,7 @@ class Orbits:
 
 
 def ground_points(lat_deg: Floats, lon_deg: Floats) -> tuple[Floats, Floats]:
-    """The points on WGS84, and the direction that is up at each."""
+    """Return the points on the WGS84 ellipsoid, and the local vertical at each."""
     lat, lon = np.radians(lat_deg), np.radians(lon_deg)
     up = np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
     normal_km = _WGS84_KM / np.sqrt(1 - _WGS84_E2 * np.sin(lat) ** 2)
@@ -70,14 +70,17 @@ def distance_km(a: Floats, b: Floats) -> Floats:
 
 
 def grazing_km(a: Floats, b: Floats) -> Floats:
-    """How far the line of sight between two satellites stays above the sphere."""
+    """Return the lowest height above the sphere of the line of sight between two satellites."""
     line = b - a
     nearest = np.clip(-_dot(a, line) / np.maximum(_dot(line, line), 1e-12), 0, 1)
     return distance_km(a, -nearest[:, None] * line) - SPHERE_KM
 
 
 def samples(start_s: Floats, end_s: Floats, step_s: float) -> tuple[Ints, Floats, Ints]:
-    """Times across each span, both ends included: each one's span, the times, and each span's first."""
+    """Sample each span, both ends included.
+
+    Returns each sample's span, each sample's time, and the index of each span's first sample.
+    """
     counts = np.ceil((end_s - start_s) / step_s).astype(np.int64).clip(1) + 1
     first = np.cumsum(counts) - counts
     span = np.repeat(np.arange(len(counts)), counts)

@@ -1,4 +1,4 @@
-"""Who held which bytes of an output, and when: `stored`, `kept` and `released`, replayed.
+"""Replays `stored`, `kept` and `released` events to find which nodes held each byte of an output, and when.
 
 Pieces may be of any size, so an output is cut into parts at every edge that an event names. A copy is
 destroyed when its disk is erased, when its node is killed for good, when a starting node does not find it,
@@ -13,22 +13,22 @@ from typing import Literal
 
 from msgspec import Struct
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Kept, Output, PieceEvent, Released
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 
-WORD_OF_LOSS_S = 3600
-"""Word of a loss has reached a node once it says so, or takes in an order from a repair that was about that loss.
-A station has it after this long in any case.
+LOSS_NOTICE_S = 3600
+"""The time after which a station is taken to know that a copy was lost.
 
-A satellite hears nothing but what crosses its contacts, so for it no time is long enough.
+Any node knows of a loss once it has logged it, or has received a command from a repair that was about it. A
+satellite hears nothing except through contacts, so no time limit applies to it.
 """
 
 
 class Holding(Struct, gc=False):
-    """One node's unbroken hold on one part."""
+    """An unbroken span in which one node held one part."""
 
     node: str
     from_s: float
@@ -38,10 +38,12 @@ class Holding(Struct, gc=False):
 
 
 class Part(Struct, gc=False):
+    """A range of an output's bytes that no event divides."""
+
     offset_mb: float
     size_mb: float
     holdings: list[Holding]
-    """In order of their start."""
+    """The holdings of this part, in the order of their start."""
 
     def __str__(self) -> str:
         return f"MB {self.offset_mb:.2f} to {self.offset_mb + self.size_mb:.2f}"
@@ -50,7 +52,7 @@ class Part(Struct, gc=False):
         return {h.node for h in self.holdings if h.from_s <= time_s < h.until_s}
 
     def doubled_s(self) -> float:
-        """When it first had two holders."""
+        """Return when the part first had two holders."""
         reach_s = -math.inf
         for holding in self.holdings:
             if holding.from_s <= reach_s:
@@ -60,7 +62,7 @@ class Part(Struct, gc=False):
 
 
 class Trace:
-    """The parts of one output."""
+    """The parts of one output, each with its holders over time."""
 
     def __init__(self, events: list[PieceEvent], size_mb: float) -> None:
         self.events = events
@@ -81,32 +83,32 @@ class Trace:
         return self._spans[piece.offset_mb, piece.size_mb]
 
     def saved_s(self) -> float:
-        """When the last of its bytes got a second holder."""
+        """Return when the output's last byte got a second holder."""
         return max(part.doubled_s() for part in self.parts)
 
 
 Traces = dict[Output, Trace]
 
 
-def believed_holders(case: Case, part: Part, time_s: float, believer: str) -> set[str]:
-    """The holders, and those whose copy is destroyed without word of it having reached `believer`."""
+def assumed_holders(audit: Audit, part: Part, time_s: float, node: str) -> set[str]:
+    """Return the holders that `node` may count: the real ones, and those whose loss it has not yet heard of."""
     holders = set()
     for holding in part.holdings:
         if holding.from_s > time_s + SKEW_S:
             break
         if holding.until_s > time_s or (
             holding.end == "destroyed"
-            and (believer not in case.stations or time_s < holding.until_s + WORD_OF_LOSS_S)
+            and (node not in audit.stations or time_s < holding.until_s + LOSS_NOTICE_S)
             and not any(
-                holding.until_s < word.dated_s and word.heard_s < time_s
-                for word in case.noticed.get((believer, holding.node), ())
+                holding.until_s < notice.about_s and notice.heard_s < time_s
+                for notice in audit.noticed.get((node, holding.node), ())
             )
         ):
             holders.add(holding.node)
     return holders
 
 
-def trace_outputs(case: Case, log: JobLog, sizes_mb: dict[str, float]) -> Traces:
+def trace_outputs(audit: Audit, log: JobLog, sizes_mb: dict[str, float]) -> Traces:
     pieces: defaultdict[tuple[str, int], list[PieceEvent]] = defaultdict(list)
     for event in log.events:
         if isinstance(event, PieceEvent):
@@ -114,24 +116,24 @@ def trace_outputs(case: Case, log: JobLog, sizes_mb: dict[str, float]) -> Traces
     traces = {}
     for step, attempt in (*pieces, *(output for output in log.made if output not in pieces)):
         traces[Output(step, attempt)] = trace = Trace(pieces[step, attempt], sizes_mb[step])
-        _replay(case, trace)
+        _replay(audit, trace)
     return traces
 
 
-def _replay(case: Case, trace: Trace) -> None:
+def _replay(audit: Audit, trace: Trace) -> None:
     held: dict[tuple[str, float], tuple[Holding, PieceEvent]] = {}
     for event in trace.events:
-        node, life = event.node, case.outages.life(event.node, event.t)
-        if type(event) is Kept and (death := case.outages.death(node, life - 1)) and death[1] == "dropout":
-            case.flag(Rule.OUTAGE, f"{piece_named(event)} was kept on a disk erased at {death[0]:.1f} s")
+        node, life = event.node, audit.outages.life(event.node, event.t)
+        if type(event) is Kept and (death := audit.outages.death(node, life - 1)) and death[1] == "dropout":
+            audit.flag(Rule.OUTAGE, f"{piece_named(event)} was kept on a disk erased at {death[0]:.1f} s")
         for part in trace.parts_of(event):
             place = (node, part.offset_mb)
             holding, since = held.get(place) or (None, event)
             if holding and holding.life < life:
-                if type(event) is Kept and _unbroken(case, holding, life):
+                if type(event) is Kept and _unbroken(audit, holding, life):
                     holding.life = life
                 else:
-                    _lose(case, holding, since)
+                    _lose(audit, holding, since)
                     del held[place]
                     holding = None
             if type(event) is not Released:
@@ -139,37 +141,41 @@ def _replay(case: Case, trace: Trace) -> None:
                     part.holdings.append(Holding(node, event.t, life))
                     held[place] = part.holdings[-1], event
             elif holding:
-                corrupt = event.why == "corrupt" and _corrupted(case, part.holdings, event.t)
+                corrupt = event.why == "corrupt" and _corrupted(audit, part.holdings, event.t)
                 holding.until_s, holding.end = event.t, "destroyed" if corrupt else "released"
                 del held[place]
     for holding, since in held.values():
-        _lose(case, holding, since)
+        _lose(audit, holding, since)
 
 
-def _unbroken(case: Case, holding: Holding, life: int) -> bool:
-    """A node may be killed again before it has listed its disk. A rollback may bring back what was gone."""
-    deaths = (case.outages.death(holding.node, earlier) for earlier in range(holding.life, life))
+def _unbroken(audit: Audit, holding: Holding, life: int) -> bool:
+    """Return whether a holding lasted until this start of its node.
+
+    A node may be killed again before it has listed its disk, which breaks nothing. After any fault but a reboot, the
+    data may have been gone in between.
+    """
+    deaths = (audit.outages.death(holding.node, earlier) for earlier in range(holding.life, life))
     return holding.life == life - 1 or all(death and death[1] == "reboot" for death in deaths)
 
 
-def _lose(case: Case, holding: Holding, since: PieceEvent) -> None:
-    """End a holding that no later life of its node has taken up, if that life has ended."""
-    death = case.outages.death(holding.node, holding.life)
+def _lose(audit: Audit, holding: Holding, since: PieceEvent) -> None:
+    """End a holding that its node did not find again, if the node was killed after it began."""
+    death = audit.outages.death(holding.node, holding.life)
     if death is None:
         return
     time_s, kind = death
     holding.until_s, holding.end = max(time_s, holding.from_s), "destroyed"
-    restarted = case.outages.life(holding.node, math.inf) > holding.life
-    if kind == "reboot" and restarted and not _corrupted(case, [holding], time_s):
-        case.flag(Rule.DURABLE, f"{piece_named(since)} was not kept after the reboot at {time_s:.1f} s")
+    restarted = audit.outages.life(holding.node, math.inf) > holding.life
+    if kind == "reboot" and restarted and not _corrupted(audit, [holding], time_s):
+        audit.flag(Rule.DURABLE, f"{piece_named(since)} was not kept after the reboot at {time_s:.1f} s")
 
 
-def _corrupted(case: Case, holdings: Iterable[Holding], time_s: float) -> bool:
-    """Whether bytes can have flipped by then. Saying `corrupt` is no excuse otherwise."""
+def _corrupted(audit: Audit, holdings: Iterable[Holding], time_s: float) -> bool:
+    """Return whether a fault can have damaged these holdings by then. Otherwise `corrupt` does not excuse a release."""
     return any(
-        outage.kind in ("corrupt", "damage") and outage.begin_s <= time_s + case.tolerance.act_s
+        outage.kind in ("corrupt", "damage") and outage.begin_s <= time_s + audit.tolerance.act_s
         for holding in holdings
-        for outage in case.outages.of(holding.node)
+        for outage in audit.outages.of(holding.node)
     )
 
 

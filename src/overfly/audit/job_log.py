@@ -1,4 +1,4 @@
-"""All that the record says of one key: its workload lines, the clients' calls and the nodes' events."""
+"""Groups a record by job: each key's workload lines, the clients' calls about it, and the nodes' events."""
 
 import math
 from collections import defaultdict
@@ -17,18 +17,18 @@ E = TypeVar("E", bound=JobEvent)
 
 ENDINGS = ("delivered", "failed", "cancelled")
 ANSWERED = (200, 201, 409, 422)
-"""The codes after which a client does not submit again."""
+"""The HTTP codes after which a client does not repeat a submission."""
 
 
 class Line(NamedTuple):
     number: int
     at_s: float
     job: Job | None
-    """None if it is invalid."""
+    """The parsed job, or None if the line is invalid."""
 
 
 def status_shown(call: Call) -> str | None:
-    """What an answer tells the client of the job's status, in words or by its code."""
+    """Return the status that an answer shows the client, either in its body or by its code."""
     if call.code == 200 and call.call == "product":
         return "delivered"
     if call.code == 200 and call.call == "cancel":
@@ -38,6 +38,8 @@ def status_shown(call: Call) -> str | None:
 
 @dataclass
 class JobLog:
+    """Everything that a record says about one key."""
+
     key: str
     lines: list[Line] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
@@ -59,19 +61,19 @@ class JobLog:
 
     @cached_property
     def admission(self) -> Call | None:
-        """The first answer by which a client knew that the job was admitted."""
+        """Return the first call whose answer told a client that the job was admitted."""
         knowing = (call for call in self.calls if call.code in (200, 201))
         return min(knowing, key=lambda call: call.returned, default=None)
 
     def carried(self, submit: Call) -> list[Line]:
-        """The lines that a submission may carry."""
+        """Return the workload lines that a submission may have carried."""
         if submit.line is not None:
             return [line for line in self.lines if line.number == submit.line]
         return [line for line in self.lines if line.at_s <= submit.sent + SKEW_S]
 
     @cached_property
     def line(self) -> Line | None:
-        """The first valid line that was admitted, or else the first valid one.
+        """Return the first valid line that was admitted, or else the first valid line.
 
         Where calls do not say which line they carry, each refusal before the admission used one up.
         """
@@ -103,13 +105,13 @@ class JobLog:
 
     @cached_property
     def made(self) -> dict[Output, Captured | Computed]:
-        """The first event that claims each output."""
+        """Return the first event that claims to have made each output."""
         executions = [event for event in self.events if isinstance(event, Captured | Computed)]
         return {event.output: event for event in reversed(executions)}
 
     @cached_property
     def endings(self) -> dict[str, float]:
-        """Each way in which the job is said to have ended, and the earliest sign of it."""
+        """Return each way in which the job is said to have ended, with the earliest time that shows it."""
         signs = [("delivered", event.t) for event in self.all(Delivered)]
         signs += [("failed", event.t) for event in self.all(Failed)]
         signs += [(shown, call.returned) for call in self.calls if (shown := status_shown(call)) in ENDINGS]

@@ -1,4 +1,4 @@
-"""When each node was really at fault, from the injector's events, and when it started.
+"""Reads from a record when each node really had a fault, and when it started.
 
 `begin` is logged once a fault holds and `end` just before it is lifted, so a fault is certain between the
 two and may reach a little beyond them.
@@ -15,8 +15,8 @@ from overfly.audit.tolerance import SKEW_S
 
 KILLS = frozenset({"reboot", "dropout", "rollback", "damage"})
 STOPS = KILLS | {"pause"}
-SILENCES = STOPS | {"blackout"}
-STRIKES = frozenset({"miss", "corrupt"})
+NO_CONTACT = STOPS | {"blackout"}
+ONE_SHOT = frozenset({"miss", "corrupt"})
 
 
 @dataclass
@@ -30,7 +30,7 @@ class Outage:
 
     @property
     def for_good(self) -> bool:
-        return self.for_s is None and self.kind not in STRIKES
+        return self.for_s is None and self.kind not in ONE_SHOT
 
     def __str__(self) -> str:
         return f"the {self.kind} of {', '.join(self.nodes)} ({self.begin_s:.1f} to {self.end_s:.1f} s)"
@@ -54,35 +54,36 @@ class Outages:
         for start in record.starts:
             self._starts[start.node].append(start.t)
         self.records_lost_s = math.inf
-        """When most control sites had lost their disks at once: more than the first promise covers."""
+        """The first time at which most control sites had lost their disks at once. Promise 1 does not cover that."""
         self.without_control: list[tuple[float, float]] = []
-        """From the loss of the control sites' majority until all of them are back."""
+        """The spans from the loss of a majority of the control sites until all of them are back."""
         self._follow_control(record.fleet.sites)
 
     def of(self, node: str) -> list[Outage]:
         return self._of.get(node, [])
 
     def during(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> list[Outage]:
-        """Those that hold at some moment of the span."""
+        """Return the node's faults of these kinds that hold at some moment of the span."""
         return [o for o in self.of(node) if o.begin_s < end_s and o.end_s > start_s and o.kind in kinds]
 
     def throughout(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> Outage | None:
+        """Return a fault of the node that certainly holds for the whole span, or None."""
         for outage in self.of(node):
             if outage.begin_s + SKEW_S < start_s and end_s < outage.end_s - SKEW_S and outage.kind in kinds:
                 return outage
         return None
 
     def seconds(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> float:
-        """How much of the span such faults take up."""
+        """Return how much of the span the node's faults of these kinds take up."""
         overlapping = self.during(node, start_s, end_s, kinds)
         return sum(min(o.end_s, end_s) - max(o.begin_s, start_s) for o in overlapping)
 
     def life(self, node: str, time_s: float) -> int:
-        """How often the node has started by then."""
+        """Return how many times the node has started by then. A *life* lasts from one start to the next."""
         return bisect_right(self._starts[node], time_s)
 
     def death(self, node: str, life: int) -> tuple[float, str] | None:
-        """When and how that life ended, unless the node may yet turn out to hold what it held."""
+        """Return when and by which kind of fault a life ended. Returns None if the node may still have its data."""
         starts = self._starts[node]
         born_s = starts[life - 1] if life else -math.inf
         next_s = starts[life] if life < len(starts) else math.inf

@@ -1,4 +1,4 @@
-"""Promise 3, and what delivery means: one product, of one lineage, on two ground sites, with the right bytes.
+"""Checks promise 3 and delivery: a job has one product, with one lineage and the right bytes, at two ground sites.
 
 The bytes are worked out afresh from the accepted captures, so a mixed-up input anywhere shows.
 """
@@ -10,10 +10,10 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.custody import gap_after, gap_named, overdue
 from overfly.audit.events import Captured, Computed, Delivered, Output
-from overfly.audit.holdings import Part, Traces, believed_holders
+from overfly.audit.holdings import Part, Traces, assumed_holders
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
@@ -24,7 +24,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 
 _BATCH = 100
-"""Products for one worker at a time. A single batch is not worth starting workers for."""
+"""The number of products that one worker makes at a time. A single batch is made without workers."""
 
 
 class _Recipe(NamedTuple):
@@ -35,21 +35,21 @@ class _Recipe(NamedTuple):
 
 
 class Products:
-    """Takes jobs one by one. `finish` then makes every product again."""
+    """Checks the delivery of one job at a time. `finish` then makes every product again and compares the bytes."""
 
-    def __init__(self, case: Case) -> None:
-        self._case = case
+    def __init__(self, audit: Audit) -> None:
+        self._audit = audit
         self._recipes: list[_Recipe] = []
         self.remakes_s: list[float] = []
 
     def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
-        case, deliveries = self._case, log.all(Delivered)
+        audit, deliveries = self._audit, log.all(Delivered)
         if not deliveries:
             return
         accepted = deliveries[0]
         for repeat in deliveries[1:]:
             if (repeat.attempts, repeat.sha256) != (accepted.attempts, accepted.sha256):
-                case.flag(
+                audit.flag(
                     Rule.ONE_PRODUCT,
                     f"job {log.key}: {accepted.node} accepted one product at {accepted.t:.1f} s, "
                     f"and {repeat.node} another at {repeat.t:.1f} s",
@@ -57,11 +57,11 @@ class Products:
         fetches = [call for call in log.calls if call.call == "product" and call.code == 200]
         for call in fetches:
             if call.sha256 != accepted.sha256:
-                case.flag(
+                audit.flag(
                     Rule.ONE_PRODUCT, f"job {log.key}: {call} gave {call.sha256}, not {accepted.sha256}"
                 )
         if wrong := _wrong_lineage(log, job, accepted):
-            case.flag(Rule.LINEAGE, f"job {log.key}: the product of {accepted.t:.1f} s {wrong}")
+            audit.flag(Rule.LINEAGE, f"job {log.key}: the product of {accepted.t:.1f} s {wrong}")
             return
         shots = {
             event.step: Shot(
@@ -75,18 +75,18 @@ class Products:
 
         product = traces[Output(job.product, accepted.attempts[job.product])]
         on_ground = [
-            Part(part.offset_mb, part.size_mb, [h for h in part.holdings if h.node in case.stations])
+            Part(part.offset_mb, part.size_mb, [h for h in part.holdings if h.node in audit.stations])
             for part in product.parts
         ]
         if wrong := self._wrong_copies(on_ground, log.endings["delivered"], accepted.node):
-            case.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
-        survives = all(part.holders(case.record.end_s) for part in on_ground)
-        if not fetches and survives and not case.ends_without_control:
-            case.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
+            audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
+        survives = all(part.holders(audit.record.end_s) for part in on_ground)
+        if not fetches and survives and not audit.ends_without_control:
+            audit.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
         batches = [self._recipes[i : i + _BATCH] for i in range(0, len(self._recipes), _BATCH)]
-        make = partial(_digests, self._case.fleet, self._case.record.summary.stand_ins)
+        make = partial(_digests, self._audit.fleet, self._audit.record.summary.stand_ins)
         if len(batches) <= 1 or multiprocessing.current_process().daemon:
             digests = list(map(make, batches))
         else:
@@ -95,30 +95,30 @@ class Products:
                 digests = list(pool.map(make, batches))
         for recipe, sha256 in zip(self._recipes, (one for batch in digests for one in batch), strict=True):
             if sha256 != recipe.sha256:
-                self._case.flag(
+                self._audit.flag(
                     Rule.PRODUCT_BYTES,
                     f"job {recipe.job.key}: delivered {recipe.sha256}, but its captures give {sha256}",
                 )
 
     def _wrong_copies(self, parts: list[Part], delivered_s: float, acceptor: str) -> str | None:
-        case, wanted = self._case, min(2, len(self._case.stations))
+        audit, wanted = self._audit, min(2, len(self._audit.stations))
         remade_s: dict[tuple[str, float], float] = {}
         for part in parts:
-            sites = believed_holders(case, part, delivered_s, acceptor) | part.holders(delivered_s - SKEW_S)
-            # A second copy may come and be erased again within the skew, when no word of it can have arrived.
+            sites = assumed_holders(audit, part, delivered_s, acceptor) | part.holders(delivered_s - SKEW_S)
+            # A second copy may come and be erased again within the skew, before any node can know of that.
             lately_s = (h.from_s for h in part.holdings if delivered_s - SKEW_S < h.from_s <= delivered_s)
             if max(map(len, (sites, *map(part.holders, lately_s)))) < wanted:
                 return f"is delivered at {delivered_s:.1f} s, but {part} is at {len(sites)} ground sites"
             for holding in part.holdings:
                 node, time_s = holding.node, holding.until_s
                 if holding.end == "released" and time_s >= delivered_s:
-                    others = believed_holders(case, part, time_s, node) - {node}
+                    others = assumed_holders(audit, part, time_s, node) - {node}
                     if len(others) < wanted:
                         return (
-                            f"is let go by {node} at {time_s:.1f} s, leaving {''.join(others) or 'no site'}"
+                            f"is released by {node} at {time_s:.1f} s, leaving {''.join(others) or 'no site'}"
                         )
-                elif holding.end == "destroyed" and (gap := gap_after(case, part, holding, math.inf)):
-                    if gap.until_s > delivered_s and overdue(case, gap):
+                elif holding.end == "destroyed" and (gap := gap_after(audit, part, holding, math.inf)):
+                    if gap.until_s > delivered_s and overdue(audit, gap):
                         return gap_named(gap)
                     if gap.remade and time_s >= delivered_s:
                         remade_s[node, time_s] = max(remade_s.get((node, time_s), 0), gap.until_s - time_s)
@@ -143,7 +143,7 @@ def _wrong_lineage(log: JobLog, job: Job, accepted: Delivered) -> str | None:
 
 
 def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: list[_Recipe]) -> list[str]:
-    """The SHA-256 of each product, or in its place the reason why it cannot be made again."""
+    """Return the SHA-256 of each product, or the reason why it cannot be made again."""
     imager = Imager(fleet, stand_ins)
     digests = []
     for recipe in recipes:

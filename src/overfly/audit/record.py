@@ -1,4 +1,4 @@
-"""A run's record, read into memory and sharded by job. Nothing is judged here."""
+"""Reads a run's record into memory, with its events grouped by job. No rule is applied here."""
 
 import csv
 import gc
@@ -45,7 +45,7 @@ class Contact(NamedTuple):
 
 
 class Summary(Struct, frozen=True):
-    """What the run says of itself."""
+    """The contents of `summary.json`, which is the run's own report of its figures."""
 
     jobs: int
     admitted: int
@@ -64,7 +64,7 @@ class Summary(Struct, frozen=True):
     peak_memory_mb: float
     simulated: bool = False
     stand_ins: tuple[str, ...] = ()
-    """Operations that were not installed where the run was played."""
+    """The operations that were not installed where the run was played."""
 
 
 @dataclass
@@ -80,7 +80,7 @@ class Record:
     failures: list[Failure] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     end_s: float = 0.0
-    """The last moment that anything was logged."""
+    """The time of the last event or call."""
 
     def add(self, event: Event) -> None:
         if isinstance(event, JobEvent):
@@ -108,7 +108,7 @@ def gc_paused() -> Iterator[None]:
 
 
 def read_record(folder: Path, only: str | None = None) -> Record:
-    """Every list comes in order of time. A node's events of the same instant keep their order.
+    """Read the record in `folder`. Every list is sorted by time, and a node's simultaneous events keep their order.
 
     `only` names the one job that is wanted: contacts and most other events are then left out.
     """

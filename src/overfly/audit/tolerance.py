@@ -1,9 +1,9 @@
-"""What the contract's check allows."""
+"""The tolerances that the contract gives the check."""
 
 from typing import NamedTuple
 
 SKEW_S = 2.0
-"""Between any two clocks."""
+"""The allowed difference between any two clocks."""
 SIZE_MB = 0.01
 
 
@@ -11,13 +11,13 @@ class Tolerance(NamedTuple):
     """The allowances that grow with the speed of a run. Both include the skew between clocks."""
 
     store_s: float
-    """From a piece's last byte to its `stored`."""
+    """The time allowed from a piece's last byte to its `stored` event."""
     act_s: float
-    """For a client, the injector or a restart to act."""
+    """The time allowed for a client, the fault injector or a restart to act."""
 
     @property
     def recovery_s(self) -> float:
-        """From the end of a fault on the ground until control works: a restart, catching up and an election."""
+        """Return the time allowed after a fault on the ground for a restart, catching up and an election."""
         return 10 * self.act_s
 
     @classmethod

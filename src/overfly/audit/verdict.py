@@ -1,4 +1,4 @@
-"""What the check found: violations by rule, figures, and how they are shown."""
+"""The result of a check, which is its violations and figures, and its rendering as text."""
 
 from collections import Counter
 from dataclasses import dataclass, field
@@ -7,11 +7,14 @@ from enum import StrEnum
 SHOWN_PER_RULE = 10
 
 Figure = float | None
-"""None stands for infinite, or for a percentile of nothing."""
+"""A figure of a run. None stands for infinite, or for a percentile of no values."""
 
 
 class Rule(StrEnum):
-    """The part before the dot is the promise, or the part of the contract, that a rule belongs to."""
+    """A rule of the check.
+
+    The text before the dot names the promise, or the part of the contract, that it belongs to.
+    """
 
     CONTACT = "world.contact"
     TERMINALS = "world.terminals"
@@ -67,9 +70,9 @@ class Violation:
 @dataclass
 class Verdict:
     violations: list[Violation] = field(default_factory=list)
-    """The first few of each rule."""
+    """The first few violations of each rule."""
     counts: Counter[Rule] = field(default_factory=Counter)
-    """All of them."""
+    """The number of violations of each rule."""
     figures: dict[str, Figure] = field(default_factory=dict)
 
     @property

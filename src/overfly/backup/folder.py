@@ -39,14 +39,14 @@ OUTAGES = "outages.json"
 TOKENS = "tokens.json"
 ARCHIVE = "archive"
 PRODUCTS = "products"
-MOST_NAMED = 20
+MAX_NAMED = 20
 
 
 class DamagedBackup(OverflyError):
     def __init__(self, folder: Path, faults: list[str]) -> None:
-        more = [f"and {len(faults) - MOST_NAMED} more"] if len(faults) > MOST_NAMED else []
+        more = [f"and {len(faults) - MAX_NAMED} more"] if len(faults) > MAX_NAMED else []
         super().__init__(
-            f"{folder}: this backup is damaged or incomplete: {'; '.join(faults[:MOST_NAMED] + more)}. "
+            f"{folder}: this backup is damaged or incomplete: {'; '.join(faults[:MAX_NAMED] + more)}. "
             "Copy those files again, or use another backup."
         )
 
@@ -57,10 +57,10 @@ class Manifest(Struct, frozen=True):
     epoch: datetime
     taken: datetime
     mission_s: float
-    """The moment that the backup shows."""
+    """The mission time of the snapshot that the backup holds."""
     segments: int
     statuses: dict[str, int]
-    """How many jobs have each."""
+    """The number of jobs with each status."""
     without_product: tuple[str, ...]
     """The delivered jobs whose product was left out at the operator's request."""
     files: dict[str, str]
@@ -91,7 +91,7 @@ def write_manifest(folder: Path, manifest: Manifest) -> None:
 
 @contextmanager
 def new_private_folder(folder: Path) -> Iterator[Path]:
-    """Give a draft folder that only this user can enter. It takes the folder's name only if the block succeeds."""
+    """Yield a temporary folder that only this user can enter. It is renamed to `folder` only if the block succeeds."""
     folder = folder.resolve()
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty, and nothing is ever overwritten; name a new folder")
@@ -126,7 +126,7 @@ class Backup(Struct, frozen=True):
         return (self._jobs_in(segment_name(number)) for number in range(1, self.manifest.segments + 1))
 
     def recent_jobs(self) -> list[SavedJob]:
-        """Those that were not archived yet, in the order of their cursors."""
+        """Return the jobs that were not archived yet, in the order of their cursors."""
         return self._jobs_in(JOBS)
 
     def outages(self) -> list[PlannedOutage]:

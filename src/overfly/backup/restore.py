@@ -6,7 +6,7 @@ Nobody knows what the lost fleet did after the backup, so a restore assumes the 
   it is marked as failed, and its key stays taken. So is every later job that the surviving event logs name.
 - **Any token may have been revoked.** None is restored unless the operator names it, and the founding token is new.
   This also keeps a client from submitting a forgotten key again before the operator has told it what happened.
-- **Any node may hold orders or data of jobs that the backup does not know.** Every node starts on an empty disk,
+- **Any node may hold commands or data of jobs that the backup does not know.** Every node starts on an empty disk,
   with new keys.
 - **Any cursor may have been handed out.** New cursors start from the wall clock in microseconds, which is above
   them all, since no fleet makes a million writes a second. Terms start again, but no node remembers an old one.
@@ -22,8 +22,8 @@ from pathlib import Path
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from overfly.backup.aftermath import Aftermath, JobEvent
 from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, product_name
+from overfly.backup.later_events import JobEvent, LaterEvents
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.store import put_product
@@ -59,24 +59,24 @@ class Restored(Struct, frozen=True):
     tokens_kept: tuple[str, ...]
     tokens_dropped: tuple[str, ...]
     hosts: tuple[str, ...] = ()
-    """In a cluster, those that have a folder to be copied to them."""
+    """In a cluster, the hosts to which a restored folder must be copied."""
 
 
 def restore_fleet(
-    backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], aftermath: Aftermath
+    backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], later: LaterEvents
 ) -> Restored:
     """Write a folder for `overfly up`."""
     fleet = load_fleet(fleet_path)
     _check_fleet(backup, fleet, fleet_path)
-    now_s = max(backup.manifest.mission_s, aftermath.last_s)
+    now_s = max(backup.manifest.mission_s, later.last_s)
     with new_private_folder(data) as draft:
         folders = prepare_restored(fleet_path, draft, now_s)
         sites = {site: folders.node(site) for site in fleet.sites}
-        return _fill(backup, fleet, sites, now_s, keep_tokens, aftermath)
+        return _fill(backup, fleet, sites, now_s, keep_tokens, later)
 
 
 def restore_cluster(
-    backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], aftermath: Aftermath
+    backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], later: LaterEvents
 ) -> Restored:
     """Write a folder under `data` for each host of a control site, and issue all bundles again."""
     bundle = bundles.HostBundle.open(bundles_folder)
@@ -96,13 +96,13 @@ def restore_cluster(
     }
     with new_private_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
-        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, aftermath)
+        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, later)
         bundles.renew_for_restore(bundles_folder)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
 
 
 def _check_fleet(backup: Backup, fleet: Fleet, place: Path) -> None:
-    """Satellites and stations may differ, since no plan is restored. Every time in the backup needs the epoch."""
+    """Check that the fleet has the backup's epoch. Its nodes may differ, since no plan is restored."""
     manifest = backup.manifest
     if fleet.epoch != manifest.epoch:
         raise InputError(
@@ -117,13 +117,13 @@ def _fill(
     folders: Mapping[str, Path],
     now_s: float,
     keep_tokens: Collection[str],
-    aftermath: Aftermath,
+    later: LaterEvents,
 ) -> Restored:
     """Give every control site the archive, the initial records, and its share of the products."""
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
     recent = backup.recent_jobs()
     under_way = [job.history for job in recent if not job.history.record.ended]
-    unknown = dict(aftermath.admitted)
+    unknown = dict(later.admitted)
     sites = _Sites(backup, fleet, {site: SqliteDisk(folder) for site, folder in folders.items()})
     for jobs in chain(backup.segments(), _in_segments([job for job in recent if job.history.record.ended])):
         sites.archive(jobs)
@@ -134,9 +134,7 @@ def _fill(
 
     given_up = [*under_way, *map(_history_from_log, unknown.values())]
     first_cursor = max(time.time_ns() // 1000, sites.last_cursor + 1)
-    failed = [
-        SavedJob(first_cursor + i, _fail(history, now_s, aftermath)) for i, history in enumerate(given_up)
-    ]
+    failed = [SavedJob(first_cursor + i, _fail(history, now_s, later)) for i, history in enumerate(given_up)]
     for jobs in _in_segments(failed):
         sites.archive(jobs)
 
@@ -163,7 +161,10 @@ def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list
 
 
 def _history_from_log(event: JobEvent) -> JobHistory:
-    """The log does not have the job's steps. No submission has an empty fingerprint, so the key stays taken."""
+    """Return a history for a job that only the event logs know.
+
+    They do not have its steps, so its fingerprint is empty. No submission matches that, so the key stays taken.
+    """
     at_s = event.t
     record = JobRecord(
         event.job, "accepted", "", event.priority, at_s, at_s, at_s, owner=event.owner, submitted_s=at_s
@@ -171,8 +172,8 @@ def _history_from_log(event: JobEvent) -> JobHistory:
     return JobHistory(record, Job(event.job, ()), (), (), ())
 
 
-def _fail(history: JobHistory, now_s: float, aftermath: Aftermath) -> JobHistory:
-    sha256 = aftermath.delivered.get(history.record.key)
+def _fail(history: JobHistory, now_s: float, later: LaterEvents) -> JobHistory:
+    sha256 = later.delivered.get(history.record.key)
     since = f"It was delivered later, with SHA-256 {sha256}" if sha256 else "It may have been delivered later"
     reason = (
         f"the fleet was restored from a backup that was taken before this job ended. {since}, and a product that "
@@ -182,7 +183,10 @@ def _fail(history: JobHistory, now_s: float, aftermath: Aftermath) -> JobHistory
 
 
 def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
-    """Jobs with one cursor stay together, since the stream of changes moves on a segment at a time."""
+    """Group jobs into segments.
+
+    Jobs with one cursor stay together, since the stream of changes advances by segments.
+    """
     segment: list[SavedJob] = []
     for _, together in groupby(jobs, lambda job: job.cursor):
         segment += together

@@ -28,8 +28,11 @@ from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, JobRecord
 from overfly.runtime.node.disk import write_durably
 
-MOST_ROUNDS = 5
-"""A busy fleet always has a new product. Each round is far shorter than the one before."""
+MAX_ROUNDS = 5
+"""The most snapshots that are taken, since a busy fleet always has a new product.
+
+Each round is far shorter than the last.
+"""
 
 
 def take_backup(
@@ -40,7 +43,7 @@ def take_backup(
         raise InputError(f"--reuse: {reuse} is not a backup; name a folder that `overfly backup` wrote")
     with files.new_private_folder(folder) as draft:
         copier = _Copier(client, draft, reuse, without_product)
-        for _ in range(MOST_ROUNDS):
+        for _ in range(MAX_ROUNDS):
             snapshot, taken, products = client.snapshot(), datetime.now(UTC), copier.products
             jobs = copier.copy(snapshot)
             if copier.products == products:
@@ -56,7 +59,7 @@ class _Copier:
     ) -> None:
         self._client, self._folder, self._reuse = client, folder, reuse
         self._without_product = dict.fromkeys(without_product, False)
-        """For each of these keys, whether it has been met as a delivered job."""
+        """The keys whose products are left out, and whether each has been seen as a delivered job."""
         self._checksums: dict[str, str] = {}
         self._archived: Counter[str] = Counter()
         self._histories: dict[str, JobHistory] = {}
@@ -65,7 +68,7 @@ class _Copier:
             (folder / name).mkdir(0o700)
 
     def copy(self, snapshot: Snapshot) -> list[SavedJob]:
-        """Copy the segments and products that are not here yet, and give the jobs that are not archived."""
+        """Copy the segments and products that are not here yet, and return the jobs that are not archived."""
         for number in range(1, snapshot.segments + 1):
             if segment_name(number) not in self._checksums:
                 segment = self._client.segment(number)
@@ -95,7 +98,7 @@ class _Copier:
         files.write_manifest(self._folder, manifest)
 
     def _history(self, record: JobRecord) -> JobHistory:
-        """The job may have moved on since the snapshot, so its history is given the snapshot's record."""
+        """Return the job's history with the snapshot's record in it, since the job may have moved on."""
         known = self._histories.get(record.key)
         if known is None or (record.ended and not known.record.ended):
             known = self._histories[record.key] = self._client.history(record.key)
@@ -124,7 +127,10 @@ class _Copier:
         self.products += 1
 
     def _take_from_earlier(self, delivery: Delivery, path: Path) -> bool:
-        """It is copied and not linked, so that damage to one backup cannot reach the other."""
+        """Copy a product from the earlier backup, and return whether it is intact.
+
+        It is not linked, so that damage to one backup cannot reach the other.
+        """
         if self._reuse is None or not (earlier := self._reuse / product_name(delivery)).is_file():
             return False
         shutil.copyfile(earlier, path)

@@ -62,7 +62,7 @@ def _options(
 _RUNNING = "Run a fleet"
 _ORDERING = "Order from a running fleet"
 _SPREADING = "Run a fleet on many hosts"
-_LOOKING = "Look into it"
+_LOOKING = "Inspect jobs, runs and contact plans"
 
 _add(app, demo.demo, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, panel=_RUNNING)
@@ -75,7 +75,7 @@ _add_group(
 )
 _add_group(
     "token",
-    "Say who may order from a running fleet.",
+    "Manage the tokens and quotas of a running fleet.",
     tokens.add,
     tokens.list_tokens,
     tokens.quota,

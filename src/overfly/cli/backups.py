@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from overfly.backup.folder import Backup
     from overfly.backup.restore import Restored
 
-MOST_NAMED = 10
+MAX_NAMED = 10
 
 
 def backup(
@@ -60,8 +60,8 @@ def restore(
     as_json: AsJson = False,
 ) -> None:
     """Make a new fleet from a backup, and say what that cannot undo. A damaged backup is refused."""
-    from overfly.backup.aftermath import read_aftermath
     from overfly.backup.folder import Backup
+    from overfly.backup.later_events import read_later_events
     from overfly.backup.restore import restore_cluster, restore_fleet
 
     if verify:
@@ -71,12 +71,12 @@ def restore(
             "give --data a new folder, and either --fleet (for `overfly up`) or --bundles (for a cluster); "
             "or give --verify to check the backup only"
         )
-    source, aftermath = Backup.verified(folder), read_aftermath(events or ())
+    source, later = Backup.verified(folder), read_later_events(events or ())
     if bundles is not None:
-        restored = restore_cluster(source, bundles, data, keep_token or (), aftermath)
+        restored = restore_cluster(source, bundles, data, keep_token or (), later)
     else:
         assert fleet is not None
-        restored = restore_fleet(source, fleet, data, keep_token or (), aftermath)
+        restored = restore_fleet(source, fleet, data, keep_token or (), later)
     if as_json:
         return print_json(restored)
     _print_section("Restored:", [*_contents(source), *_what_was_done(restored)])
@@ -165,8 +165,8 @@ def _next_steps(restored: "Restored", data: Path, fleet: Path | None, bundles: P
 
 
 def _named(names: Sequence[str]) -> str:
-    more = f" and {len(names) - MOST_NAMED} more" if len(names) > MOST_NAMED else ""
-    return ", ".join(map(repr, names[:MOST_NAMED])) + more
+    more = f" and {len(names) - MAX_NAMED} more" if len(names) > MAX_NAMED else ""
+    return ", ".join(map(repr, names[:MAX_NAMED])) + more
 
 
 def _print_section(heading: str, sentences: Iterable[str]) -> None:

@@ -1,4 +1,4 @@
-"""Commands that export the contact plan, and find a route on anyone's."""
+"""Commands that export a fleet's contact plan, and find a route on any contact plan."""
 
 import difflib
 import math
@@ -108,7 +108,7 @@ def route(
 
 
 def _nodes(schedule: "Schedule", plan: Path, asked: list[str]) -> list[str]:
-    """A name wins over a number: a real satellite's name is its catalogue number."""
+    """Resolve names or numbers to node names. A name takes precedence, since a satellite's name can be a number."""
     names = {*schedule.numbers, *(end for c in schedule.contacts for end in (c.source, c.to))}
     known = {str(number): name for name, number in schedule.numbers.items()} | {name: name for name in names}
     for node in asked:
@@ -135,7 +135,7 @@ def _dated(epoch: datetime | None, time_s: float) -> str | None:
 
 
 def _date(option: str, text: str) -> datetime:
-    """ISO 8601, or ION's form. UTC unless it says otherwise."""
+    """Parse a date in ISO 8601 or in ION's form. It is in UTC unless it gives a zone."""
     try:
         date = datetime.fromisoformat(text.replace("/", "-"))
     except ValueError:

@@ -20,7 +20,7 @@ CHURN_TAIL_HOURS = 1.5
 """Satellites keep failing after the last order, while its job is in orbit."""
 
 
-class Show(NamedTuple):
+class Preset(NamedTuple):
     fleet_file: str
     jobs: int
     hours: float
@@ -30,8 +30,10 @@ class Show(NamedTuple):
     speed: float
 
 
-KESTREL = Show("kestrel.toml", jobs=400, hours=1.5, max_tiles=12, max_lat_deg=78, deadline_s=10800, speed=120)
-SMALL = Show("small.toml", jobs=60, hours=3, max_tiles=4, max_lat_deg=65, deadline_s=10800, speed=120)
+KESTREL = Preset(
+    "kestrel.toml", jobs=400, hours=1.5, max_tiles=12, max_lat_deg=78, deadline_s=10800, speed=120
+)
+SMALL = Preset("small.toml", jobs=60, hours=3, max_tiles=4, max_lat_deg=65, deadline_s=10800, speed=120)
 
 
 def demo(
@@ -43,7 +45,7 @@ def demo(
     seed: Seed = 1,
     as_json: AsJson = False,
 ) -> None:
-    """Fly a few mission hours on real processes, check the promises and leave products to look at."""
+    """Run a fleet for a few mission hours on real processes, check the promises, and save products to look at."""
     with redirect_stdout(sys.stderr if as_json else sys.stdout):
         record = _fly(out, small, seed)
     check(record, as_json)
@@ -57,21 +59,21 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     from overfly.traffic.scenario import Scenario
     from overfly.traffic.workload import write_workload
 
-    show = SMALL if (_machine_is_small() if small is None else small) else KESTREL
-    fleet_path = EXAMPLES / show.fleet_file
+    preset = SMALL if (_machine_is_small() if small is None else small) else KESTREL
+    fleet_path = EXAMPLES / preset.fleet_file
     if not fleet_path.is_file():
         raise InputError(f"{fleet_path} is missing; run `make demo` in a checkout of Overfly")
     fleet = load_fleet(fleet_path)
     workload_path, faults_path, products = out / "workload.jsonl", out / "churn.jsonl", out / "products"
     workload = make_workload(
         seed,
-        show.jobs,
-        show.hours,
-        max_tiles=show.max_tiles,
-        max_lat_deg=show.max_lat_deg,
-        deadline_s=show.deadline_s,
+        preset.jobs,
+        preset.hours,
+        max_tiles=preset.max_tiles,
+        max_lat_deg=preset.max_lat_deg,
+        deadline_s=preset.deadline_s,
     )
-    faults = make_churn(fleet, seed, show.hours + CHURN_TAIL_HOURS)
+    faults = make_churn(fleet, seed, preset.hours + CHURN_TAIL_HOURS)
     write_workload(workload_path, workload)
     write_faults(faults_path, faults)
     for earlier in (*products.glob("*.tif"), *products.glob("*.png")):
@@ -79,13 +81,13 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
 
     print(
         f"{fleet.name}: {len(fleet.satellites)} satellites and {len(fleet.stations)} stations, "
-        f"each its own process, at {show.speed:g} times real time.\n"
-        f"{show.jobs} jobs arrive in {show.hours:g} hours, and {len(faults)} satellites reboot or drop out. "
+        f"each its own process, at {preset.speed:g} times real time.\n"
+        f"{preset.jobs} jobs arrive in {preset.hours:g} hours, and {len(faults)} satellites reboot or drop out. "
         "This takes about three minutes.\n",
         flush=True,
     )
     scenario = Scenario(fleet_path, workload_path, faults_path, out / "record", products)
-    play(lambda on_status: run(scenario, show.speed, on_status))
+    play(lambda on_status: run(scenario, preset.speed, on_status))
     pictures = _draw_quicklooks(products)
     print(f"{'Products':<10}{products}: GeoTIFFs, and {pictures} quick-look PNGs to open")
     print(f"{'Record':<10}{scenario.out}\n", flush=True)
@@ -113,7 +115,7 @@ def _machine_is_small() -> bool:
 
 
 def _cgroup_limit(name: str) -> list[int]:
-    """Empty if there is none: the file is missing, or says "max"."""
+    """Return the numbers in a control group's limit file. The list is empty if the file is missing or says "max"."""
     try:
         return [int(word) for word in Path("/sys/fs/cgroup", name).read_text().split()]
     except (OSError, ValueError):

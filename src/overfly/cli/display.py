@@ -1,4 +1,4 @@
-"""What people read. Results go to stdout and progress to stderr, so a pipe gets the result alone."""
+"""Formats progress and results as text. Results go to stdout and progress to stderr, so a pipe gets only the result."""
 
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +20,7 @@ LOG_LINE_WALL_S = 10
 
 @contextmanager
 def progress(console: Console | None = None) -> Iterator[Callable[[RunStatus], None]]:
-    """A bar on a terminal; anywhere else, a plain line now and then."""
+    """Yield a callback that shows progress: as a bar on a terminal, and elsewhere as a plain line now and then."""
     console = console or Console(stderr=True)
     period_s = REDRAW_WALL_S if console.is_terminal else LOG_LINE_WALL_S
     next_s, shown = 0.0, RunStatus(-1, Tally())
@@ -59,7 +59,7 @@ def summary_text(summary: Summary) -> str:
         rows["Invalid"] = f"{summary.invalid_lines:,} lines; history.jsonl has the reasons"
     if summary.jobs:
         waits_s = {"p50": summary.wait_p50_s, "p95": summary.wait_p95_s, "p99": summary.wait_p99_s}
-        rows["Wait"] = ", ".join(f"{name} {minutes(wait_s)}" for name, wait_s in waits_s.items())
+        rows["Latency"] = ", ".join(f"{name} {minutes(wait_s)}" for name, wait_s in waits_s.items())
     if summary.plan_ms_p50 is not None:
         rows["Planning"] = f"p50 {summary.plan_ms_p50:.1f} ms, p99 {summary.plan_ms_p99:.1f} ms a job"
     rows["Host"] = (
@@ -82,7 +82,7 @@ def job_line(job: JobRecord) -> str:
 
 def job_table(jobs: Sequence[JobRecord]) -> str:
     width = max(3, *(len(job.key) for job in jobs))
-    lines = [f"{'KEY':<{width}}  {'STATUS':<11}  {'WAIT':>10}"]
+    lines = [f"{'KEY':<{width}}  {'STATUS':<11}  {'LATENCY':>10}"]
     for job in jobs:
         wait_s = (job.expected_s if job.ended_s is None else job.ended_s) - job.start_s
         arrives = job.status == "delivered" or not job.ended
@@ -101,7 +101,7 @@ def job_table(jobs: Sequence[JobRecord]) -> str:
 def quote_line(quote: Quote) -> str:
     return (
         f"It fits: captured by {', '.join(quote.satellites)} from {minutes(quote.first_capture_s - quote.start_s)} "
-        f"after its start, and delivered after {minutes(quote.expected_s - quote.start_s)}. Nothing was booked."
+        f"after its start, and delivered after {minutes(quote.expected_s - quote.start_s)}. Nothing is reserved."
     )
 
 

@@ -1,4 +1,4 @@
-"""How a command ends. Whatever a person can put right is one line and an exit code, never a traceback."""
+"""Exit codes and error output. An error that a person can fix is one line and an exit code, never a traceback."""
 
 import functools
 import json
@@ -30,7 +30,7 @@ _CODES = {InputError: Exit.BAD_INPUT, NotFound: Exit.NOT_FOUND, NoAnswer: Exit.N
 
 
 class Command(TyperCommand):
-    """With --json, a mistake in the options is JSON on stdout like any other error."""
+    """A command that, with --json, reports a mistake in its options as JSON on stdout, like any other error."""
 
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
         as_json = "--json" in args
@@ -47,6 +47,8 @@ def _print_error(code: Exit, reason: str, **more: object) -> None:
 
 
 def with_exit_codes(command: Callable[..., None]) -> Callable[..., None]:
+    """Wrap a command so that an expected error prints its reason and exits with the matching code."""
+
     @functools.wraps(command)
     def guarded(**options: object) -> None:
         def leave(code: Exit, reason: str, **more: object) -> NoReturn:

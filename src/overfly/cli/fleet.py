@@ -21,7 +21,7 @@ Workload = Annotated[Path, typer.Option(help="The jobs and their times: JSON Lin
 Faults = Annotated[Path | None, typer.Option(help="The faults to inject: JSON Lines.")]
 Out = Annotated[Path, typer.Option(help="The folder for the run's record: new, empty, or an earlier record.")]
 Products = Annotated[Path | None, typer.Option(help="A folder to keep the fetched products in.")]
-Tls = Annotated[bool, typer.Option("--tls", help="Put the API and contacts in TLS too, as off loopback.")]
+Tls = Annotated[bool, typer.Option("--tls", help="Use TLS for the API and contacts, as a cluster does.")]
 
 
 def run(
@@ -80,7 +80,9 @@ def check(
 
 def up(
     fleet: FleetFile,
-    data: Annotated[Path, typer.Option(help="The folder for the nodes' disks. A used one is carried on.")],
+    data: Annotated[
+        Path, typer.Option(help="The folder for the nodes' disks. A fleet resumes from a used one.")
+    ],
     speed: Speed = DEFAULT_SPEED,
     tls: Tls = False,
     as_json: AsJson = False,

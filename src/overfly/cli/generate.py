@@ -19,10 +19,15 @@ def workload(
     seed: Seed = 0,
     max_tiles: Annotated[int, typer.Option(min=1, max=100, help="Each job has 1 to this many tiles.")] = 12,
     max_lat: Annotated[float, typer.Option(min=1, max=85, help="Keep targets within this latitude.")] = 78,
-    deadline: Annotated[float, typer.Option(callback=positive, help="Each job's, in seconds.")] = 10800,
+    deadline: Annotated[
+        float, typer.Option(callback=positive, help="Each job's deadline, in seconds.")
+    ] = 10800,
     as_json: AsJson = False,
 ) -> None:
-    """Jobs like the reference day's: a daily curve, hot places, grids of tiles. Each seed has its own map."""
+    """Write jobs like the reference day's: a daily curve, popular places and grids of tiles.
+
+    Each seed has its own map.
+    """
     from overfly.traffic.generate import make_workload
     from overfly.traffic.workload import write_workload
 
@@ -39,7 +44,7 @@ def churn(
     seed: Seed = 0,
     as_json: AsJson = False,
 ) -> None:
-    """Satellite faults: three in four are reboots of 2 to 20 minutes, the rest dropouts of 1 to 6 hours."""
+    """Write satellite faults: three in four are reboots of 2 to 20 minutes, the rest dropouts of 1 to 6 hours."""
     from overfly.model.fleet_file import load_fleet
     from overfly.traffic.faults import write_faults
     from overfly.traffic.generate import make_churn

@@ -32,7 +32,7 @@ Download = Annotated[
     Path | None, typer.Option(help="Wait, and put the product, a picture and a STAC item in this folder.")
 ]
 DryRun = Annotated[
-    bool, typer.Option("--dry-run", help="Say whether it fits and when it would arrive. Book nothing.")
+    bool, typer.Option("--dry-run", help="Say whether it fits and when it would arrive. Reserve nothing.")
 ]
 StatusName = StrEnum("StatusName", get_args(Status))  # type: ignore[misc]
 
@@ -56,7 +56,7 @@ def list_jobs(
     address: FleetAddress,
     status: Annotated[list[StatusName] | None, typer.Option(help="Repeat it for any of several.")] = None,
     owner: Annotated[str | None, typer.Option(help="Only the jobs of this token's holder.")] = None,
-    limit: Annotated[int, typer.Option(min=1, help="This many at most.")] = 20,
+    limit: Annotated[int, typer.Option(min=1, help="The most jobs to list.")] = 20,
     as_json: AsJson = False,
 ) -> None:
     """List jobs, newest first. An analyst sees only their own."""
@@ -74,7 +74,7 @@ def list_jobs(
 
 
 def status(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
-    """Say how far a job has come."""
+    """Show a job's status."""
     with address.connect() as client:
         _show(client.status(key), as_json)
 
@@ -125,7 +125,7 @@ def place(
     timeout_s: float | None,
     as_json: bool,
 ) -> None:
-    """Submit a job, or only ask about it, and see it through as far as the options say."""
+    """Submit a job or do a dry run, and then wait for it and download it if the options ask for that."""
     from overfly.cli.display import quote_line
     from overfly.client import files_for
 
@@ -133,7 +133,7 @@ def place(
         quote = client.quote(job)
         return show(quote, quote_line(quote), as_json)
     if folder is not None and isinstance(job, dict) and is_name(job.get("key")):
-        files_for(job["key"], folder)  # to fail before anything is booked
+        files_for(job["key"], folder)  # to fail before anything is reserved
     record = client.submit(job)
     if then_wait or folder is not None:
         _follow(client, record.key, folder, timeout_s, as_json)

@@ -15,5 +15,5 @@ def positive(value: float) -> float:
 
 FleetFile = Annotated[Path, typer.Option("--fleet", help="The fleet file, such as examples/kestrel.toml.")]
 Speed = Annotated[float, typer.Option(callback=positive, help="Mission seconds per second of wall time.")]
-Seed = Annotated[int, typer.Option(help="One seed gives one result.")]
+Seed = Annotated[int, typer.Option(help="The random seed. The same seed gives the same result.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print the result as JSON, for scripts.")]

@@ -11,7 +11,7 @@ from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_js
 from overfly.cli.options import AsJson, positive
 from overfly.model.errors import InputError
 from overfly.model.job_format import job_to_json
-from overfly.products.recipes import RECIPES, USUAL_TERMS, Terms, write_job
+from overfly.products.recipes import DEFAULT_TERMS, RECIPES, Terms, write_job
 
 RecipeName = StrEnum("RecipeName", list(RECIPES))  # type: ignore[misc]
 _RECIPES_HELP = " ".join(f"{name}: {recipe.description}" for name, recipe in RECIPES.items())
@@ -30,7 +30,7 @@ def order(
     deadline: Annotated[
         float,
         typer.Option(callback=positive, help="Mission seconds from its start to its delivery, at most."),
-    ] = USUAL_TERMS.deadline_s,
+    ] = DEFAULT_TERMS.deadline_s,
     not_before: Annotated[float, typer.Option(min=0, help="Start this many mission seconds from now.")] = 0,
     urgent: Annotated[bool, typer.Option("--urgent", help="Go ahead of routine jobs.")] = False,
     min_sun: Annotated[
@@ -38,7 +38,7 @@ def order(
     ] = None,
     tile_mb: Annotated[
         float, typer.Option(callback=positive, help="The size of each capture.")
-    ] = USUAL_TERMS.tile_mb,
+    ] = DEFAULT_TERMS.tile_mb,
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:

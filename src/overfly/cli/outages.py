@@ -58,11 +58,11 @@ def list_outages(address: FleetAddress, as_json: AsJson = False) -> None:
 def remove(
     address: FleetAddress,
     node: Node,
-    from_s: Annotated[float | None, typer.Option("--from", help="Only the one that starts then.")] = None,
+    from_s: Annotated[float | None, typer.Option("--from", help="Only the outage with this start.")] = None,
     as_json: AsJson = False,
 ) -> None:
     """Call off a node's outages. New plans may use it at once."""
 
     with address.connect() as client:
         client.remove_outage(node, from_s)
-    show({"node": node}, f"Called off, for {node}.", as_json)
+    show({"node": node}, f"The planned outage of {node} is called off.", as_json)

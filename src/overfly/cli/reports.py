@@ -19,33 +19,33 @@ def explain(
         Path | None, typer.Option(help="The --out folder of a run, in place of a running fleet.")
     ] = None,
     full: Annotated[
-        bool, typer.Option("--full", help="List every setback, and every way that its data went.")
+        bool, typer.Option("--full", help="List every setback, and every route that its data took.")
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Tell a job's history: where it ran, where the time went, and why it was refused, late or failed."""
-    from overfly.reports.logged import account_of_refusal
-    from overfly.reports.planned import account_of_plan
-    from overfly.reports.recorded import account_of_record
-    from overfly.reports.telling import tell
+    """Explain one job: where it ran, where the time went, and why it was refused, late or failed."""
+    from overfly.reports.from_history import explain_history
+    from overfly.reports.from_log import explain_refusal
+    from overfly.reports.from_record import explain_record
+    from overfly.reports.text import render
 
     if record:
-        account = account_of_record(record, key)
+        explanation = explain_record(record, key)
     elif address.data or address.urls:
         with address.connect() as client:
             try:
-                account = account_of_plan(client.history(key))
+                explanation = explain_history(client.history(key))
             except NotFound:
-                refusal = account_of_refusal(address.data, key) if address.data and not address.urls else None
+                refusal = explain_refusal(address.data, key) if address.data and not address.urls else None
                 if refusal is None:
                     raise NotFound(
                         f"no job {key!r} was ever admitted. If it was refused, the reason is only in overfly.log "
-                        "in the fleet's --data folder; or order it again with --dry-run, to hear what runs out now"
+                        "in the fleet's --data folder; or order it again with --dry-run, to see what is short now"
                     ) from None
-                account = refusal
+                explanation = refusal
     else:
         raise InputError("say where to look: --record DIR for a run, or --data DIR as given to `overfly up`")
-    show(account, tell(account, in_full=full), as_json)
+    show(explanation, render(explanation, in_full=full), as_json)
 
 
 def report(
@@ -53,7 +53,7 @@ def report(
     out: Annotated[Path, typer.Option("--out", "-o", help="The page to write.")] = Path("report.html"),
     as_json: AsJson = False,
 ) -> None:
-    """Turn runs into one HTML page of plots: waits, where the time went, use of the fleet, faults."""
+    """Turn runs into one HTML page of plots: latency, where the time went, use of the fleet, faults."""
     from overfly.reports.report import measure_all, page
 
     runs = measure_all(folders)

@@ -27,7 +27,9 @@ CaptureGb = Annotated[
 def add(
     address: FleetAddress,
     name: Name,
-    operator: Annotated[bool, typer.Option("--operator", help="May touch all jobs and tokens.")] = False,
+    operator: Annotated[
+        bool, typer.Option("--operator", help="Allow access to all jobs and tokens.")
+    ] = False,
     jobs: Jobs = None,
     capture_gb: CaptureGb = None,
     as_json: AsJson = False,
@@ -46,7 +48,7 @@ def add(
 
 
 def list_tokens(address: FleetAddress, as_json: AsJson = False) -> None:
-    """Say who has a token, and with what quota."""
+    """List who has a token, and with what quota."""
 
     with address.connect() as client:
         holders = client.token_holders()
@@ -76,7 +78,7 @@ def _line(holder: Principal) -> str:
 
 
 def revoke(address: FleetAddress, name: Name, as_json: AsJson = False) -> None:
-    """Take a token back. Its jobs go on, and a new token of that name will own them."""
+    """Revoke a token. Its jobs go on, and a new token of that name will own them."""
 
     with address.connect() as client:
         client.revoke_token(name)

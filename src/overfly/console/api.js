@@ -20,7 +20,7 @@ export async function call(path, limitWallS = 10) {
 
 export const get = async (path) => (await call(path)).json();
 
-/** Does it again and again while the tab is in view. A site that fails shows in the age of what it last said. */
+/** Repeats the work while the tab is in view. A site that fails shows up as old data in the header. */
 export async function repeat(everyWallS, work) {
   for (;;) {
     if (!document.hidden) {

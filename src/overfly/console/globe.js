@@ -1,4 +1,4 @@
-// The globe. Positions and contacts follow from the fleet file; the colours are what the ground believes.
+// The globe. Positions and contacts follow from the fleet file; the colours are the leader's state estimate.
 
 import { $, blank, colour } from "./dom.js";
 import { subsolar } from "./sky.js";
@@ -43,16 +43,16 @@ export class Globe {
   }
 
   draw(overview) {
-    const { pen, width, height } = blank(this.#canvas);
+    const { context, width, height } = blank(this.#canvas);
     if (!width || !height) return;
     const nowS = clock.now();
     const radius = 0.42 * Math.min(width, height) * this.#view.zoom;
-    pen.drawImage(this.#earth(width, height, radius, nowS), 0, 0, width, height);
+    context.drawImage(this.#earth(width, height, radius, nowS), 0, 0, width, height);
     const sky = this.sky.at(nowS);
     if (!sky) return;
     const nodes = this.#project([...sky.km, ...this.stationsKm], width, height, radius);
-    this.#drawContacts(pen, nodes, sky.contacts, overview, nowS);
-    this.#drawNodes(pen, nodes, overview, nowS);
+    this.#drawContacts(context, nodes, sky.contacts, overview, nowS);
+    this.#drawNodes(context, nodes, overview, nowS);
     this.#drawTip(nodes, overview, nowS, width);
   }
 
@@ -62,19 +62,19 @@ export class Globe {
     const wanted = [width, height, radius, lon, lat, Math.floor(nowS / 120)].join();
     if (wanted === this.#mapped) return this.#map;
     this.#mapped = wanted;
-    const { pen } = blank(this.#map, width, height);
+    const { context } = blank(this.#map, width, height);
     const centre = [width / 2, height / 2];
-    const path = geoPath(geoOrthographic().rotate([-lon, -lat]).scale(radius).translate(centre), pen);
+    const path = geoPath(geoOrthographic().rotate([-lon, -lat]).scale(radius).translate(centre), context);
     const paint = (shape, fill, stroke) => {
-      pen.beginPath();
+      context.beginPath();
       path(shape);
-      if (fill) Object.assign(pen, { fillStyle: fill }).fill();
-      if (stroke) Object.assign(pen, { strokeStyle: stroke, lineWidth: 0.6 }).stroke();
+      if (fill) Object.assign(context, { fillStyle: fill }).fill();
+      if (stroke) Object.assign(context, { strokeStyle: stroke, lineWidth: 0.6 }).stroke();
     };
-    const air = pen.createRadialGradient(...centre, radius, ...centre, 1.1 * radius);
+    const air = context.createRadialGradient(...centre, radius, ...centre, 1.1 * radius);
     air.addColorStop(0, "#3f8fff45");
     air.addColorStop(1, "#3f8fff00");
-    Object.assign(pen, { fillStyle: air }).fillRect(0, 0, width, height);
+    Object.assign(context, { fillStyle: air }).fillRect(0, 0, width, height);
     paint({ type: "Sphere" }, "#133058");
     paint(geoGraticule10(), null, "#ffffff0d");
     paint(land, "#36598a", "#6690c7");
@@ -97,29 +97,29 @@ export class Globe {
     });
   }
 
-  #drawContacts(pen, nodes, contacts, overview, nowS) {
+  #drawContacts(context, nodes, contacts, overview, nowS) {
     const pair = (a, b) => Math.min(a, b) * nodes.length + Math.max(a, b);
-    const booked = (overview?.load.carrying ?? []).filter(([, , startS, endS]) => startS <= nowS && nowS < endS);
-    const carrying = new Set(booked.map(([a, b]) => pair(a, b)));
+    const reserved = (overview?.load.carrying ?? []).filter(([, , startS, endS]) => startS <= nowS && nowS < endS);
+    const carrying = new Set(reserved.map(([a, b]) => pair(a, b)));
     const live = contacts.filter(([a, b]) => [a, b].every((i) => overview?.down[nodes[i].name] === undefined));
     const passes = live.filter(([, b]) => nodes[b].isStation).length;
     $("#contacts").textContent = `${live.length - passes} crosslinks open\n${passes} passes open`;
     for (const [isPass, isBusy, alpha, lineWidth] of [
       [false, false, 0.2, 1], [true, false, 0.45, 1], [false, true, 0.8, 1.2], [true, true, 1, 1.8],
     ]) {
-      pen.beginPath();
+      context.beginPath();
       for (const [a, b] of live) {
         if (nodes[b].isStation !== isPass || carrying.has(pair(a, b)) !== isBusy) continue;
         if (!nodes[a].seen || !nodes[b].seen) continue;
-        pen.moveTo(nodes[a].x, nodes[a].y);
-        pen.lineTo(nodes[b].x, nodes[b].y);
+        context.moveTo(nodes[a].x, nodes[a].y);
+        context.lineTo(nodes[b].x, nodes[b].y);
       }
-      Object.assign(pen, { globalAlpha: alpha, lineWidth, strokeStyle: colour(isPass ? "pass" : "link") }).stroke();
+      Object.assign(context, { globalAlpha: alpha, lineWidth, strokeStyle: colour(isPass ? "pass" : "link") }).stroke();
     }
-    pen.globalAlpha = 1;
+    context.globalAlpha = 1;
   }
 
-  #drawNodes(pen, nodes, overview, nowS) {
+  #drawNodes(context, nodes, overview, nowS) {
     const tones = new Map([
       ...(overview?.suspected ?? []).map((name) => [name, "warn"]),
       ...Object.keys(overview?.down ?? {}).map((name) => [name, "bad"]),
@@ -128,25 +128,25 @@ export class Globe {
     const size = this.fleet.satellites.length > 150 ? 1.7 : 2.6;
     for (const { name, isStation, x, y } of nodes.filter((node) => node.seen)) {
       const tone = tones.get(name);
-      pen.fillStyle = colour(tone ?? (isStation ? "station" : "satellite"));
-      pen.beginPath();
-      if (isStation) for (const [dx, dy] of [[0, -5], [5, 0], [0, 5], [-5, 0]]) pen.lineTo(x + dx, y + dy);
-      else pen.arc(x, y, tone ? size + 0.9 : size, 0, TAU);
-      pen.fill();
+      context.fillStyle = colour(tone ?? (isStation ? "station" : "satellite"));
+      context.beginPath();
+      if (isStation) for (const [dx, dy] of [[0, -5], [5, 0], [0, 5], [-5, 0]]) context.lineTo(x + dx, y + dy);
+      else context.arc(x, y, tone ? size + 0.9 : size, 0, TAU);
+      context.fill();
       if (tone) {
-        pen.beginPath();
-        pen.arc(x, y, 7, 0, TAU);
-        Object.assign(pen, { lineWidth: 1, strokeStyle: `${colour(tone)}90` }).stroke();
+        context.beginPath();
+        context.arc(x, y, 7, 0, TAU);
+        Object.assign(context, { lineWidth: 1, strokeStyle: `${colour(tone)}90` }).stroke();
       }
     }
-    Object.assign(pen, { lineWidth: 3, lineJoin: "round", strokeStyle: "#070b13d0", fillStyle: colour("text") });
+    Object.assign(context, { lineWidth: 3, lineJoin: "round", strokeStyle: "#070b13d0", fillStyle: colour("text") });
     const labelled = [];
     for (const { name, x, y } of nodes.filter((node) => node.seen && node.isStation)) {
       if (labelled.some((other) => Math.abs(other.x - x) < 70 && Math.abs(other.y - y) < 12)) continue;
       labelled.push({ x, y });
       const label = name === overview?.leader ? `${name} ★` : name;
-      pen.strokeText(label, x + 9, y + 4);
-      pen.fillText(label, x + 9, y + 4);
+      context.strokeText(label, x + 9, y + 4);
+      context.fillText(label, x + 9, y + 4);
     }
   }
 
@@ -160,9 +160,9 @@ export class Globe {
     const [heardS, downS] = [overview.heard_s[node.i], overview.down[node.name]];
     tip.textContent = [
       node.name,
-      downS !== undefined && `believed down for ${span(nowS - downS)}`,
-      overview.suspected.includes(node.name) && "found silent by one witness",
-      heardS === null ? "no word to this leader yet" : `latest word is ${span(nowS - heardS)} old`,
+      downS !== undefined && `down for ${span(nowS - downS)}`,
+      overview.suspected.includes(node.name) && "suspected: one node missed a contact with it",
+      heardS === null ? "no telemetry in this leader's term" : `telemetry is ${span(nowS - heardS)} old`,
     ].filter(Boolean).join("\n");
     Object.assign(tip.style, { left: `${Math.min(node.x + 12, width - tip.offsetWidth)}px`, top: `${node.y + 12}px` });
   }

@@ -1,7 +1,7 @@
 // The list of jobs. Only the rows in view exist, so its cost does not follow the number of jobs.
 
 import { $, bar, html, jobHref, show } from "./dom.js";
-import { STATUS_TONE, hasEnded, isLate, waitOf } from "./jobs.js";
+import { STATUS_TONE, hasEnded, isLate, latencyOf } from "./jobs.js";
 import { clock, count, moment, span, timeOfDay } from "./time.js";
 
 const ROW_PX = 28;
@@ -9,7 +9,7 @@ const BAR_TARGETS = 1.5;
 const FILTERS = {
   "All": () => true,
   "Under way": (job) => !hasEnded(job),
-  "Over target": (job, targetS) => job.status !== "cancelled" && waitOf(job, 0) > targetS,
+  "Over target": (job, targetS) => job.status !== "cancelled" && latencyOf(job, 0) > targetS,
   "Set back": (job) => job.setback,
   "Failed": (job) => job.status === "failed",
 };
@@ -55,18 +55,18 @@ export class JobList {
   }
 
   #row(job, place) {
-    const waitS = waitOf(job, clock.now());
-    const tone = isLate(job) ? "bad" : waitS > this.#targetS ? "warn" : hasEnded(job) ? "good" : "busy";
+    const latencyS = latencyOf(job, clock.now());
+    const tone = isLate(job) ? "bad" : latencyS > this.#targetS ? "warn" : hasEnded(job) ? "good" : "busy";
     return html("a", { class: "job", href: jobHref(job.key), style: { top: `${place * ROW_PX}px` } },
       html("span", {}, job.key,
         job.priority === "urgent" && html("em", { class: "busy" }, "urgent"),
         job.setback && html("em", { class: "warn", title: job.setback }, "set back")),
       html("span", { class: STATUS_TONE[job.status] ?? "busy" }, job.status, isLate(job) && " late"),
       html("span", { class: "dim" }, moment(job.start_s, timeOfDay)),
-      waitS === Infinity
+      latencyS === Infinity
         ? html("span", { class: "dim" }, job.reason)
         : html("span", { class: "wait" },
-            bar(waitS / (BAR_TARGETS * this.#targetS), tone),
-            html("span", { class: hasEnded(job) ? "" : "dim" }, hasEnded(job) ? "" : "≈ ", span(waitS))));
+            bar(latencyS / (BAR_TARGETS * this.#targetS), tone),
+            html("span", { class: hasEnded(job) ? "" : "dim" }, hasEnded(job) ? "" : "≈ ", span(latencyS))));
   }
 }

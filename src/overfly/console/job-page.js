@@ -3,7 +3,7 @@
 import { call, get, jobPath } from "./api.js";
 import { drawDag } from "./dag.js";
 import { $, figure, html, show } from "./dom.js";
-import { STATUS_TONE, hasEnded, isLate, waitOf } from "./jobs.js";
+import { STATUS_TONE, hasEnded, isLate, latencyOf } from "./jobs.js";
 import { clock, count, moment, span, timeOfDay } from "./time.js";
 import { drawTimeline } from "./timeline.js";
 
@@ -11,12 +11,12 @@ const CAUSES = {
   admitted: "Admitted",
   plan_broken: "Repaired after a failure",
   copy_lost: "A lost copy is made again",
-  improved: "A sooner plan was found",
+  improved: "A faster plan was found",
   outage: "Moved before a planned outage",
 };
 const BESIDE_PX = 412;
 /** A larger graph would push the timeline off the screen, so it goes below. */
-const MOST_STEPS_ON_TOP = 24;
+const MAX_STEPS_ON_TOP = 24;
 
 const card = (title, note, ...content) =>
   html("section", { class: "card" }, html("h2", {}, title, html("small", {}, note)), ...content);
@@ -65,7 +65,7 @@ export class JobPage {
     const { record, job, tasks, transfers, revisions } = history;
     const nowS = clock.now();
     const width = Math.max(640, $("#job").clientWidth - (innerWidth > 1100 ? BESIDE_PX : 62));
-    const waitS = waitOf(record, nowS);
+    const latencyS = latencyOf(record, nowS);
     const slipS = (record.ended_s ?? record.expected_s) - revisions[0].expected_s;
     const relays = new Set(transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)));
     const movedMb = transfers.reduce((sum, transfer) => sum + transfer.size_mb, 0);
@@ -75,7 +75,7 @@ export class JobPage {
       html("div", { class: "scroll" }, drawTimeline(history, this.stations, nowS, width)),
       html("ul", { class: "legend" },
         key("box compute", "planned"), key("box full compute", "processed"), key("box full capture", "captured"),
-        key("line link", "planned way to a satellite"), key("line pass", "planned way down")));
+        key("line link", "planned crosslink route"), key("line pass", "planned downlink route")));
     show($("#job"), [
       html("div", { class: "title" },
         back(),
@@ -84,13 +84,13 @@ export class JobPage {
         html("span", { class: "dim" }, record.priority, record.owner && ` · ${record.owner}`),
         html("span", { class: "bad" }, record.reason)),
       html("div", { class: "facts" },
-        figure(hasEnded(record) ? "Wait" : "Expected wait", span(waitS), `target ${span(targetS)}`, waitS > targetS ? "warn" : "good"),
+        figure(hasEnded(record) ? "Latency" : "Expected latency", span(latencyS), `target ${span(targetS)}`, latencyS > targetS ? "warn" : "good"),
         figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
         figure("First expected", moment(revisions[0].expected_s, timeOfDay),
-          waitS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
+          latencyS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
         figure("Satellites at work", new Set(tasks.map((task) => task.node)).size, `and ${relays.size} relaying`),
-        figure("Data shipped", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
-      html("div", { class: "stack" }, job.steps.length > MOST_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
+        figure("Data sent", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
+      html("div", { class: "stack" }, job.steps.length > MAX_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
       html("div", { class: "stack" },
         card("Product", "", ...this.#product(record)),
         card("Plans", "", html("ol", { class: "revisions" }, revisions.map(({ revision, at_s, expected_s, cause, about }) =>

@@ -2,14 +2,14 @@
 
 import { events, get, repeat } from "./api.js";
 
-const MOST = 20000;
+const MAX = 20000;
 export const STATUS_TONE = { accepted: "dim", delivered: "good", failed: "bad", cancelled: "dim" };
 
 export const hasEnded = (job) => ["delivered", "failed", "cancelled"].includes(job.status);
 export const isLate = (job) => job.status === "delivered" && job.ended_s > job.due_s;
 
 /** For a job under way, what its plan expects. */
-export function waitOf(job, nowS) {
+export function latencyOf(job, nowS) {
   if (!hasEnded(job)) return Math.max(job.expected_s, nowS) - job.start_s;
   return job.status === "delivered" ? job.ended_s - job.start_s : Infinity;
 }
@@ -23,7 +23,7 @@ export class Jobs {
   /** Newest first. */
   all = [];
   /** Of the jobs that were delivered or failed, sorted. */
-  waits = new Float64Array();
+  latencies = new Float64Array();
 
   follow() {
     repeat(1, async () => {
@@ -35,19 +35,19 @@ export class Jobs {
     });
   }
 
-  /** Brings `all` and `waits` up to date. */
+  /** Brings `all` and `latencies` up to date. */
   settle() {
     if (!this.#changed) return;
     this.#changed = false;
     this.all = [...this.#byKey.values()].sort((a, b) => (b.submitted_s ?? 0) - (a.submitted_s ?? 0));
-    for (const job of this.all.splice(MOST)) this.#byKey.delete(job.key);
+    for (const job of this.all.splice(MAX)) this.#byKey.delete(job.key);
     const counted = this.all.filter((job) => job.status === "delivered" || job.status === "failed");
-    this.waits = Float64Array.from(counted, (job) => waitOf(job)).sort();
+    this.latencies = Float64Array.from(counted, (job) => latencyOf(job)).sort();
   }
 
   async #list() {
     let cursor = null;
-    for (let after = "", listed = 0; after !== null && listed < MOST; ) {
+    for (let after = "", listed = 0; after !== null && listed < MAX; ) {
       const page = await get(`jobs?limit=500&after=${encodeURIComponent(after)}`);
       page.jobs.forEach((job) => this.#take(job));
       [cursor, after, listed] = [cursor ?? page.cursor, page.next, listed + page.jobs.length];

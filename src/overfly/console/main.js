@@ -4,12 +4,12 @@ import { get, repeat } from "./api.js";
 import { $, figure, show } from "./dom.js";
 import { Globe } from "./globe.js";
 import { JobList } from "./job-list.js";
-import { Jobs, hasEnded, isLate, percentile, waitOf } from "./jobs.js";
+import { Jobs, hasEnded, isLate, percentile, latencyOf } from "./jobs.js";
 import { drawFailures, drawLoad, drawOutages } from "./panels.js";
 import { Sky } from "./sky.js";
 import { JobPage } from "./job-page.js";
 import { clock, count, dateOf, span } from "./time.js";
-import { drawWaits } from "./waits.js";
+import { drawLatencies } from "./latency-plot.js";
 
 const TARGET_MINUTES = 110;
 const STALE_WALL_S = 4;
@@ -29,9 +29,9 @@ async function signIn() {
     } catch (error) {
       $("#refusal").textContent = error.status === 401 ? "This fleet has no such token." : error.message;
     }
-    $("#door").hidden = false;
-    await new Promise((entered) => ($("#door").onsubmit = (event) => entered(event.preventDefault())));
-    sessionStorage.token = $("#door input").value.trim();
+    $("#sign-in").hidden = false;
+    await new Promise((entered) => ($("#sign-in").onsubmit = (event) => entered(event.preventDefault())));
+    sessionStorage.token = $("#sign-in input").value.trim();
   }
 }
 
@@ -47,7 +47,7 @@ function drawHeader() {
   $("#clock").textContent = `${dateOf(clock.now()).toISOString().slice(0, 19).replace("T", " ")} UTC · ${clock.speed}×`;
   const overviewAge = (performance.now() - overviewMs) / 1000;
   const [tone, words] =
-    clock.silence() > STALE_WALL_S ? ["bad", `${fleet.site} silent for ${span(clock.silence())}`]
+    clock.sinceAnswerS() > STALE_WALL_S ? ["bad", `no answer from ${fleet.site} for ${span(clock.sinceAnswerS())}`]
     : isOperator && !overview ? ["warn", "waiting for the leader"]
     : isOperator && overviewAge > STALE_WALL_S ? ["warn", `no leader heard for ${span(overviewAge)}`]
     : ["good", "● live"];
@@ -58,20 +58,20 @@ function drawJobs() {
   if ($("#home").hidden) return;
   jobs.settle();
   list.draw(jobs.all, targetS());
-  drawWaits($("#waits"), jobs, targetS());
+  drawLatencies($("#latencies"), jobs, targetS());
   show($("#figures"), [...jobFigures(), ...(overview ? fleetFigures() : [])]);
 }
 
 function jobFigures() {
-  const { all, waits } = jobs;
+  const { all, latencies } = jobs;
   const number = (admits) => count(all.filter(admits).length);
-  const p95S = percentile(waits, 0.95);
+  const p95S = percentile(latencies, 0.95);
   const nowS = clock.now();
-  const expected = Float64Array.from(all.filter((job) => !hasEnded(job)), (job) => waitOf(job, nowS)).sort();
+  const expected = Float64Array.from(all.filter((job) => !hasEnded(job)), (job) => latencyOf(job, nowS)).sort();
   return [
-    waits.length
-      ? figure("p95 wait", span(p95S), `target ${span(targetS())} · median ${span(percentile(waits, 0.5))}`, p95S > targetS() ? "warn" : "good")
-      : figure("p95 wait", "–", `target ${span(targetS())}`),
+    latencies.length
+      ? figure("p95 latency", span(p95S), `target ${span(targetS())} · median ${span(percentile(latencies, 0.5))}`, p95S > targetS() ? "warn" : "good")
+      : figure("p95 latency", "–", `target ${span(targetS())}`),
     figure("Under way", count(expected.length),
       `${number((job) => !hasEnded(job) && job.setback)} set back${expected.length ? ` · p95 expected ${span(percentile(expected, 0.95))}` : ""}`),
     figure("Delivered", number((job) => job.status === "delivered"), `${number(isLate)} late · ${number((job) => job.status === "failed")} failed`),
@@ -85,8 +85,8 @@ function fleetFigures() {
   const lost = Object.keys(down).sort();
   const notes = [suspected.length && `${suspected.length} suspected`, outages.length && `${outages.length} planned`, lost.join(", ")];
   return [
-    figure("Believed down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
-    figure("Age of word from orbit", ages.length ? span(percentile(ages, 0.5)) : "–", `median, of ${ages.length} satellites heard`),
+    figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
+    figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of ${ages.length} satellites`),
   ];
 }
 
@@ -111,7 +111,7 @@ function watchFleet() {
 
 clock.epochMs = Date.parse(fleet.epoch);
 clock.set(fleet.clock);
-$("#door").hidden = true;
+$("#sign-in").hidden = true;
 $("#fleet").textContent = `${fleet.name} · ${count(fleet.satellites.length)} satellites · ${fleet.stations.length} stations`;
 $("#home").classList.toggle("analyst", !isOperator);
 $("#target").value = localStorage.targetMinutes ?? TARGET_MINUTES;

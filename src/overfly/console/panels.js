@@ -5,14 +5,14 @@ import { minuteOfDay, moment, span, timeOfDay } from "./time.js";
 
 const OUTAGES_SHOWN = 5;
 /** One node that is down causes dozens of these, which would bury the line that names it. */
-const ECHOES = ["missed_contact", "detour"];
+const FREQUENT = ["missed_contact", "detour"];
 const KINDS = {
   missed_contact: ["Missed contact", "dim"],
   detour: ["Data detoured", "warn"],
   step_dropped: ["Step dropped", "warn"],
   restarted: ["Restarted", "busy"],
   node_down: ["Node down", "bad"],
-  station_silent: ["Station silent", "bad"],
+  station_silent: ["Station unreachable", "bad"],
   plan_broken: ["Plan broken", "warn"],
   copy_lost: ["Second copy lost", "warn"],
   plug_in_failed: ["Plug-in failed", "bad"],
@@ -36,14 +36,14 @@ function gauge(name, timeS, share, title) {
 
 export function drawLoad({ load, at_s }) {
   $("#load-span").textContent =
-    `as booked for the next ${Math.round((load.until_s - at_s) / 60)} min · processors ${Math.round(100 * load.processors)}%`;
+    `as reserved for the next ${Math.round((load.until_s - at_s) / 60)} min · processors ${Math.round(100 * load.processors)}%`;
   for (const kind of ["links", "passes"]) {
     const gauges = load[kind].map((c) =>
       gauge(`${c.sender} → ${c.receiver}`, c.start_s, c.share, `${span(c.end_s - c.start_s)} at ${Math.round(c.mbps)} Mbit/s`));
-    show($(`#${kind}`), orElse(gauges, "Nothing is booked."));
+    show($(`#${kind}`), orElse(gauges, "Nothing is reserved."));
   }
   const gauges = load.stores.map((store) => gauge(store.satellite, store.at_s, store.share, "At its peak"));
-  show($("#stores"), orElse(gauges, "Nothing is booked."));
+  show($("#stores"), orElse(gauges, "Nothing is reserved."));
 }
 
 export function drawOutages({ outages }) {
@@ -55,7 +55,7 @@ export function drawOutages({ outages }) {
 
 export function drawFailures({ failures, since_s }) {
   $("#log-span").textContent = `the latest of this leader's term, since ${moment(since_s)}`;
-  const wanted = failures.filter(({ kind }) => !ECHOES.includes(kind) || $("#all-contacts").checked);
+  const wanted = failures.filter(({ kind }) => !FREQUENT.includes(kind) || $("#all-contacts").checked);
   const rows = wanted.reverse().sort((a, b) => b.noticed_s - a.noticed_s).map(({ kind, about, jobs, witness, noticed_s, heard_s }) => {
     const [words, tone] = KINDS[kind] ?? [kind, "warn"];
     return html("li", { class: "failure" },

@@ -1,34 +1,34 @@
-// Where the satellites are, and which contacts are open. The site sends this ahead, a stretch of time at once.
+// Where the satellites are, and which contacts are open. The site sends this ahead, an interval of time at once.
 
 import { get } from "./api.js";
 
 export class Sky {
-  #stretches = new Map();
+  #intervals = new Map();
 
   constructor(fleet) {
     this.fleet = fleet;
   }
 
-  /** Sees to it that this stretch and the next are here. */
+  /** Fetches this interval and the next, unless they are here already. */
   async fetch(nowS) {
-    const current = Math.floor(nowS / this.fleet.stretch_s);
-    for (const number of this.#stretches.keys()) if (number < current - 1) this.#stretches.delete(number);
+    const current = Math.floor(nowS / this.fleet.interval_s);
+    for (const number of this.#intervals.keys()) if (number < current - 1) this.#intervals.delete(number);
     for (const number of [current, current + 1]) {
-      if (!this.#stretches.has(number)) this.#stretches.set(number, await get(`fleet/sky/${number}`));
+      if (!this.#intervals.has(number)) this.#intervals.set(number, await get(`fleet/sky/${number}`));
     }
   }
 
   /** Earth-fixed positions in km, three numbers a satellite, and the open contacts. Null until they have come. */
   at(timeS) {
-    const stretch = this.#stretches.get(Math.floor(timeS / this.fleet.stretch_s));
-    if (!stretch) return null;
-    const knots = (timeS - stretch.from_s) / stretch.step_s;
+    const interval = this.#intervals.get(Math.floor(timeS / this.fleet.interval_s));
+    if (!interval) return null;
+    const knots = (timeS - interval.from_s) / interval.step_s;
     const [knot, part] = [Math.floor(knots), knots % 1];
-    const [before, after] = [stretch.km[knot], stretch.km[knot + 1]];
+    const [before, after] = [interval.km[knot], interval.km[knot + 1]];
     return {
       // A satellite that has decayed has no position.
       km: Float32Array.from(before, (km, i) => (km ?? NaN) * (1 - part) + (after[i] ?? NaN) * part),
-      contacts: stretch.contacts.filter(([, , startS, endS]) => startS <= timeS && timeS < endS),
+      contacts: interval.contacts.filter(([, , startS, endS]) => startS <= timeS && timeS < endS),
     };
   }
 }

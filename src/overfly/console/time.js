@@ -11,12 +11,12 @@ export const clock = {
     Object.assign(this, { toldS: now_s, speed, toldMs: performance.now() });
   },
   /** Wall seconds since the site last answered. */
-  silence() {
+  sinceAnswerS() {
     return (performance.now() - this.toldMs) / 1000;
   },
   /** It stops if the site does, so that a dead page does not look alive. */
   now() {
-    return this.toldS + this.speed * Math.min(this.silence(), COAST_WALL_S);
+    return this.toldS + this.speed * Math.min(this.sinceAnswerS(), COAST_WALL_S);
   },
 };
 

@@ -9,7 +9,7 @@ import { minuteOfDay, span, ticks, timeOfDay } from "./time.js";
 const [LEFT, RIGHT, TOP, BOTTOM, LANE, SLOT] = [100, 24, 48, 22, 40, 18];
 const CAMERA_PX = 7;
 /** With more, relays get no lane. */
-const MOST_LANES = 12;
+const MAX_LANES = 12;
 const LETTER_PX = 6;
 
 /** In the order in which they first have something to do, and stations last. */
@@ -23,7 +23,7 @@ function lanesOf(tasks, transfers, stations) {
     return [...nodes].sort((a, b) => stations.has(a) - stations.has(b));
   };
   const all = ordered((route) => route);
-  return all.length <= MOST_LANES ? all : ordered((route) => route.slice(-1));
+  return all.length <= MAX_LANES ? all : ordered((route) => route.slice(-1));
 }
 
 export function drawTimeline({ record, tasks, transfers, revisions }, stations, nowS, width) {
@@ -65,9 +65,9 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
     const box = { y: y(node) + top, height, width: Math.max(4, x(end_s) - x(start_s)), rx: 2 };
     const isDone = realS !== null && realS <= nowS;
     const left = x(isDone ? start_s + realS - end_s : start_s);
-    const word = isDone ? `reported ended at ${timeOfDay(realS)}` : "not reported ended";
+    const report = isDone ? `reported ended at ${timeOfDay(realS)}` : "not reported ended";
     return svg("g", { class: op === "capture" ? "capture" : "compute" },
-      svg("title", {}, `${step}, attempt ${attempt}: planned from ${timeOfDay(start_s)} for ${span(end_s - start_s)}; ${word}`),
+      svg("title", {}, `${step}, attempt ${attempt}: planned from ${timeOfDay(start_s)} for ${span(end_s - start_s)}; ${report}`),
       svg("rect", { ...box, class: "slot", x: x(start_s) }),
       isDone && svg("rect", { ...box, class: "done", x: left + 1, width: box.width - 2, y: box.y + 1.5, height: height - 3, rx: 1 }),
       height === SLOT && box.width > LETTER_PX * step.length + 6 && svg("text", { class: isDone ? "on" : "label", x: left + 4, y: y(node) + 4 }, step));

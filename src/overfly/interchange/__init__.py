@@ -1,1 +1,1 @@
-"""Contact plans as other tools write them: ION's ionrc, HDTN's JSON, and CSV."""
+"""Reads and writes contact plans in the formats of other tools: ION's ionrc, HDTN's JSON, and CSV."""

@@ -1,4 +1,4 @@
-"""The earliest arrival of one bundle on a schedule, by Dijkstra's search.
+"""Finds the earliest arrival of one bundle on a contact plan, by Dijkstra's search.
 
 A bundle is sent whole within one contact, arrives a light time after its last byte left, and may wait at any
 node. Nothing else is on the links. The fleet's own search (`orbits/search.py`) knows no light time, and adding
@@ -22,7 +22,7 @@ class Crossing(NamedTuple):
 def earliest_route(
     schedule: Schedule, source: str, destinations: Collection[str], at_s: float, size_mb: float = 0.0
 ) -> list[Crossing] | None:
-    """To whichever destination can have it first. None if there is no way."""
+    """Return the route to whichever destination the bundle can reach first, or None if there is no route."""
     sent_by = defaultdict(list)
     for contact in schedule.contacts:
         if contact.end_s > at_s:

@@ -1,4 +1,4 @@
-"""Which format a file is in. Reading goes by what is in it, since ION's files have any name."""
+"""Chooses the format of a contact plan file. A file is read by its contents, since ION's files can have any name."""
 
 import gzip
 import re
@@ -7,13 +7,13 @@ from datetime import datetime
 from pathlib import Path
 from typing import Literal
 
-from overfly.interchange import hdtn, ion, rows
+from overfly.interchange import csv_plan, hdtn, ion
 from overfly.interchange.schedule import Schedule
 from overfly.model.errors import InputError
 
 Format = Literal["ion", "hdtn", "csv"]
 
-WRITERS = {"ion": ion.write, "hdtn": hdtn.write, "csv": rows.write}
+WRITERS = {"ion": ion.write, "hdtn": hdtn.write, "csv": csv_plan.write}
 _BY_SUFFIX: dict[str, Format] = {".ionrc": "ion", ".rc": "ion", ".json": "hdtn", ".csv": "csv"}
 _FIRST_LINE = re.compile(r"^[ \t]*([^#\s][^#\n]*)", re.MULTILINE)
 
@@ -31,7 +31,7 @@ def read_schedule(path: Path, epoch: datetime | None = None) -> Schedule:
         raise InputError(f"{path}: cannot be unpacked ({error})") from None
     text = data.decode("utf-8-sig", errors="replace")
     first = found[1] if (found := _FIRST_LINE.search(text)) else ""
-    read = hdtn.read if first.startswith(("{", "[")) else rows.read if "," in first else ion.read
+    read = hdtn.read if first.startswith(("{", "[")) else csv_plan.read if "," in first else ion.read
     schedule = read(text, str(path), epoch)
     if not schedule.contacts:
         raise InputError(f"{path} has no contacts; give an ionrc file, an HDTN plan or CSV")

@@ -45,7 +45,7 @@ def write(schedule: Schedule) -> Iterator[str]:
 
 
 def read(text: str, place: str, epoch: datetime | None) -> Schedule:
-    """`epoch` stands for the moment when `ionadmin` would have been run."""
+    """Parse an ionrc file. `epoch` is the moment at which `ionadmin` would have been run."""
     admin, names, section = _Admin(epoch), {}, "ionadmin"
     for number, line in enumerate(text.splitlines(), 1):
         if named := _NAME.match(line):
@@ -54,7 +54,7 @@ def read(text: str, place: str, epoch: datetime | None) -> Schedule:
             section = marked[2] if marked[1] == "begin" else "ionadmin"
         elif section == "ionadmin" and (words := line.partition("#")[0].split()):
             try:
-                admin.obey(words)
+                admin.apply(words)
             except ValueError as error:
                 raise InputError(f"{place}, line {number}: {error}") from None
     return admin.schedule(names)
@@ -67,6 +67,8 @@ class _Range(NamedTuple):
 
 
 class _Admin:
+    """Interprets the commands of an ionrc file as `ionadmin` would."""
+
     def __init__(self, epoch: datetime | None) -> None:
         self._epoch, self._reference_s = epoch, 0.0
         self._undated = False
@@ -74,7 +76,7 @@ class _Admin:
         self._contacts: defaultdict[tuple[int, int], dict[float, OneWay]] = defaultdict(dict)
         self._ranges: defaultdict[tuple[int, int], dict[float, _Range]] = defaultdict(dict)
 
-    def obey(self, words: list[str]) -> None:
+    def apply(self, words: list[str]) -> None:
         match words:
             case ["@", time]:
                 self._reference_s = 0.0 if time == "0" else self._time_s(time)

@@ -1,4 +1,4 @@
-"""A contact plan apart from any fleet: named nodes, and one-way contacts between them."""
+"""A contact plan that belongs to no fleet: named nodes, and one-way contacts between them."""
 
 import math
 from collections.abc import Sequence
@@ -14,11 +14,14 @@ class OneWay(NamedTuple):
     start_s: float
     end_s: float
     mbps: float
-    """Infinite if the plan sets no limit."""
+    """The rate, which is infinite if the plan sets no limit."""
     light_s: float = 0.0
 
     def checked(self) -> "OneWay":
-        """Raises ValueError, for the reader to add the place."""
+        """Return this contact if it is valid.
+
+        Otherwise raise `ValueError`, to which the reader adds the file and line.
+        """
         if not -math.inf < self.start_s < self.end_s < math.inf:
             raise ValueError("a contact must start before it ends")
         if not self.mbps > 0:
@@ -31,7 +34,7 @@ class OneWay(NamedTuple):
 class Schedule(NamedTuple):
     contacts: Sequence[OneWay]
     numbers: dict[str, int]
-    """Of the nodes that have both a name and a number."""
+    """The number of each node that has both a name and a number."""
     epoch: datetime | None = None
     """The date of second 0, if it is known."""
     warnings: Sequence[str] = ()

@@ -10,7 +10,10 @@ from overfly.orbits.contacts import ContactPlan
 
 
 def fleet_schedule(fleet: Fleet, start_s: float, end_s: float) -> Schedule:
-    """All of the standing plan that overlaps the span, whole. A contact's two directions are neighbours."""
+    """Return every standing contact that overlaps the span, uncut.
+
+    A contact's two directions are next to each other.
+    """
     plan, contacts = ContactPlan(fleet), []
     under_way_s = max(0.0, start_s - plan.table(start_s, start_s).longest_s)
     for a, b, opens_s, closes_s, mbps in plan.rows(under_way_s, end_s):

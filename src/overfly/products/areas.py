@@ -1,4 +1,4 @@
-"""An area of interest, from GeoJSON to the tiles that cover it.
+"""Cuts an area of interest, given as GeoJSON, into the tiles that cover it.
 
 - Any GeoJSON will do: a geometry, a feature or a collection. A point takes one tile, and a line those it touches.
 - As RFC 7946 has it, an area across the antimeridian comes in two parts, one on each side.
@@ -21,13 +21,13 @@ from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 
 PITCH_DEG = 0.18
-"""From one tile's centre to the next, in degrees of latitude: 20 km, a little less than a tile's side."""
-MOST_TILES = 64
-MOST_ACROSS_KM = 400
-"""A product is one picture, so far-flung parts would make it mostly empty."""
+"""The distance between tile centres, in degrees of latitude. It is 20 km, a little less than a tile's side."""
+MAX_TILES = 64
+MAX_ACROSS_KM = 400
+"""The largest width or height of an area. A product is one picture, so distant parts would leave it mostly empty."""
 
 _KM_PER_DEG = 111.2
-_MOST_NESTING = 8
+_MAX_NESTING = 8
 _SPLIT = "split it into several orders"
 _FORMS = {
     "Point": "a position",
@@ -40,39 +40,39 @@ _FORMS = {
 
 
 class Tile(NamedTuple):
-    """Its centre."""
+    """The centre of a tile."""
 
     lat: float
     lon: float
 
 
 def tiles_of(geojson: object) -> list[Tile]:
-    """South to north, and west to east. Takes decoded JSON, whatever it holds."""
+    """Return the tiles that cover an area, south to north and west to east. `geojson` may be any decoded JSON."""
     parts = _on_one_side([_checked(part) for part in _parts(geojson) if not part.is_empty])
     # The parts are never joined: the union of lines that cross has a point for every crossing.
     west, south, east, north = map(float, shapely.total_bounds(parts))
     nearest_equator = min(max(south, 0), north)
     across_km = _KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
-    if across_km > MOST_ACROSS_KM and lon_stretch(nearest_equator) == lon_stretch(90):
+    if across_km > MAX_ACROSS_KM and lon_stretch(nearest_equator) == lon_stretch(90):
         raise InputError(
             f"area: spans {east - west:.0f} degrees of longitude, and this near a pole an order may span "
-            f"{MOST_ACROSS_KM / _KM_PER_DEG * lon_stretch(90) // 1:.0f}; {_SPLIT}"
+            f"{MAX_ACROSS_KM / _KM_PER_DEG * lon_stretch(90) // 1:.0f}; {_SPLIT}"
         )
-    if across_km > MOST_ACROSS_KM:
+    if across_km > MAX_ACROSS_KM:
         raise InputError(
-            f"area: is too large, at {across_km:,.0f} km across when the most is {MOST_ACROSS_KM}; {_SPLIT}"
+            f"area: is too large, at {across_km:,.0f} km across when the most is {MAX_ACROSS_KM}; {_SPLIT}"
             + (", or in two at the antimeridian if it crosses there" if east - west > 180 else "")
         )
     tiles = [tile for lat in _centres(south, north, PITCH_DEG) for tile in _row(parts, lat)]
-    if len(tiles) > MOST_TILES:
+    if len(tiles) > MAX_TILES:
         raise InputError(
-            f"area: is too large, at {len(tiles)} tiles of 20 km when the most is {MOST_TILES}; {_SPLIT}"
+            f"area: is too large, at {len(tiles)} tiles of 20 km when the most is {MAX_TILES}; {_SPLIT}"
         )
     return tiles
 
 
 def footprint(tiles: Sequence[Tile]) -> dict[str, object]:
-    """The ground that these tiles show, as a GeoJSON polygon or multipolygon."""
+    """Return the ground that these tiles cover, as a GeoJSON polygon or multipolygon."""
     boxes = []
     for tile in tiles:
         west, south, east, north = (round(edge, 5) for edge in tile_bounds(tile.lat, tile.lon).bbox)
@@ -87,10 +87,10 @@ def _parts(geojson: object, depth: int = 0) -> Iterator[BaseGeometry]:
         case {"type": "FeatureCollection", "features": list(members)} | {
             "type": "GeometryCollection",
             "geometries": list(members),
-        } if depth < _MOST_NESTING:
+        } if depth < _MAX_NESTING:
             for member in members:
                 yield from _parts(member, depth + 1)
-        case {"type": "Feature", "geometry": geometry} if depth < _MOST_NESTING:
+        case {"type": "Feature", "geometry": geometry} if depth < _MAX_NESTING:
             if geometry is not None:
                 yield from _parts(geometry, depth + 1)
         case {"type": str(kind), "coordinates": list() | tuple() as coordinates}:
@@ -125,7 +125,7 @@ def _checked(part: BaseGeometry) -> BaseGeometry:
 
 
 def _on_one_side(parts: list[BaseGeometry]) -> list[BaseGeometry]:
-    """Parts that meet across the antimeridian are put side by side, beyond 180 degrees east."""
+    """Move parts that meet across the antimeridian next to each other, beyond 180 degrees east."""
     if not parts:
         raise InputError("area: is empty; give at least one point, line or polygon")
     moved = [translate(part, 360) if part.bounds[2] < 0 else part for part in parts]

@@ -1,4 +1,4 @@
-"""Jobs for people who would rather not write one. The command line, the client and STAPI all order from these.
+"""Writes standard jobs from recipes. The command line, the client and STAPI all use them to place an order.
 
 Every recipe captures each tile, masks its clouds and rectifies it, and then joins the tiles with its own steps.
 """
@@ -21,11 +21,11 @@ _FOR_EACH_TILE = {"mask": "cloud_mask", "ortho": "orthorectify"}
 class Recipe(Struct, frozen=True):
     description: str
     joining: tuple[str, ...]
-    """The operations after the tiles' own, each on the output of the one before. The last names the recipe."""
+    """The operations that follow those of each tile, in order. The last one gives the recipe its name."""
 
     @property
     def ops(self) -> set[str]:
-        """All that a fleet must have."""
+        """Return the operations that a fleet must have for this recipe."""
         return {*_FOR_EACH_TILE.values(), *self.joining}
 
 
@@ -36,10 +36,10 @@ RECIPES = {
 
 
 class Terms(Struct, frozen=True, kw_only=True):
-    """All that an order says besides what and where. The fields are those of a job and its captures."""
+    """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
     key: str | None = None
-    """By default a new one, so that ordering a place again gets a new picture."""
+    """The job's key. By default it is a new one, so that ordering a place again gives a new picture."""
     priority: Literal["routine", "urgent"] = "routine"
     deadline_s: float = DEFAULT_DEADLINE_S
     not_before_s: float = 0
@@ -47,11 +47,11 @@ class Terms(Struct, frozen=True, kw_only=True):
     tile_mb: float = TILE_MB
 
 
-USUAL_TERMS = Terms()
+DEFAULT_TERMS = Terms()
 
 
-def write_job(recipe: str, area: object, terms: Terms = USUAL_TERMS) -> Job:
-    """`area` is decoded GeoJSON. Whether the terms are valid is for a control site to say."""
+def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
+    """Return the job for a recipe and an area, given as decoded GeoJSON. A control site validates the terms."""
     from overfly.products.areas import tiles_of  # loads GEOS, which most commands can do without
 
     if recipe not in RECIPES:
@@ -60,7 +60,7 @@ def write_job(recipe: str, area: object, terms: Terms = USUAL_TERMS) -> Job:
 
 
 def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) -> Job:
-    """The same, for an area that is cut into tiles already. Each is a latitude and a longitude."""
+    """Return the job for a recipe and a list of tiles, each of which is a latitude and a longitude."""
     steps, ends = [], []
     for number, (lat, lon) in enumerate(tiles):
         steps.append(Step(f"cap{number}", CAPTURE, (), lat, lon, terms.tile_mb, terms.min_sun_elevation_deg))
@@ -75,6 +75,6 @@ def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) ->
 
 
 def recipe_of(job: Job) -> str | None:
-    """Which kind of product a job yields, however it was written."""
+    """Return the recipe whose kind of product the job yields, even if the job was written by hand."""
     op = job.step[job.product].op
     return op if op in RECIPES else None

@@ -1,4 +1,4 @@
-"""A product's STAC item. It follows from the product's bytes and the job's record, so every site gives the same.
+"""Builds a product's STAC item. It depends only on the product and the job's record, so every site gives the same.
 
 STAC has room for one platform and one view, and a product has one for each tile. So the standard fields hold
 the steepest view, and `overfly:captures` holds them all.
@@ -21,7 +21,7 @@ _SHA256_MULTIHASH = "1220"
 def stac_item(
     fleet: Fleet, record: JobRecord, head: bytes, product_href: str, quicklook_href: str
 ) -> dict[str, object]:
-    """`head` is the product, or the first parts of a bulky one."""
+    """Return the STAC item of a delivered job. `head` is the product, or the first parts of a large one."""
     assert record.delivery is not None and record.ended_s is not None, "only for a delivered job"
 
     shown = describe(head)

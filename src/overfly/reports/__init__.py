@@ -1,1 +1,1 @@
-"""What happened and why, for people to read: one job's account, and a report on whole runs."""
+"""Reports for people to read: the explanation of one job, and an HTML report on whole runs."""

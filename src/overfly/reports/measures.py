@@ -1,4 +1,4 @@
-"""What a report shows of one run, worked out from its record. It trusts the record: judging it is the audit's."""
+"""Computes what a report shows of one run. It trusts the run's record, since checking that is the audit's task."""
 
 import math
 from array import array
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
 from overfly.audit.events import Computed, PieceEvent, Released, Replanned, Stored
 from overfly.audit.job_log import JobLog, gather_job_logs
-from overfly.audit.outages import STRIKES, Outages
+from overfly.audit.outages import ONE_SHOT, Outages
 from overfly.audit.record import Record, Summary, gc_paused, read_record
 from overfly.audit.tolerance import SIZE_MB
 from overfly.model.fleet import Fleet
@@ -23,24 +23,24 @@ from overfly.model.job import CAPTURE
 Floats = NDArray[np.float64]
 
 _STEPS_S = (300, 600, 900, 1800, 3600, 7200, 14400, 43200, 86400)
-_MOST_STEPS = 64
+_MAX_STEPS = 64
 
 
 class Jobs(NamedTuple):
-    """A row for each valid job."""
+    """The figures of all valid jobs, with one row for each job."""
 
     keys: list[str]
     start_s: Floats
     wait_s: Floats
-    """Infinite unless it was delivered."""
+    """The latency, which is infinite for a job that was not delivered."""
     captures: Floats
     replanned: NDArray[np.bool_]
     spent_s: Floats
-    """A column for each part of the critical path; zeros unless it was delivered."""
+    """The time on the critical path, with a column for each part. It is zero for a job that was not delivered."""
 
 
 class Use(NamedTuple):
-    """Shares of what the fleet has, from 0 to 1, in each step of time."""
+    """The share of each of the fleet's resources that is in use, from 0 to 1, in each time bin."""
 
     crosslinks: Floats
     passes: Floats
@@ -55,7 +55,7 @@ class Measures(NamedTuple):
     summary: Summary
     jobs: Jobs
     edges_s: Floats
-    """Of the steps of time."""
+    """The edges of the time bins."""
     use: Use
     nodes_down: Floats
     new_plans_per_hour: Floats
@@ -68,9 +68,9 @@ class Measures(NamedTuple):
 def measure(folder: Path, name: str) -> Measures:
     record = read_record(folder)
     logs, outages = [log for log in gather_job_logs(record) if log.job], Outages(record)
-    step_s = next((s for s in _STEPS_S if record.end_s <= s * _MOST_STEPS), _STEPS_S[-1])
+    step_s = next((s for s in _STEPS_S if record.end_s <= s * _MAX_STEPS), _STEPS_S[-1])
     edges_s = np.arange(0, max(1, record.end_s) + step_s, step_s, dtype=np.float64)
-    down = [(o.begin_s, o.end_s, len(o.nodes)) for o in outages.all if o.kind not in STRIKES]
+    down = [(o.begin_s, o.end_s, len(o.nodes)) for o in outages.all if o.kind not in ONE_SHOT]
     replans_s = [event.t for log in logs for event in log.all(Replanned)]
     refusals = (call for log in logs if log.refused for call in log.submits[-1:])
     return Measures(
@@ -105,7 +105,7 @@ def _jobs(logs: Sequence[JobLog], fleet: Fleet) -> Jobs:
 
 
 def _link_use(record: Record, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
-    """Job data against what contacts could carry: crosslinks both ways, and passes down."""
+    """Return the share of the crosslinks' capacity in both directions, and of the downlinks', that job data used."""
     stations = {station.name for station in record.fleet.stations}
     pieces = [p for log in logs for p in log.all(Stored) if p.source and p.source not in stations]
     shares = []
@@ -167,7 +167,7 @@ def _store_use(
 
 
 def _mean_level(spans: Sequence[Sequence[float]] | Sequence[float], edges_s: Floats) -> Floats:
-    """Each span is a start, an end and a height. Gives the mean of their sum in each step of time."""
+    """Return the mean, in each time bin, of the sum of some spans. Each span is a start, an end and a height."""
     start_s, end_s, height = np.array(spans, np.float64).reshape(-1, 3).T
     time_s = np.concatenate([edges_s[:1], start_s, end_s, edges_s[-1:]]).clip(edges_s[0], edges_s[-1])
     order = np.argsort(time_s, kind="stable")
@@ -178,5 +178,5 @@ def _mean_level(spans: Sequence[Sequence[float]] | Sequence[float], edges_s: Flo
 
 
 def rank(values: Floats, percent: float) -> float:
-    """By nearest rank, as the contract counts. Not a number if there are no values."""
+    """Return a percentile by nearest rank, as the contract counts it. Returns NaN if there are no values."""
     return float(np.sort(values)[math.ceil(percent * len(values) / 100) - 1]) if len(values) else math.nan

@@ -1,4 +1,4 @@
-"""A report's plots, as SVG. Each draws all runs on the same axes, and a run keeps its colour throughout."""
+"""Draws a report's plots as SVG. Each plot has all runs on the same axes, and a run keeps its colour throughout."""
 
 import io
 import textwrap
@@ -13,11 +13,11 @@ from matplotlib.lines import Line2D
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
 from overfly.audit.critical_path import PARTS
-from overfly.reports.account import PART_WORDS
+from overfly.reports.explanation import PART_LABELS
 from overfly.reports.measures import Floats, Measures, rank
 
 COLOURS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#555555")
-"""Okabe and Ito's, which the colour-blind can tell apart. There can be no more runs than colours."""
+"""Okabe and Ito's palette, which colour-blind readers can tell apart. A report has at most one run for each colour."""
 
 _STYLE = {
     "svg.fonttype": "none",
@@ -29,7 +29,7 @@ _STYLE = {
     "grid.color": "#e8e8e8",
     "legend.frameon": False,
 }
-_HOURS, _WAIT = "mission hours", "wait, minutes"
+_HOURS, _LATENCY = "mission hours", "latency, minutes"
 
 Runs = Sequence[Measures]
 
@@ -61,10 +61,10 @@ def _distribution(axes: Axes, runs: Runs, of: Callable[[Measures], Floats], **st
         axes.plot(waits_s[known] / 60, shares[known], color=colour, **style)  # type: ignore[arg-type]
 
 
-def _waits(axes: Axes, runs: Runs) -> None:
+def _latencies(axes: Axes, runs: Runs) -> None:
     _distribution(axes, runs, lambda run: run.jobs.wait_s)
     axes.axhline(0.95, color="#999999", linewidth=0.8, linestyle=":")
-    axes.set(xlabel=_WAIT, ylabel="jobs delivered by then", xlim=(0, None), ylim=(0, 1.02))
+    axes.set(xlabel=_LATENCY, ylabel="jobs delivered by then", xlim=(0, None), ylim=(0, 1.02))
     axes.yaxis.set_major_formatter(PercentFormatter(1))
 
 
@@ -75,7 +75,7 @@ def _repaired(axes: Axes, runs: Runs) -> None:
 
     _distribution(axes, runs, lambda run: delivered_s(run, True))
     _distribution(axes, runs, lambda run: delivered_s(run, False), linestyle="--")
-    axes.set(xlabel=_WAIT, ylabel="jobs delivered by then", xlim=(0, None), ylim=(0, 1.02))
+    axes.set(xlabel=_LATENCY, ylabel="jobs delivered by then", xlim=(0, None), ylim=(0, 1.02))
     axes.yaxis.set_major_formatter(PercentFormatter(1))
     _key(axes, "planned again", "kept its first plan")
 
@@ -84,7 +84,7 @@ def _key(axes: Axes, solid: str, dashed: str) -> None:
     axes.legend([Line2D([], [], color="#555555", linestyle=style) for style in ("-", "--")], [solid, dashed])
 
 
-def _waits_by(label: str, group: Callable[[Measures], Floats]) -> Callable[[Axes, Runs], None]:
+def _latencies_by(label: str, group: Callable[[Measures], Floats]) -> Callable[[Axes, Runs], None]:
     def draw(axes: Axes, runs: Runs) -> None:
         for run, colour in _each(runs):
             delivered = np.isfinite(run.jobs.wait_s)
@@ -93,7 +93,7 @@ def _waits_by(label: str, group: Callable[[Measures], Floats]) -> Callable[[Axes
             for percent, style in ((95, "-"), (50, "--")):
                 minutes = [rank(waits_s[groups == place], percent) / 60 for place in places]
                 axes.plot(places, minutes, style, color=colour, marker="o", markersize=2.5)
-        axes.set(xlabel=label, ylabel=_WAIT, ylim=(0, None))
+        axes.set(xlabel=label, ylabel=_LATENCY, ylim=(0, None))
         axes.xaxis.set_major_locator(MaxNLocator(integer=True))
         _key(axes, "p95", "median")
 
@@ -120,7 +120,7 @@ def _time_spent(from_percent: float) -> Callable[[Axes, Runs], None]:
             places = np.arange(len(PARTS)) - 0.4 + height * (index + 0.5)
             bars = axes.barh(places, spent_s.sum(axis=0) / max(1, len(spent_s)) / 60, height, color=colour)
             axes.bar_label(bars, fmt="%.1f", padding=2, fontsize=7)
-        axes.set_yticks(range(len(PARTS)), [textwrap.fill(PART_WORDS[part], 22) for part in PARTS])
+        axes.set_yticks(range(len(PARTS)), [textwrap.fill(PART_LABELS[part], 22) for part in PARTS])
         axes.set(xlabel="mean minutes on the critical path", ylim=(len(PARTS) - 0.5, -0.5), xmargin=0.1)
         axes.set_xlim(left=0)
         axes.grid(visible=False, axis="y")
@@ -145,13 +145,15 @@ def _stores(axes: Axes, runs: Runs) -> None:
     _key(axes, "the fullest", "the mean")
 
 
-_WAITS, _TIME, _USE, _FAULTS = "Waits", "Where the time went", "Use of the fleet", "Faults and repairs"
+_LATENCIES, _TIME, _USE, _FAULTS = "Latency", "Where the time went", "Use of the fleet", "Faults and repairs"
 PLOTS = (
-    Plot(_WAITS, "All jobs", "Refused and failed ones wait for ever. The dotted line is 95%.", _waits),
-    Plot(_WAITS, "Load", "By the hour in which each job started.", _arrivals),
-    Plot(_WAITS, "By size", "Delivered jobs only.", _waits_by("captures in the job", lambda r: r.jobs.captures)),
-    Plot(_WAITS, "By hour", "Delivered jobs only.", _waits_by("hour of start", lambda r: r.jobs.start_s // 3600)),
-    Plot(_TIME, "All delivered jobs", "The parts add up to the mean wait.", _time_spent(0)),
+    Plot(_LATENCIES, "All jobs", "Refused and failed jobs count as infinite. The dotted line is 95%.", _latencies),
+    Plot(_LATENCIES, "Load", "By the hour in which each job started.", _arrivals),
+    Plot(_LATENCIES, "By size", "Delivered jobs only.",
+         _latencies_by("captures in the job", lambda r: r.jobs.captures)),
+    Plot(_LATENCIES, "By hour", "Delivered jobs only.",
+         _latencies_by("hour of start", lambda r: r.jobs.start_s // 3600)),
+    Plot(_TIME, "All delivered jobs", "The parts add up to the mean latency.", _time_spent(0)),
     Plot(_TIME, "The slowest 5%", "These decide the p95.", _time_spent(95)),
     Plot(_USE, "Crosslinks", "Job data, against what all crosslinks could carry both ways.",
          _over_time("% used", lambda run: 100 * run.use.crosslinks)),
@@ -159,10 +161,10 @@ PLOTS = (
          _over_time("% used", lambda run: 100 * run.use.passes)),
     Plot(_USE, "Processors", "Steps that ran to their end, over all satellites.",
          _over_time("% busy", lambda run: 100 * run.use.processors)),
-    Plot(_USE, "Stores", "Averaged over each step of time, so a brief peak is higher.", _stores),
-    Plot(_FAULTS, "Nodes at fault", "Down, frozen, silent or cut off.",
+    Plot(_USE, "Stores", "Averaged over each time bin, so a brief peak is higher.", _stores),
+    Plot(_FAULTS, "Nodes with a fault", "Down, paused, blacked out or cut off.",
          _over_time("nodes", lambda run: run.nodes_down)),
     Plot(_FAULTS, "New plans", "Ground control changed an admitted job's plan.",
          _over_time("plans an hour", lambda run: run.new_plans_per_hour)),
-    Plot(_FAULTS, "Waits after a repair", "Delivered jobs only. Long jobs meet more faults.", _repaired),
+    Plot(_FAULTS, "Latency after a repair", "Delivered jobs only. Long jobs meet more faults.", _repaired),
 )  # fmt: skip

@@ -1,4 +1,4 @@
-"""One HTML page on one run or several. It has no script, and loads nothing from anywhere."""
+"""Builds one HTML page about one or more runs. The page has no script, and loads nothing from the network."""
 
 import re
 from collections import Counter
@@ -34,7 +34,7 @@ th:first-child { text-align: left; padding-left: 0; font-weight: normal; color: 
 
 
 def measure_all(folders: Sequence[Path]) -> list[Measures]:
-    """Each run is named after its folder, by as much of the path as tells them apart."""
+    """Measure each run. It is named after its folder, or after its whole path if two folders have the same name."""
     if len(folders) > len(COLOURS):
         raise InputError(f"a report compares {len(COLOURS)} runs at most; name fewer folders")
     names = [folder.resolve().name for folder in folders]
@@ -62,7 +62,7 @@ def page(runs: Runs) -> str:
         kinds = sum(counts, Counter[str]()).most_common(12)
         if rows := {kind.replace("_", " "): [f"{count[kind]:,}" for count in counts] for kind, _ in kinds}:
             body.append(f"<h2>{heading}</h2>{_table(runs, rows)}")
-    body.append("<h2>The longest waits</h2><code>overfly explain KEY --record DIR</code> tells why.")
+    body.append("<h2>The slowest jobs</h2><code>overfly explain KEY --record DIR</code> tells why.")
     body.append(_table(runs, {str(n + 1): [_slow_job(run, n) for run in runs] for n in range(_SLOWEST)}))
     return (
         '<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">'
@@ -78,9 +78,9 @@ def _headline(runs: Runs) -> dict[str, list[str]]:
         "Jobs": lambda run: f"{run.summary.jobs:,}",
         "Delivered (late)": lambda run: f"{run.summary.delivered:,} ({run.summary.late:,})",
         "Refused, failed": lambda run: f"{run.summary.refused:,}, {run.summary.failed:,}",
-        "Wait, median": lambda run: minutes(rank(run.jobs.wait_s, 50)),
-        "Wait, p95": lambda run: minutes(rank(run.jobs.wait_s, 95)),
-        "Wait, p99": lambda run: minutes(rank(run.jobs.wait_s, 99)),
+        "Latency, median": lambda run: minutes(rank(run.jobs.wait_s, 50)),
+        "Latency, p95": lambda run: minutes(rank(run.jobs.wait_s, 95)),
+        "Latency, p99": lambda run: minutes(rank(run.jobs.wait_s, 99)),
         "Faults": lambda run: f"{run.faults.total():,}",
         "Jobs planned again": lambda run: f"{run.jobs.replanned.sum():,}",
     }
@@ -88,7 +88,7 @@ def _headline(runs: Runs) -> dict[str, list[str]]:
 
 
 def _refusals(run: Measures) -> Counter[str]:
-    """Reasons that differ only in a name or a number are one reason."""
+    """Count a run's refusals by reason. Reasons that differ only in a name or a number count as one."""
     return Counter(
         re.sub(r"'[^']*'|\"[^\"]*\"|\d[\d.,]*\b", "…", reason) for reason in run.refusals.elements()
     )

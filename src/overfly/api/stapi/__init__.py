@@ -2,7 +2,7 @@
 
 - It is loaded by the first request for it, in a thread. Until then it costs no process any time or memory.
 - A bug in the native API ends the site. A bug here is a 500 and a line in the site's log: this code writes
-  nothing but through the desk, and most of it is a library's.
+  nothing but through the job service, and most of it is a library's.
 """
 
 import asyncio

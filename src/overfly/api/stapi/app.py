@@ -1,4 +1,4 @@
-"""Puts `stapi-fastapi` together with a product for each recipe, and vets what the library would trip over."""
+"""Sets up `stapi-fastapi` with a product for each recipe, and validates the input that the library cannot handle."""
 
 import logging
 import warnings
@@ -18,14 +18,14 @@ from overfly.api.description import MEANINGS, offline_app, with_token
 from overfly.api.limits import replaying
 from overfly.api.replies import as_json, json_body
 from overfly.api.stapi.geometry import GeometryWorker
-from overfly.api.stapi.opportunities import Opportunities, Outlook
+from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
 from overfly.api.stapi.requests import FILTER, Constraints, Parameters
 from overfly.ground.service.jobs import JobService
 from overfly.products.recipes import RECIPES
 
-MOST_POSITIONS = 2000
-"""In a request's geometry. The library checks them, and writes them back, on the site's loop."""
+MAX_POSITIONS = 2000
+"""The most positions in a request's geometry. The library checks and re-encodes them on the site's event loop."""
 
 _INTRODUCTION = """An order's `datetime` is the time in which it is to be both captured and delivered, on the fleet's
 clock. Its geometry, in answers, is that of the tiles that cover what was asked for.
@@ -33,7 +33,7 @@ clock. Its geometry, in answers, is that of the tiles that cover what was asked 
 Orders are also jobs in the [native API](/docs)."""
 _GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]
 _ERRORS = (400, 401, 404, 409, 413, 503)
-"""Those that the library's description leaves out."""
+"""The status codes that the library's OpenAPI description leaves out."""
 
 
 def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
@@ -55,7 +55,7 @@ def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
                 create_order=lambda *asked: orders.create(*asked),
                 search_opportunities=lambda *asked: opportunities.search(*asked),
                 queryables=Constraints,
-                opportunity_properties=Outlook,
+                opportunity_properties=PlanSummary,
                 order_parameters=Parameters,
             )
             root.add_product(product)
@@ -87,7 +87,7 @@ def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
 
 
 def _explained(error: HTTPException) -> Response:
-    """In the form that the library's description gives, which for a 422 is a list."""
+    """Return an error in the form that the library's description gives. For a 422 that is a list."""
     faults = [{"loc": ["body"], "msg": error.detail, "type": "value_error"}]
     return as_json(
         error.status_code, {"detail": faults if error.status_code == 422 else error.detail}, error.headers
@@ -95,7 +95,10 @@ def _explained(error: HTTPException) -> Response:
 
 
 async def _vet(request: Request) -> bytes:
-    """The body, bounded and in strict JSON. Its filter goes round the library, whose check would stall the loop."""
+    """Return the request's body as bounded, strict JSON.
+
+    The filter is taken out, since the library's check of it would stall the loop.
+    """
     try:
         AnyHttpUrl(str(request.base_url))
     except ValueError:
@@ -105,17 +108,17 @@ async def _vet(request: Request) -> bytes:
     body = await json_body(request)
     if isinstance(body, dict):
         request.scope[FILTER] = body.pop("filter", None)
-        if (count := _positions_in(body.get("geometry"))) > MOST_POSITIONS:
+        if (count := _positions_in(body.get("geometry"))) > MAX_POSITIONS:
             raise HTTPException(
                 422,
-                f"geometry: has {count:,} positions when the most is {MOST_POSITIONS:,}; simplify it, "
+                f"geometry: has {count:,} positions when the most is {MAX_POSITIONS:,}; simplify it, "
                 "or give the polygon that encloses it",
             )
     return msgspec.json.encode(body)
 
 
 def _positions_in(value: object) -> int:
-    """Counts the innermost lists, whatever they hold, and whatever stands in the place of one."""
+    """Count the innermost lists of a geometry. Any other value in the place of such a list counts as one."""
     if isinstance(value, dict):
         return max(1, _positions_in(value.get("coordinates", value.get("geometries"))))
     if isinstance(value, list) and (len(value) > 3 or any(isinstance(item, list | dict) for item in value)):

@@ -25,18 +25,18 @@ from overfly.security.identity import Streams
 
 
 class Limits(NamedTuple):
-    """For one area."""
+    """The processor time and memory that one area may take."""
 
     cpu_s: float
     memory_mb: float
 
 
 LIMITS = Limits(cpu_s=2.0, memory_mb=256)
-_PATIENCE_WALL_S = 60.0
-"""For a worker that gets no processor. It covers the worker's start."""
+_WORKER_TIMEOUT_WALL_S = 60.0
+"""How long to wait for a worker that gets no processor time. This includes the worker's start."""
 _ANSWER_BYTES = 1 << 22
 _OVER_LIMIT = (-signal.SIGPROF, -signal.SIGABRT, -signal.SIGSEGV, 3)
-"""How a worker ends that runs out of time or of memory."""
+"""The exit codes of a worker that ran out of time or memory."""
 _TOO_INTRICATE = "geometry: is too intricate to work out; simplify it, or give the polygon that encloses it"
 _TASKS: dict[str, Callable[[Any], object]] = {
     "tiles": tiles_of,
@@ -45,7 +45,7 @@ _TASKS: dict[str, Callable[[Any], object]] = {
 
 
 class GeometryWorker:
-    """Its calls raise `InputError` for a bad area, and `Unavailable` if the worker fails for another reason."""
+    """The site's handle on the worker. A bad area raises `InputError`, and any other failure raises `Unavailable`."""
 
     def __init__(self, limits: Limits = LIMITS) -> None:
         self._limits = limits
@@ -67,7 +67,7 @@ class GeometryWorker:
             try:
                 if not writer.is_closing():
                     writer.write(frame(msgspec.json.encode((task, argument))))
-                answer = await asyncio.wait_for(read_frame(reader, _ANSWER_BYTES), _PATIENCE_WALL_S)
+                answer = await asyncio.wait_for(read_frame(reader, _ANSWER_BYTES), _WORKER_TIMEOUT_WALL_S)
                 if answer is not None:
                     self._worker = process, (reader, writer)
             except TimeoutError:
@@ -95,13 +95,13 @@ class GeometryWorker:
 
 
 def _work(limits: Limits) -> None:
-    """Until the site closes the line."""
+    """Answer requests, in the worker process, until the site closes the socket."""
     os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind ground control.
-    most_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
-    resource.setrlimit(resource.RLIMIT_AS, (most_bytes, most_bytes))
+    max_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
+    resource.setrlimit(resource.RLIMIT_AS, (max_bytes, max_bytes))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    line = socket.socket(fileno=sys.stdin.fileno())
-    stream = line.makefile("rb")
+    sock = socket.socket(fileno=sys.stdin.fileno())
+    stream = sock.makefile("rb")
     while request := wait_for_frame(stream):
         signal.setitimer(signal.ITIMER_PROF, limits.cpu_s)  # SIGPROF ends the process, even within GEOS.
         try:
@@ -113,7 +113,7 @@ def _work(limits: Limits) -> None:
             if isinstance(error, MemoryError) or "bad_alloc" in str(error):
                 os._exit(3)
             raise
-        line.sendall(frame(msgspec.json.encode(answer)))
+        sock.sendall(frame(msgspec.json.encode(answer)))
 
 
 if __name__ == "__main__":

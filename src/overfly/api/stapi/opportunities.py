@@ -1,7 +1,7 @@
-"""Opportunity search. An opportunity is a whole plan that fits the ledger now, and not merely a look.
+"""STAPI's opportunity search. An opportunity is a whole plan that fits the ledger now, not just an access window.
 
-Each is a quote, asked for from a little after the captures of the one before. None is booked, so another order
-may take it first.
+Each one is a dry run that starts a little after the captures of the one before. Nothing is reserved, so another
+order may take the capacity first.
 """
 
 import math
@@ -26,10 +26,10 @@ MAX_PER_PAGE = 10
 _PAGE_BYTES = 32_000
 """Each opportunity repeats the geometry, so a page holds fewer of them if that is large."""
 _OVERFLIGHT_S = 600
-"""Longer than a satellite in low orbit has a target in view."""
+"""The gap between two opportunities. It is longer than a satellite in low orbit has a target in view."""
 
 
-class Outlook(OpportunityProperties):
+class PlanSummary(OpportunityProperties):
     satellites: list[str]
     first_capture: AwareDatetime
     expected_delivery: AwareDatetime
@@ -73,10 +73,10 @@ class Opportunities:
     def _opportunity(
         self, router: ProductRouter, asked: OpportunityPayload, quote: Quote, request: Request
     ) -> Opportunity[Any, Any]:
-        """Its `datetime` is one that admission would take, so it can be ordered as it stands."""
+        """Return the opportunity for a quote. Admission would accept its `datetime`, so it can be ordered unchanged."""
         until_s = min(quote.start_s + quote.earliest_deadline_s, quote.due_s)
         span = date_of(self._service, quote.start_s), date_of(self._service, until_s)
-        outlook = Outlook(
+        summary = PlanSummary(
             datetime=span,
             product_id=router.product.id,
             satellites=list(quote.satellites),
@@ -85,4 +85,4 @@ class Opportunities:
         )
         order: Link = router.order_link(request, asked.model_copy(update={"datetime": span}))
         order.body["order_parameters"] = {}
-        return Opportunity(geometry=asked.geometry, properties=outlook, links=[order])
+        return Opportunity(geometry=asked.geometry, properties=summary, links=[order])

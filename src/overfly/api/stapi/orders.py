@@ -84,7 +84,7 @@ class Orders:
     async def statuses(
         self, order_id: str, after: str | None, limit: int, request: Request
     ) -> ResultE[Maybe[tuple[list[OrderStatus], Maybe[str]]]]:
-        """Newest first. There are few, so they all come on one page."""
+        """Return an order's statuses, newest first. There are few, so they all come on one page."""
         history = await self._history(key_in(order_id), request)
         return Success(Some((self._statuses(history)[::-1], Nothing)) if history else Nothing)
 
@@ -120,12 +120,15 @@ class Orders:
         order = Order[OrderStatus].model_validate(
             {"id": order_id, "geometry": geometry, "properties": properties, "links": links}
         )
-        if (least_sun_deg := captures[0].min_sun_elevation_deg) is not None:
-            order.properties.search_parameters.filter = sun_filter(least_sun_deg)
+        if (min_sun_deg := captures[0].min_sun_elevation_deg) is not None:
+            order.properties.search_parameters.filter = sun_filter(min_sun_deg)
         return order
 
     def _statuses(self, history: JobHistory) -> list[OrderStatus]:
-        """The records keep no time for a status on the way, so those are the latest plan's."""
+        """Return the statuses so far, oldest first.
+
+        The records keep no time for those in between, so the plan's times are used.
+        """
         record, captures = history.record, [task for task in history.tasks if task.op == CAPTURE]
         entries: list[tuple[float, Code]] = [(record.submitted_s, Code.received)]
         entries += [(history.revisions[0].at_s if history.revisions else record.submitted_s, Code.scheduled)]

@@ -1,4 +1,4 @@
-"""From what a STAPI client asks for to a job, and between its dates and mission seconds."""
+"""Converts a STAPI request to a job, and converts between dates and mission seconds."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -19,7 +19,7 @@ from overfly.products.recipes import Terms, job_over
 
 SUN = "view:sun_elevation"
 FILTER = "stapi filter"
-"""Where a request's filter is in its scope."""
+"""The key under which a request's filter is kept in its scope."""
 
 
 class Constraints(Queryables):
@@ -37,7 +37,7 @@ class Parameters(OrderParameters):
     priority: Literal["routine", "urgent"] = "routine"
 
 
-def _least_sun_deg(cql2: object) -> float | None:
+def _min_sun_deg(cql2: object) -> float | None:
     match cql2:
         case {"op": ">=", "args": [{"property": name}, float(least) | int(least)]} if (
             name == SUN and -90 <= least <= 90 and cql2 == sun_filter(least)
@@ -48,8 +48,8 @@ def _least_sun_deg(cql2: object) -> float | None:
     raise HTTPException(422, f"the only `filter` that is understood has the form {sun_filter(10)}")
 
 
-def sun_filter(least_deg: float) -> dict[str, object]:
-    return {"op": ">=", "args": [{"property": SUN}, least_deg]}
+def sun_filter(min_deg: float) -> dict[str, object]:
+    return {"op": ">=", "args": [{"property": SUN}, min_deg]}
 
 
 async def job_for(
@@ -59,9 +59,9 @@ async def job_for(
     request: Request,
     geometry: GeometryWorker,
 ) -> Job:
-    """Its times are left to `timed`, since they count from the moment of submission."""
+    """Return the job for a request. `timed` sets its times later, since they count from the moment of submission."""
     asked.filter = request.scope[FILTER]
-    terms = Terms(key=how.key, priority=how.priority, min_sun_elevation_deg=_least_sun_deg(asked.filter))
+    terms = Terms(key=how.key, priority=how.priority, min_sun_elevation_deg=_min_sun_deg(asked.filter))
     with as_http_errors():
         return job_over(await geometry.tiles_of(asked.geometry.model_dump(mode="json")), recipe, terms)
 

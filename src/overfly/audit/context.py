@@ -1,4 +1,4 @@
-"""What every rule is given: the record, what was done to the nodes, and where to report."""
+"""The context that every rule of the check is given."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -12,12 +12,16 @@ from overfly.audit.verdict import Verdict
 from overfly.traffic.workload import run_limit_s
 
 
-class Word(NamedTuple):
-    dated_s: float
+class Notice(NamedTuple):
+    """A node's knowledge of trouble at another node: the time that it describes, and when the node learned it."""
+
+    about_s: float
     heard_s: float
 
 
-class Case:
+class Audit:
+    """One check of one run: its record, the faults that were injected, and the verdict that rules add to."""
+
     def __init__(self, record: Record) -> None:
         self.record = record
         self.fleet = record.fleet
@@ -26,13 +30,13 @@ class Case:
         self.outages = Outages(record)
         self.verdict = Verdict()
         self.flag = self.verdict.flag
-        self.noticed: defaultdict[tuple[str, str], list[Word]] = defaultdict(list)
-        """When a node had word of trouble at another."""
+        self.noticed: defaultdict[tuple[str, str], list[Notice]] = defaultdict(list)
+        """What each node has learned of trouble at another node, keyed by the two names in that order."""
         self.setbacks: defaultdict[str, list[Failure]] = defaultdict(list)
-        """The failures that name each job."""
+        """The failure events that name each job."""
         for failure in record.failures:
             for other in failure.about:
-                self.noticed[failure.node, other].append(Word(failure.t, failure.t))
+                self.noticed[failure.node, other].append(Notice(failure.t, failure.t))
             for key in failure.jobs:
                 self.setbacks[key].append(failure)
         for events in record.job_events.values():
@@ -43,10 +47,14 @@ class Case:
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
 
     def _follow_repairs(self, events: Sequence[JobEvent]) -> None:
-        """An order brings word of the nodes that its plan, and each plan before it, was made to get round."""
+        """Record what satellites learn from commands.
+
+        A command tells a satellite of the faulty nodes that its plan, and each earlier plan of the job, was made to
+        avoid.
+        """
         repairs = [event for event in events if isinstance(event, Replanned)]
-        for order in (event for event in events if repairs and isinstance(event, Ordered)):
+        for command in (event for event in events if repairs and isinstance(event, Ordered)):
             for repair in repairs:
-                if repair.revision is not None and repair.revision <= (order.revision or 0):
+                if repair.revision is not None and repair.revision <= (command.revision or 0):
                     for other in repair.about:
-                        self.noticed[order.node, other].append(Word(repair.t, order.t))
+                        self.noticed[command.node, other].append(Notice(repair.t, command.t))

@@ -1,4 +1,4 @@
-"""What the lost fleet's event logs, if any survived, say happened after the backup."""
+"""Reads what happened after a backup from the lost fleet's event logs, if any survived."""
 
 import math
 import zlib
@@ -23,17 +23,17 @@ class JobEvent(Struct, frozen=True):
     sha256: str = ""
 
 
-class Aftermath(Struct):
+class LaterEvents(Struct):
     admitted: dict[str, JobEvent] = {}
-    """By key: the `admitted` event, or failing that another that shows the key to be in use."""
+    """Each job's `admitted` event or, if that is missing, another event that shows that its key is in use."""
     delivered: dict[str, str] = {}
-    """By key: the product's checksum."""
+    """The checksum of each delivered job's product."""
     last_s: float = -math.inf
 
 
-def read_aftermath(folders: Sequence[Path]) -> Aftermath:
+def read_later_events(folders: Sequence[Path]) -> LaterEvents:
     """Read every event log under these folders. Lines that are damaged or cut off are skipped."""
-    found = Aftermath()
+    found = LaterEvents()
     for folder in folders:
         logs = [path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name == "events"]
         if not logs:

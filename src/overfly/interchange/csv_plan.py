@@ -16,7 +16,7 @@ _COLUMNS = ("a", "b", "start_s", "end_s", "mbps")
 
 
 def write(schedule: Schedule) -> Iterator[str]:
-    """Of a fleet's schedule, in which a contact's two directions are neighbours."""
+    """Write a fleet's contact plan as CSV. The two directions of each contact must be next to each other."""
     text = io.StringIO()
     rows = csv.writer(text, lineterminator="\n")
     rows.writerow((*_COLUMNS, "back_mbps"))

@@ -1,13 +1,13 @@
-"""What one job had at each node, and when: all that a fault there could have taken from it."""
+"""Works out when one job depended on each node, which is when a fault there could have set it back."""
 
 import math
 from collections import defaultdict
 from typing import NamedTuple
 
-from overfly.audit.case import Case
+from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Kept, Released, Replanned, Stored
 from overfly.audit.job_log import ANSWERED, JobLog
-from overfly.audit.outages import KILLS, STOPS, STRIKES, Outage
+from overfly.audit.outages import KILLS, ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 
 
@@ -16,21 +16,23 @@ class Span(NamedTuple):
     until_s: float
 
 
-class Stakes:
-    def __init__(self, case: Case, log: JobLog) -> None:
-        self._case = case
+class Dependencies:
+    """The spans in which one job had a reservation or data at each node, or was waiting for ground control there."""
+
+    def __init__(self, audit: Audit, log: JobLog) -> None:
+        self._audit = audit
         self._log = log
         self._booked: defaultdict[str, list[Span]] = defaultdict(list)
         self._held: defaultdict[str, list[Span]] = defaultdict(list)
         self._served: defaultdict[str, list[Span]] = defaultdict(list)
-        """When the job was waiting for a station as a part of ground control."""
+        """The spans in which the job was waiting for each station as a part of ground control."""
         landings_s = [
             piece.t
             for piece in log.all(Stored)
-            if piece.node in case.stations and piece.source not in case.stations and piece.t <= log.ended_s
+            if piece.node in audit.stations and piece.source not in audit.stations and piece.t <= log.ended_s
         ]
-        self.left_orbit_s = log.ended_s - case.tolerance.act_s
-        """When the last of the product came down. For a job that failed, just before it did."""
+        self.left_orbit_s = log.ended_s - audit.tolerance.act_s
+        """When the last of the product reached the ground. For a job that failed, it is just before the failure."""
         if log.ending == "delivered" and landings_s:
             self.left_orbit_s = landings_s[-1]
         self._follow_reservations()
@@ -38,18 +40,18 @@ class Stakes:
         self._follow_control()
 
     def hit(self, node: str, outage: Outage, by_s: float) -> bool:
-        """Whether this fault overlapped something that the job had at the node by that time."""
-        by_s += self._case.tolerance.act_s
-        from_s, until_s = outage.end_s if outage.kind in STRIKES else outage.begin_s, outage.end_s
-        if not self._case.record.summary.simulated:
+        """Return whether this fault overlapped something that the job had at the node by that time."""
+        by_s += self._audit.tolerance.act_s
+        from_s, until_s = outage.end_s if outage.kind in ONE_SHOT else outage.begin_s, outage.end_s
+        if not self._audit.record.summary.simulated:
             # On real processes, a fault is logged only once it holds, and a restart takes time.
-            from_s -= self._case.tolerance.store_s
-            until_s += self._case.tolerance.act_s if outage.kind in KILLS else 0
+            from_s -= self._audit.tolerance.store_s
+            until_s += self._audit.tolerance.act_s if outage.kind in KILLS else 0
         spans = self._held[node] if outage.kind == "corrupt" else self._booked[node] + self._held[node]
         if outage.kind == "isolate":
             # A partition harms the stations on both of its sides.
             kinds = self._booked, self._held, self._served
-            spans = [span for kind in kinds for station in self._case.stations for span in kind[station]]
+            spans = [span for kind in kinds for station in self._audit.stations for span in kind[station]]
         elif outage.kind in STOPS and self._overlap(
             self._served[node], from_s, min(self._back_s(outage), by_s)
         ):
@@ -57,20 +59,26 @@ class Stakes:
         return self._overlap(spans, from_s, min(until_s, by_s))
 
     def touched(self, node: str, from_s: float, until_s: float) -> bool:
-        """Whether the job had anything at the node at some time in this span."""
+        """Return whether the job depended on the node at some time in this span."""
         return self._overlap(self._booked[node] + self._held[node] + self._served[node], from_s, until_s)
 
     def _back_s(self, outage: Outage) -> float:
-        """When a station serves again. A control site must catch up first, which it cannot do without the others."""
-        spells = self._case.outages.without_control
+        """Return when a station serves again after a fault.
+
+        A control site must first catch up, which needs the other sites.
+        """
+        spells = self._audit.outages.without_control
         ends_s = (end_s for start_s, end_s in spells if start_s <= outage.end_s and outage.begin_s <= end_s)
-        return max([outage.end_s, *ends_s]) + self._case.tolerance.recovery_s
+        return max([outage.end_s, *ends_s]) + self._audit.tolerance.recovery_s
 
     def _overlap(self, spans: list[Span], from_s: float, until_s: float) -> bool:
         return any(span.from_s - SKEW_S <= until_s and from_s <= span.until_s + SKEW_S for span in spans)
 
     def _follow_reservations(self) -> None:
-        """A record need not say when a plan uses each node. The plan then has them all for as long as it stands."""
+        """Collect the spans in which each plan uses each node.
+
+        If the record does not give them, a plan uses all its nodes until it is replaced.
+        """
         log = self._log
         plans = log.all(Booked)
         for plan, following in zip(plans, [*plans[1:], None], strict=False):
@@ -81,10 +89,11 @@ class Stakes:
                 from_s, until_s = (plan.t, replaced_s)
                 if plan.spans is not None:
                     from_s, until_s = plan.spans.get(node, (math.inf, -math.inf))
-                # The ground cannot know that a node will be back in time, so it gives up what it has booked there.
+                # The ground cannot know that a node will be back in time, so it gives up what it has reserved there.
                 self._booked[node].append(Span(min(from_s, plan.t) if node in given_up else from_s, until_s))
 
     def _follow_data(self) -> None:
+        """Collect the spans in which each node held some of the job's data."""
         held_mb: defaultdict[str, float] = defaultdict(float)
         since_s: dict[str, float] = {}
         for event in self._log.events:
@@ -100,20 +109,22 @@ class Stakes:
             self._held[node].append(Span(from_s, self._log.ended_s))
 
     def _follow_control(self) -> None:
-        """A job needs ground control to admit it, to send its orders, and to accept its product."""
-        case, log = self._case, self._log
+        """Collect the spans in which the job needed ground control to admit it, send its commands or accept its
+        product.
+        """
+        audit, log = self._audit, self._log
         # A job that did not have to wait lost nothing, whichever sites were down.
         waits = [
             Span(call.sent, call.returned)
             for call in log.submits
             if call.sent <= (log.admission.sent if log.admission else log.ended_s)
-            if call.code not in ANSWERED or call.returned - call.sent > case.tolerance.act_s
+            if call.code not in ANSWERED or call.returned - call.sent > audit.tolerance.act_s
         ]
         if log.ended_s - self.left_orbit_s > SKEW_S:
             waits.append(Span(self.left_orbit_s, log.ended_s))
         if log.ending == "failed":
-            waits += [Span(*spell) for spell in case.outages.without_control if spell[1] > log.submitted_s]
-        for station in case.fleet.product_sites:
+            waits += [Span(*spell) for spell in audit.outages.without_control if spell[1] > log.submitted_s]
+        for station in audit.fleet.product_sites:
             self._served[station] += waits
         for plan in log.all(Booked):
             self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))

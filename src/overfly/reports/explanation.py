@@ -1,4 +1,4 @@
-"""One job's account, in one form whether it comes from ground control or from a run's record."""
+"""The explanation of one job. It has the same form whether it comes from ground control or from a run's record."""
 
 from collections import defaultdict
 from collections.abc import Iterable
@@ -9,9 +9,9 @@ from msgspec import Struct
 from overfly.audit.critical_path import Part
 from overfly.model.job import Status
 
-PART_WORDS: dict[Part, str] = {
-    "order": "admission and the order's way up",
-    "look": "waiting for a look, and the capture",
+PART_LABELS: dict[Part, str] = {
+    "command": "admission and command uplink",
+    "access": "waiting for access, and the capture",
     "queue": "waiting for a processor",
     "work": "processing",
     "gathering": "moving data between satellites",
@@ -28,11 +28,11 @@ class Execution(Struct, frozen=True):
     start_s: float
     end_s: float
     note: Literal["", "planned", "not used"] = ""
-    """It is `planned` while nothing confirms it, and `not used` if the product came from another attempt."""
+    """This is `planned` until a report confirms it, and `not used` if the product came from another attempt."""
 
 
-class Journey(Struct, frozen=True):
-    """The pieces of a step's output that went one way."""
+class Route(Struct, frozen=True):
+    """The pieces of a step's output that took one path."""
 
     step: str
     attempt: int
@@ -46,11 +46,14 @@ class Setback(Struct, frozen=True):
     what: str
 
 
-class Account(Struct, frozen=True):
+class Explanation(Struct, frozen=True):
     key: str
     outcome: Status | Literal["refused", "invalid", "unanswered"]
     basis: Literal["plan", "record"]
-    """Ground control keeps the latest plan and the reports on it. Only a record has what really happened."""
+    """Where the explanation comes from.
+
+    Ground control has only the latest plan and its telemetry, and a record has what really happened.
+    """
     start_s: float
     due_s: float | None = None
     ended_s: float | None = None
@@ -58,19 +61,19 @@ class Account(Struct, frozen=True):
     late: bool = False
     reason: str | None = None
     executions: tuple[Execution, ...] = ()
-    journeys: tuple[Journey, ...] = ()
+    routes: tuple[Route, ...] = ()
     spent_s: dict[Part, float] = {}
-    """Along the critical path. The parts add up to the wait."""
+    """The time on the critical path, by kind. The parts add up to the job's latency."""
     setbacks: tuple[Setback, ...] = ()
 
 
-def merged(journeys: Iterable[Journey]) -> tuple[Journey, ...]:
-    """One for each output and path, in order of arrival."""
+def merged(routes: Iterable[Route]) -> tuple[Route, ...]:
+    """Merge the routes of each output that take the same path, and sort them by arrival."""
     alike = defaultdict(list)
-    for journey in journeys:
-        alike[journey.step, journey.attempt, journey.path].append(journey)
+    for route in routes:
+        alike[route.step, route.attempt, route.path].append(route)
     joined = (
-        Journey(*way, sum(j.size_mb for j in group), max(j.arrival_s for j in group))
+        Route(*way, sum(j.size_mb for j in group), max(j.arrival_s for j in group))
         for way, group in alike.items()
     )
-    return tuple(sorted(joined, key=lambda journey: journey.arrival_s))
+    return tuple(sorted(joined, key=lambda route: route.arrival_s))

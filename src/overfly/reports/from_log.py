@@ -1,4 +1,4 @@
-"""A refusal at a fleet that is up. It leaves nothing in the records, so it is read from the operator's log."""
+"""Explains a refusal by a running fleet. A refusal leaves no job record, so it is read from the operator's log."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from overfly.reports.account import Account
+from overfly.reports.explanation import Explanation
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 
 
@@ -16,8 +16,8 @@ class _Refusal(Struct):
     reason: str
 
 
-def account_of_refusal(data: Path, key: str) -> Account | None:
-    """The key's latest, if the log in the folder can be read and still has it."""
+def explain_refusal(data: Path, key: str) -> Explanation | None:
+    """Return the latest refusal of this key, or None if the log in `data` is unreadable or no longer has it."""
     latest = None
     for name in (f"{OPERATOR_LOG}.1", OPERATOR_LOG):
         with suppress(OSError), (data / name).open("rb") as log:
@@ -27,4 +27,4 @@ def account_of_refusal(data: Path, key: str) -> Account | None:
                     latest = refusal if refusal.job == key else latest
     if latest is None:
         return None
-    return Account(key, "refused", "record", latest.t, ended_s=latest.t, reason=latest.reason)
+    return Explanation(key, "refused", "record", latest.t, ended_s=latest.t, reason=latest.reason)

@@ -1,22 +1,22 @@
-"""A job's account from what ground control keeps: its latest plan, and what satellites reported of it.
+"""Explains a job from the history that ground control keeps: its latest plan, and what satellites reported of it.
 
-The ground does not keep detours, nor when an order arrived. So routes are the planned ones, and the order's
-way up counts as waiting for a look.
+A history has no detours, and does not say when a command arrived. So the routes are the planned ones, and the
+command's uplink counts as waiting for an access window.
 """
 
 from overfly.audit.critical_path import PARTS, Part
 from overfly.model.history import Cause, JobHistory, PlacedStep, Revision
-from overfly.reports.account import Account, Execution, Journey, Setback, merged
+from overfly.reports.explanation import Execution, Explanation, Route, Setback, merged
 
 _CAUSES: dict[Cause, str] = {
     "plan_broken": "the plan could no longer be kept",
     "copy_lost": "a copy of its data was lost",
-    "improved": "a sooner plan became possible",
+    "improved": "a faster plan became possible",
     "outage": "a node that it needed had a planned outage",
 }
 
 
-def account_of_plan(history: JobHistory) -> Account:
+def explain_history(history: JobHistory) -> Explanation:
     record = history.record
     delivered = record.status == "delivered"
     executions = (
@@ -26,14 +26,14 @@ def account_of_plan(history: JobHistory) -> Account:
         )
         for task in history.tasks
     )
-    journeys = (
-        Journey(s.step, s.attempt, (s.source, *(leg.to for leg in s.route)), s.size_mb, s.route[-1].end_s)
+    routes = (
+        Route(s.step, s.attempt, (s.source, *(leg.to for leg in s.route)), s.size_mb, s.route[-1].end_s)
         for s in history.transfers
         if s.route
     )
     arrival_s = record.expected_s if record.ended_s is None else record.ended_s
     arrives = delivered or not record.ended
-    return Account(
+    return Explanation(
         record.key,
         record.status,
         "plan",
@@ -44,7 +44,7 @@ def account_of_plan(history: JobHistory) -> Account:
         late=arrives and arrival_s > record.due_s,
         reason=record.reason or record.setback,
         executions=tuple(sorted(executions, key=lambda execution: execution.start_s)),
-        journeys=merged(journeys),
+        routes=merged(routes),
         spent_s=_time_spent_s(history, arrival_s) if arrives else {},
         setbacks=tuple(_setback(c, record.start_s) for c in history.revisions if c.cause != "admitted"),
     )
@@ -55,14 +55,16 @@ def _span_s(task: PlacedStep) -> tuple[float, float]:
     return end_s - (task.end_s - task.start_s), end_s
 
 
-def _setback(chapter: Revision, start_s: float) -> Setback:
-    blamed = f" ({', '.join(chapter.about)})" if chapter.about else ""
-    wait = f"a wait of {(chapter.expected_s - start_s) / 60:.1f} min"
-    return Setback(chapter.at_s, f"{_CAUSES[chapter.cause]}{blamed}, so it was planned again, for {wait}")
+def _setback(revision: Revision, start_s: float) -> Setback:
+    blamed = f" ({', '.join(revision.about)})" if revision.about else ""
+    wait = f"a latency of {(revision.expected_s - start_s) / 60:.1f} min"
+    return Setback(revision.at_s, f"{_CAUSES[revision.cause]}{blamed}, so it was planned again, for {wait}")
 
 
 def _time_spent_s(history: JobHistory, arrival_s: float) -> dict[Part, float]:
-    """Walks back from the arrival, each time to the input that was there last."""
+    """Return the time on the critical path, by walking back from the arrival to the input that came last at each
+    step.
+    """
     spent_s, now_s = dict.fromkeys(PARTS, 0.0), arrival_s
     tasks = {task.step: task for task in history.tasks}
 
@@ -85,9 +87,9 @@ def _time_spent_s(history: JobHistory, arrival_s: float) -> dict[Part, float]:
         back("queue", ready_s)
         task = tasks[last]
         back("gathering", _span_s(task)[1])
-    planned_s = {chapter.revision: chapter.at_s for chapter in history.revisions}
+    planned_s = {revision.revision: revision.at_s for revision in history.revisions}
     admitted_s = min(planned_s.values(), default=history.record.start_s)
-    back("look", planned_s.get(task.attempt, admitted_s))
+    back("access", planned_s.get(task.attempt, admitted_s))
     back("repair", admitted_s)
-    back("order", history.record.start_s)
+    back("command", history.record.start_s)
     return spent_s

@@ -1,4 +1,4 @@
-"""A job's account from a run's record: what really happened, the injected faults included."""
+"""Explains a job from a run's record, which shows what really happened, including the injected faults."""
 
 import difflib
 from collections.abc import Iterator
@@ -12,32 +12,32 @@ from overfly.audit.record import Record, read_record
 from overfly.audit.tolerance import SKEW_S
 from overfly.model.errors import NotFound
 from overfly.model.job import UNDER_WAY
-from overfly.reports.account import Account, Execution, Journey, Setback, merged
+from overfly.reports.explanation import Execution, Explanation, Route, Setback, merged
 from overfly.traffic.workload import Submission
 
 _PLANNING_S = 60
-"""A new plan this soon after a failure is told in one sentence with it."""
+"""A new plan that comes this soon after a failure is described in one sentence with it."""
 _FAILURES = {
     "missed_contact": "{node} found that a contact carried nothing ({about})",
     "overrun": "{node} fell behind the clock, because its host was too slow",
     "missed_access_window": "{node} could not start a capture while its target was in view",
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
-    "paused_sender": "{node} was frozen while it had data to send",
+    "paused_sender": "{node} was paused while it had data to send",
     "operation_failed": "{node} could not run a step",
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
     "plan_broken": "{node} saw that the plan could no longer be kept ({about})",
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "product_lost": "{node} found that no site has a copy of the product any more",
-    "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} silent)",
+    "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} did not answer)",
     "plan_slipped": "{node} saw that it would be a little later than planned ({about})",
-    "step_suspended": "{node} was frozen in the middle of a step",
+    "step_suspended": "{node} was paused in the middle of a step",
     "admission_held_up": "{node} admitted it after trouble on the ground, which may have cost it time ({about})",
     "delivery_held_up": "{node} saw that its product was kept waiting on the ground ({about})",
     "corrupt": "{node} found a piece corrupt",
 }
 
 
-def account_of_record(folder: Path, key: str) -> Account:
+def explain_record(folder: Path, key: str) -> Explanation:
     record = read_record(folder, only=key)
     keys = [line.job.get("key") if isinstance(line.job, dict) else None for line in record.workload]
     if key not in keys:
@@ -51,11 +51,11 @@ def account_of_record(folder: Path, key: str) -> Account:
     ]
     log = next(log for log in gather_job_logs(record) if log.key == key)
     if log.job is None or not (log.admission or log.events):
-        return _turned_away(log)
+        return _explain_not_admitted(log)
     shown = [status for status in UNDER_WAY if any(status_shown(call) == status for call in log.calls)]
     reasons = [event.reason for event in log.all(Failed)] + [call.reason for call in log.calls[::-1]]
     legs = critical_path(log, record.fleet)
-    return Account(
+    return Explanation(
         key,
         log.ending or (shown or UNDER_WAY[:1])[-1],  # type: ignore[arg-type]
         "record",
@@ -65,17 +65,17 @@ def account_of_record(folder: Path, key: str) -> Account:
         late=log.late(),
         reason=next(filter(None, reasons), None) if log.ending == "failed" else None,
         executions=tuple(sorted(_executions(log), key=lambda execution: execution.start_s)),
-        journeys=merged(_journeys(log, record)),
+        routes=merged(_routes(log, record)),
         spent_s=time_spent_s(legs) if legs else {},
         setbacks=tuple(sorted(_setbacks(log, record), key=lambda setback: (setback.at_s, setback.what))),
     )
 
 
-def _turned_away(log: JobLog) -> Account:
+def _explain_not_admitted(log: JobLog) -> Explanation:
     answer = next((call for call in reversed(log.submits) if call.code in (409, 422)), None)
     if answer is None:
-        return Account(log.key, "unanswered", "record", log.start_s)
-    return Account(
+        return Explanation(log.key, "unanswered", "record", log.start_s)
+    return Explanation(
         log.key,
         "refused" if answer.code == 409 else "invalid",
         "record",
@@ -93,9 +93,9 @@ def _executions(log: JobLog) -> Iterator[Execution]:
         yield Execution(step, attempt, op, made.node, made.start, made.t, "" if used else "not used")
 
 
-def _journeys(log: JobLog, record: Record) -> Iterator[Journey]:
-    """Each piece's ways from where it was made to where it came to rest, or first reached the ground."""
-    ways: dict[tuple[str, int, float, str], Journey] = {}
+def _routes(log: JobLog, record: Record) -> Iterator[Route]:
+    """Return each piece's routes, from the node that made it to its last holder or to its first station."""
+    ways: dict[tuple[str, int, float, str], Route] = {}
     passed_on = set()
     for piece in log.all(Stored):
         name = (piece.step, piece.attempt, piece.offset_mb)
@@ -104,8 +104,8 @@ def _journeys(log: JobLog, record: Record) -> Iterator[Journey]:
         before = ways.get((*name, piece.source))
         passed_on.add((*name, piece.source))
         path = (*(before.path if before else (piece.source,)), piece.node)
-        ways.setdefault((*name, piece.node), Journey(piece.step, piece.attempt, path, piece.size_mb, piece.t))
-    return (journey for end, journey in ways.items() if end not in passed_on)
+        ways.setdefault((*name, piece.node), Route(piece.step, piece.attempt, path, piece.size_mb, piece.t))
+    return (route for end, route in ways.items() if end not in passed_on)
 
 
 def _setbacks(log: JobLog, record: Record) -> Iterator[Setback]:
@@ -118,7 +118,7 @@ def _setbacks(log: JobLog, record: Record) -> Iterator[Setback]:
             changes.remove(answer)
         yield Setback(failure.t, _noticed(failure) + (", and planned it again" if answer else ""))
     for change in changes:
-        about = f", on news of {', '.join(change.about)}" if change.about else ""
+        about = f", after telemetry about {', '.join(change.about)}" if change.about else ""
         yield Setback(change.t, f"{change.node} planned it again{about}")
 
 
@@ -128,7 +128,7 @@ def _answers(change: Replanned, failure: Failure) -> bool:
 
 
 def _faults_behind(blames: list[Failure | Replanned], outages: Outages, since_s: float) -> set[Setback]:
-    """For each node that was blamed, its latest fault by then, unless that was over before the job came."""
+    """Return the latest fault of each blamed node, unless that fault was over before the job was submitted."""
     setbacks = set()
     for blame in blames:
         for node in blame.about:

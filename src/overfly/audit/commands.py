@@ -1,0 +1,102 @@
+"""Checks that a satellite hears of a job only through contacts, and only after the job's plan is committed.
+
+The check is generous: a command crosses an open contact in no time, and may wait at any node.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+from overfly.audit.context import Audit
+from overfly.audit.events import Booked, Ordered
+from overfly.audit.job_log import JobLog
+from overfly.audit.outages import KILLS, NO_CONTACT
+from overfly.audit.tolerance import SKEW_S
+from overfly.audit.verdict import Rule
+
+_OPEN, _ASK, _CLOSE = range(3)
+
+
+def check_commands(audit: Audit, logs: Sequence[JobLog]) -> None:
+    commands: list[tuple[Ordered, float]] = []
+    for log in logs:
+        first = {command.node: command for command in reversed(log.all(Ordered))}
+        for command in first.values():
+            issued_s = _issued_s(audit, log, command)
+            if issued_s is None:
+                audit.flag(Rule.ORDER, f"{_named(command)}, before any `booked`")
+            else:
+                commands.append((command, issued_s))
+    departures_s = _latest_departures_s(audit, [command for command, _ in commands])
+    for (command, issued_s), latest_s in zip(commands, departures_s, strict=True):
+        if latest_s < issued_s - SKEW_S:
+            audit.flag(
+                Rule.ORDER,
+                f"{_named(command)} and booked at {issued_s:.1f} s, but no chain of contacts brings it a command "
+                f"that left the ground after {latest_s:.1f} s",
+            )
+
+
+def _named(command: Ordered) -> str:
+    return f"job {command.job}: ordered on {command.node} at {command.t:.1f} s"
+
+
+def _issued_s(audit: Audit, log: JobLog, command: Ordered) -> float | None:
+    """Return the earliest time at which this command can have left the ground."""
+    if any(
+        audit.outages.during(site, log.submitted_s, command.t, KILLS | {"pause"})
+        for site in audit.fleet.sites
+    ):
+        return log.submitted_s  # A site can be struck between committing a plan and logging it.
+    earlier = [booked for booked in log.all(Booked) if booked.t <= command.t + SKEW_S]
+    naming = [booked for booked in earlier if command.node in booked.nodes]
+    return (naming or earlier)[0].t if earlier else None
+
+
+def _latest_departures_s(audit: Audit, commands: Sequence[Ordered]) -> list[float]:
+    """Return, for each command, the latest time at which it can have left the ground and still arrived when it did.
+
+    One sweep answers them all. Satellites that are linked know the same, and groups only grow until a
+    contact closes, so it is enough to share the latest time within a group just before that, or when asked.
+    """
+    contacts = audit.record.contacts
+    moments = [(command.t, _ASK, i) for i, command in enumerate(commands)]
+    last_s = max(moments)[0] if moments else -math.inf
+    for i, c in enumerate(contacts):
+        if c.start_s - SKEW_S > last_s:
+            break
+        if not any(audit.outages.throughout(node, c.start_s, c.end_s, NO_CONTACT) for node in (c.a, c.b)):
+            moments += [(c.start_s - SKEW_S, _OPEN, i), (c.end_s + SKEW_S, _CLOSE, i)]
+
+    peers: defaultdict[str, list[str]] = defaultdict(list)
+    departures_s: defaultdict[str, float] = defaultdict(lambda: -math.inf)
+
+    def share(satellite: str, now_s: float) -> float:
+        if departures_s[satellite] < now_s:
+            group, latest_s = [satellite], -math.inf
+            seen = {satellite}
+            for member in group:
+                latest_s = max(latest_s, departures_s[member])
+                for peer in peers[member]:
+                    if peer in audit.stations:
+                        latest_s = now_s
+                    elif peer not in seen:
+                        seen.add(peer)
+                        group.append(peer)
+            departures_s.update(dict.fromkeys(group, latest_s))
+        return departures_s[satellite]
+
+    answers = [0.0] * len(commands)
+    for now_s, what, i in sorted(moments):
+        if what == _ASK:
+            answers[i] = share(commands[i].node, now_s)
+            continue
+        a, b = contacts[i].a, contacts[i].b
+        if what == _OPEN:
+            peers[a].append(b)
+            peers[b].append(a)
+        else:
+            share(a, now_s)
+            peers[a].remove(b)
+            peers[b].remove(a)
+    return answers

@@ -1,0 +1,145 @@
+"""Renders an explanation as text. Times are minutes since the job's start, which is how an analyst counts them."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+from overfly.reports.explanation import PART_LABELS, Explanation
+from overfly.reports.units import minutes
+
+_BAR = 30
+_BRIEF_SETBACKS = 6
+"""The number of setbacks that are shown at each end of a long list."""
+_BRIEF_ROUTES = 2
+"""The number of an output's routes that are shown without --full."""
+
+
+def render(explanation: Explanation, *, in_full: bool = False) -> str:
+    planned = explanation.basis == "plan"
+    ended = explanation.ended_s is not None
+    sections: dict[str, list[tuple[str, ...]]] = {
+        "Where the time went" if ended else "Where the time should go": _time(explanation),
+        "What set it back": _setbacks(explanation, in_full),
+        "Where each step ran" if ended else "Where each step runs": _steps(explanation),
+        f"Which routes its data {'was planned to take' if planned else 'took'}": list(
+            _routes(explanation, in_full)
+        ),
+    }
+    paragraphs = ["\n".join(_opening(explanation))]
+    paragraphs += ["\n".join([title, *_aligned(rows)]) for title, rows in sections.items() if rows]
+    if explanation.executions or explanation.setbacks:
+        source = "\nThis is the latest plan and the reports on it, without detours." if planned else ""
+        paragraphs.append(
+            f"Times are minutes since its start, mission second {explanation.start_s:,.0f}.{source}"
+        )
+    return "\n\n".join(paragraphs)
+
+
+def _opening(explanation: Explanation) -> Iterator[str]:
+    key, reason = explanation.key, f": {explanation.reason.rstrip('.')}." if explanation.reason else "."
+    end_s = explanation.expected_s if explanation.ended_s is None else explanation.ended_s
+    took = minutes(max(0.0, (end_s or 0) - explanation.start_s))
+    margin = ""
+    if end_s is not None and explanation.due_s is not None:
+        margin = f"{minutes(abs(explanation.due_s - end_s))} {'after' if explanation.late else 'before'} its deadline"
+    match explanation.outcome:
+        case "refused":
+            yield f"{key} was refused{reason} Nothing was reserved, and the key stayed free."
+        case "invalid":
+            yield f"{key} was not a valid job{reason}"
+        case "unanswered":
+            yield f"No control site answered the submission of {key}, and nothing shows that it was admitted."
+        case "failed":
+            yield f"{key} failed after {took}{reason}"
+        case "cancelled":
+            yield f"{key} was cancelled after {took}, at a client's request."
+        case "delivered":
+            yield f"{key} was delivered {'late, ' if explanation.late else ''}in {took}, {margin}."
+        case status if end_s is None:
+            yield f"{key} was still under way ({status}) when the record ended."
+        case status:
+            yield f"{key} is under way ({status}). It should take {took}, and arrive {margin}."
+    if explanation.late:
+        yield _why_late(explanation)
+    if explanation.spent_s:
+        part = max(explanation.spent_s, key=explanation.spent_s.__getitem__)
+        yield f"The largest part of the latency: {PART_LABELS[part]}."
+
+
+def _why_late(explanation: Explanation) -> str:
+    if explanation.reason:
+        return f"It was set back: {explanation.reason}."
+    if not explanation.setbacks:
+        return "No failure names it, which breaks a promise."
+    # The first plan already went round most faults that were there before the job.
+    since = (setback for setback in explanation.setbacks if setback.at_s >= explanation.start_s)
+    first = next(since, explanation.setbacks[0])
+    more = (
+        f" That was one of {len(explanation.setbacks)} things, listed below."
+        if explanation.setbacks[1:]
+        else ""
+    )
+    return f"It was set back: {first.what}.{more}"
+
+
+def _time(explanation: Explanation) -> list[tuple[str, ...]]:
+    wait_s = sum(explanation.spent_s.values())
+    return [
+        (
+            f"{spent_s / 60:6.1f} min",
+            f"{spent_s / wait_s:4.0%}",
+            PART_LABELS[part],
+            "#" * round(_BAR * spent_s / wait_s),
+        )
+        for part, spent_s in explanation.spent_s.items()
+        if spent_s >= 3
+    ]
+
+
+def _setbacks(explanation: Explanation, in_full: bool) -> list[tuple[str, ...]]:
+    rows: list[tuple[str, ...]] = [
+        (_at(explanation, setback.at_s), setback.what) for setback in explanation.setbacks
+    ]
+    if not in_full and len(rows) > 2 * _BRIEF_SETBACKS + 1:
+        between = slice(_BRIEF_SETBACKS, -_BRIEF_SETBACKS)
+        rows[between] = [("", f"... and {len(rows[between])} more (--full lists them)")]
+    return rows
+
+
+def _steps(explanation: Explanation) -> list[tuple[str, ...]]:
+    return [
+        (
+            f"{_at(explanation, run.start_s)} to {_at(explanation, run.end_s)}",
+            _output(run.step, run.attempt),
+            run.op,
+            f"on {run.node}",
+            run.note and f"({run.note})",
+        )
+        for run in explanation.executions
+    ]
+
+
+def _routes(explanation: Explanation, in_full: bool) -> Iterator[tuple[str, ...]]:
+    by_output = defaultdict(list)
+    for route in explanation.routes:
+        by_output[_output(route.step, route.attempt)].append(route)
+    for output, routes in by_output.items():
+        earlier = [] if in_full or len(routes) <= _BRIEF_ROUTES + 1 else routes[:-_BRIEF_ROUTES]
+        rows = [(j.arrival_s, j.size_mb, " > ".join(j.path)) for j in routes[len(earlier) :]]
+        if earlier:
+            ways = f"by {len(earlier)} other routes (--full lists them)"
+            rows.insert(0, (earlier[-1].arrival_s, sum(j.size_mb for j in earlier), ways))
+        for arrival_s, size_mb, way in rows:
+            yield f"by {_at(explanation, arrival_s)}", output, f"{size_mb:7,.0f} MB", way
+
+
+def _aligned(rows: Sequence[tuple[str, ...]]) -> list[str]:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  " + "  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+
+
+def _output(step: str, attempt: int) -> str:
+    return step if attempt == 1 else f"{step} (attempt {attempt})"
+
+
+def _at(explanation: Explanation, time_s: float) -> str:
+    return f"{(time_s - explanation.start_s) / 60:6.1f}"

@@ -29,7 +29,9 @@ times at most.
 
 **Where to write.** Uploading into a running, empty fleet would need no copying to hosts. But that fleet would answer 404
 and admit old keys until the upload ended, and under `up` its clock would have started from 0. So a restore writes the sites'
-disks before anything runs, and the sites commit the few records that belong in etcd before they answer.
+disks before anything runs, and gives each a checkpoint of the few records that belong in etcd. At first those were a row in
+each site's database, which the site committed before it answered. A site that had lost the row answered 404 meanwhile. As a
+checkpoint they are covered by the ordinary recovery, which waits for all sites and takes the newest copy that it can verify.
 
 **Jobs that were under way.** Carrying on saves their captures if the satellites still have them. But the ground cannot know
 which of them were delivered after the backup, and a second run has other pixels. They fail, and keep their keys. That also

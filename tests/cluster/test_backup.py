@@ -14,6 +14,7 @@ from itertools import count, islice
 from pathlib import Path
 from threading import Event
 
+import httpx
 import pytest
 
 from overfly.backup.folder import Backup
@@ -222,6 +223,33 @@ def test_time_and_cursors_go_on_and_the_fleet_works_and_is_backed_up_again(
     again, delivery = Backup.verified(loss.folder / "again"), client.status("new").delivery
     assert delivery and (path := again.product(delivery)) and path.read_bytes() == product
     assert sum(again.manifest.statuses.values()) == len(loss.records) + 1
+
+
+def test_a_restored_fleet_denies_no_job_whatever_its_databases_lose_before_its_first_start(
+    loss: Loss, tmp_path: Path
+) -> None:
+    data = tmp_path / "restored"
+    run("restore", loss.backup, "--fleet", loss.fleet, "--data", data)
+    for database in data.glob("disks/nodes/*/disk.sqlite"):
+        database.unlink()
+    with up(loss.fleet, data):
+        endpoints = json.loads((data / "endpoints.json").read_text())
+        headers = {"Authorization": f"Bearer {endpoints['token']}"}
+        for url in endpoints["urls"]:
+            answer = httpx.get(f"{url}/v1/jobs/ada's", headers=headers, timeout=PATIENCE_WALL_S)
+            assert answer.status_code == 503
+
+
+def test_a_restored_site_that_loses_its_records_before_its_first_start_gets_them_from_the_others(
+    loss: Loss, tmp_path: Path
+) -> None:
+    data = tmp_path / "restored"
+    run("restore", loss.backup, "--fleet", loss.fleet, "--data", data)
+    erased, garbled, _ = data.glob("disks/nodes/*")
+    shutil.rmtree(erased)
+    next(garbled.glob("etcd/*/checkpoint")).write_bytes(b"garbled")
+    with up(loss.fleet, data) as client:
+        assert client.status("ada's") == loss.records["ada's"]
 
 
 def test_only_its_owner_can_read_a_backup_or_a_restored_folder(loss: Loss, restored: Restored) -> None:

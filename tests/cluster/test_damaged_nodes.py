@@ -1,6 +1,7 @@
 """`overfly up` on a folder in which bytes have gone bad: it starts, answers as before, and says what it found."""
 
 import json
+import random
 import shutil
 import sqlite3
 from collections.abc import Iterator
@@ -137,6 +138,16 @@ def test_no_satellite_or_station_keeps_the_fleet_from_starting(stopped: Stopped)
         answers_as_before(fleet, stopped)
         stopped.node("a-002").unlink()
         eventually(lambda: [event["node"] for event in events(stopped.data, "started")].count("a-002") == 2)
+
+
+def test_no_damage_to_a_control_sites_files_keeps_the_fleet_from_starting(stopped: Stopped) -> None:
+    """The sites wait for each other after a stop of them all, so each must be able to start on any bytes."""
+    chance, site = random.Random(0), stopped.product_files()[0].parents[1]
+    for path in filter(Path.is_file, site.rglob("*")):
+        path.write_bytes(chance.randbytes(min(path.stat().st_size, 100_000)))
+    with running(stopped.fleet, stopped.data) as fleet:
+        answers_as_before(fleet, stopped)
+    assert not stopped.alarms("cannot_start")
 
 
 def test_damage_to_the_launchers_own_files_loses_neither_the_fleet_nor_its_time(stopped: Stopped) -> None:

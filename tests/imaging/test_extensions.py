@@ -126,3 +126,11 @@ def test_unusable_imagery_is_found_before_the_run(tmp_path: Path) -> None:
         check_ops(fleet_with(imagery=str(tmp_path / "absent.tif")))
     with pytest.raises(InputError, match=r"imagery: .*uint16"):
         check_ops(fleet_with(imagery=write_utm_square(tmp_path / "deep.tif", "uint16")))
+
+
+@pytest.mark.parametrize("name", ["x" * 5000, "a\\u0000b"], ids=["too long", "with a null"])
+def test_an_impossible_path_to_imagery_is_an_error_in_the_fleet_file(tmp_path: Path, name: str) -> None:
+    text = (EXAMPLE.parent / "kestrel.toml").read_text() + f'\n[overfly]\nimagery = "{name}"\n'
+    (tmp_path / "fleet.toml").write_text(text)
+    with pytest.raises(InputError, match=r"`imagery` names .* which is not a file"):
+        load_fleet(tmp_path / "fleet.toml")

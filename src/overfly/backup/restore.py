@@ -29,7 +29,6 @@ from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.archiver import SEGMENT_JOBS
-from overfly.ground.records.restored import leave_initial_records
 from overfly.ground.records.schema import HEAD, Head, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
@@ -40,7 +39,8 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Job, JobRecord
 from overfly.runtime.cluster import bundles
-from overfly.runtime.cluster.host import host_folders
+from overfly.runtime.cluster.host import host_folders, prepare_restored_host
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.launch.up import prepare_restored
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.security.tokens import initial_records
@@ -97,7 +97,9 @@ def restore_cluster(
     with new_private_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
         restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, later)
-        bundles.renew_for_restore(bundles_folder)
+        renewed = bundles.renew_for_restore(bundles_folder)
+        for host in set(hosts.values()):
+            prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
 
 
@@ -140,7 +142,9 @@ def _fill(
 
     head = Head(sites.segments, cursor_base=first_cursor + len(failed))
     outages = {key_of(outage): msgpack.encode(outage) for outage in backup.outages()}
-    sites.finish({HEAD: encode(head), **outages, **initial_records(kept)})
+    sites.close()
+    for folder in folders.values():
+        write_first_copy(folder / RECORDS_FOLDER, {HEAD: encode(head), **outages, **initial_records(kept)})
     return Restored(
         now_s,
         sites.products,
@@ -212,9 +216,9 @@ class _Sites:
         for disk in self._disks.values():
             append_segment(disk, Segment(self.segments, filed))
 
-    def finish(self, records: Mapping[str, bytes]) -> None:
+    def close(self) -> None:
         for disk in self._disks.values():
-            leave_initial_records(disk, records)
+            disk.sync()
             disk.close()
 
     def _put_product(self, record: JobRecord) -> None:

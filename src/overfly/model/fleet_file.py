@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import re
 import tomllib
 from collections import Counter
@@ -140,12 +141,12 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
         raise InputError(f"{place}: the name `{name}` {why}; give each shell and station a name of its own")
     settings, chosen = fleet.settings, raw.get("overfly", {})
     if "imagery" in chosen:
-        path = (folder / settings.imagery).resolve()
-        if not path.is_file():
+        path = folder / settings.imagery
+        if not os.path.isfile(path):  # noqa: PTH113 (`Path.is_file` raises if the name is too long)
             raise InputError(
                 f"{place}, [overfly]: `imagery` names {path}, which is not a file; check the path"
             )
-        settings = replace(settings, imagery=str(path))
+        settings = replace(settings, imagery=str(path.resolve()))
     if "piece_mb" not in chosen:
         settings = replace(settings, piece_mb=_fitting_piece_mb(fleet))
     return replace(fleet, settings=settings)

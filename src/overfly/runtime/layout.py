@@ -55,8 +55,12 @@ class Folders(Struct, frozen=True):
     """For a fleet that stays up: the folder that holds those two, the meters, and the archive of all three."""
     sync_events: bool = False
 
+    @property
+    def nodes(self) -> Path:
+        return self.work / "nodes"
+
     def node(self, name: str) -> Path:
-        return self.work / "nodes" / name
+        return self.nodes / name
 
     def log(self, name: str) -> Path:
         return self.logs / f"{name}.log"

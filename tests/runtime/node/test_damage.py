@@ -209,16 +209,3 @@ def test_files_whose_rows_are_lost_are_set_aside_and_not_deleted(tmp_path: Path)
     with closing(SqliteDisk(tmp_path)) as disk:
         assert disk.label(DAMAGE, DAMAGE) and disk.get("products", "port") is None
     assert [path.read_bytes() for path in (tmp_path / "damaged" / "blobs").iterdir()] == [product]
-
-
-def test_a_disk_from_before_checksums_keeps_its_rows(tmp_path: Path) -> None:
-    with closing(sqlite3.connect(tmp_path / "disk.sqlite")) as db:
-        db.executescript("""PRAGMA page_size = 1024; PRAGMA journal_mode = WAL;
-CREATE TABLE IF NOT EXISTS blobs (
-    shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,
-    PRIMARY KEY (shelf, key)
-);
-INSERT INTO blobs VALUES ('products', 'port', NULL, x'01', x'02');""")
-    disk = SqliteDisk(tmp_path)
-    assert (disk.label("products", "port"), disk.get("products", "port")) == (b"\1", b"\2")
-    assert disk.label(DAMAGE, DAMAGE) is None

@@ -24,6 +24,7 @@ from overfly.model.fields import suggestion
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.bundles import HostBundle
 from overfly.runtime.cluster.file import Cluster
+from overfly.runtime.data_format import check_format, mark_format
 from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import rotate_for_ever
@@ -78,12 +79,20 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
     folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
         claim(data, folders, held)
+        check_format(data, folders)
         start_s = max(_left_at_s(data / STATUS, bundle), bundle.cluster.mission_s(time.time()))
         deployment = _deploy(bundle, folders, names)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         duties = _Duties(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(duties.run(injector, options.keep_mb, on_ready))
+
+
+def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None:
+    """Mark a folder as written by the restore that issued this bundle, so that it starts with no other's."""
+    status = Status(from_s, fleet_digest(bundle.fleet), 0, [], [], [], 0, bundle.cluster.restored)
+    write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
+    mark_format(data)
 
 
 def host_folders(data: Path, *, sync_events: bool = False) -> Folders:

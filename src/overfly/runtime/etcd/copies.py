@@ -8,17 +8,20 @@ folder. A copy appears and disappears by a rename, so a kill never leaves half o
 import os
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec import msgpack
 
+from overfly.model.ports import Entry
 from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
 from overfly.runtime.etcd.rules import Position
-from overfly.runtime.etcd.state import Snapshot, State
+from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark, read_entries
 
+RECORDS_FOLDER = "etcd"
+"""The folder for the copies, within a site's own."""
 _CHECKPOINT = "checkpoint"
 _JOINING = "joining"
 """An empty file that tells a checkpoint which is yet to come from one that has gone missing."""
@@ -175,6 +178,16 @@ class Copies:
 
     def _make_folder(self) -> None:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+
+def write_first_copy(folder: Path, records: Mapping[str, bytes]) -> None:
+    """Give a site that has never run a copy of these records, as `overfly restore` does.
+
+    To the sites it looks as if the fleet had stopped with them, so its first start is an ordinary recovery.
+    """
+    progress = Progress()
+    entries = tuple(Entry(key, value, progress.revision) for key, value in records.items())
+    Copies(folder, alarm=lambda _: None).create("restored", Snapshot(progress, entries))
 
 
 def _write(path: Path, body: bytes) -> None:

@@ -21,6 +21,7 @@ from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.runtime.data_format import check_format, mark_format
 from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
@@ -55,6 +56,7 @@ def up(
     folders = _folders(data)
     with ExitStack() as held:
         claim(data, folders, held)
+        check_format(data, folders)
         authority = [folders.credentials / name for name in (AUTHORITY, AUTHORITY_KEY) if tls]
         mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
         mend_from_spare(data / _RESUME)  # This one is written so often that a kill can leave the two apart.
@@ -87,6 +89,7 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
         state = _State(fleet_digest(fleet), lay_out_locally(fleet, held), new_token())
     write_with_spare(data / _RESUME, repr(from_s).encode())
     write_with_spare(data / _STATE, msgspec.json.encode(state))
+    mark_format(data)
     _folders(data).work.mkdir()
     return _folders(data)
 

@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from overfly.api import make_front, relay_to, serve
 from overfly.ground.records.archive import record_in
+from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
@@ -44,7 +45,7 @@ async def run_api_process(
     member = Member(
         name,
         deployment.layout.members(),
-        folder / "etcd",
+        folder / RECORDS_FOLDER,
         deployment.etcd,
         founding=founding,
         log=site.log,

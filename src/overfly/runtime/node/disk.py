@@ -43,7 +43,7 @@ from overfly.runtime.node.database import (
     tables_of,
     visit,
 )
-from overfly.runtime.node.salvage import add_checksums, salvage
+from overfly.runtime.node.salvage import salvage
 
 __all__ = [
     "LARGE_BYTES",
@@ -66,10 +66,6 @@ _SCRUB_RANGES = 32
 _PAGES_PER_SCRUB = 4096
 """The structure is checked once in as many steps of a scrub as the database has multiples of this."""
 _ONE = "FROM blobs WHERE shelf = ? AND key = ?"
-_TABLE_WITHOUT_CHECKSUMS = """CREATE TABLE blobs (
-    shelf TEXT NOT NULL, key TEXT NOT NULL, file TEXT, label BLOB NOT NULL, data BLOB,
-    PRIMARY KEY (shelf, key)
-)"""
 
 
 def _raise(finding: str) -> NoReturn:
@@ -310,17 +306,14 @@ def _take_stock(folder: Path) -> tuple[Inventory, int, set[str]]:
 
     with closing(visit(folder, timeout_s=30)) as db:
         tables = tables_of(db)
-        if tables != (_TABLE_WITHOUT_CHECKSUMS,):
-            commits, total = _totals_of(db) if tables or files else (0, 0)
-            if commits < int.from_bytes(counter[:8]):
-                raise Damaged("its latest writes are missing")
-            rows = db.execute(f"SELECT {ROW} FROM blobs ORDER BY shelf, key") if tables else ()
-            inventory = Inventory(map(noting_file, rows), total)
-            if named - files != {None}:
-                raise Damaged("the file of a blob is missing")
-            return inventory, commits, files & named
-    add_checksums(folder)
-    return _take_stock(folder)
+        commits, total = _totals_of(db) if tables or files else (0, 0)
+        if commits < int.from_bytes(counter[:8]):
+            raise Damaged("its latest writes are missing")
+        rows = db.execute(f"SELECT {ROW} FROM blobs ORDER BY shelf, key") if tables else ()
+        inventory = Inventory(map(noting_file, rows), total)
+        if named - files != {None}:
+            raise Damaged("the file of a blob is missing")
+        return inventory, commits, files & named
 
 
 def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:

@@ -19,11 +19,9 @@ from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
 from overfly.ground.planner_queue import workers_wanted
-from overfly.ground.records.restored import commit_initial_records
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
-from overfly.model.future import spawn
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.processes.forks import fork
@@ -138,7 +136,6 @@ class NodeProcess:
     async def _open_api(
         self, host: SiteProcessHost, core: SiteCore, metrics: Metrics, relay: socket.socket
     ) -> None:
-        await awaited(spawn(commit_initial_records(host)))
         tokens = Tokens(host.records, self._deployment.token)
         routes = operator_routes(core, self._contacts, metrics)
         api = make_api(core.service, tokens, backup_routes(core, tokens), *routes)

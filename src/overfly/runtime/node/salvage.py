@@ -57,13 +57,6 @@ def salvage(folder: Path, finding: str) -> None:
     (folder / DAMAGE_FOUND).unlink(missing_ok=True)
 
 
-def add_checksums(folder: Path) -> None:
-    """For a database from before rows had any. Its rows are taken on trust, this once."""
-    with _replacement(folder) as new, closing(visit(folder)) as old:
-        blobs = old.execute("SELECT shelf, key, label, file, data FROM blobs")
-        _fill(new, ((Row.of(*blob[:4]), blob[4]) for blob in blobs))
-
-
 @contextmanager
 def _replacement(folder: Path) -> Iterator[sqlite3.Connection]:
     draft = folder / _DRAFT

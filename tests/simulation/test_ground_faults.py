@@ -6,8 +6,8 @@ import pytest
 
 from overfly.dtn.store import cut
 from overfly.ground.network.messages import Forward
-from overfly.ground.products.large_store import output_of
 from overfly.ground.products.scrubber import ROUND_S
+from overfly.ground.products.store import output_of
 from overfly.ground.site import SiteCore
 from overfly.ground.station import FORWARD_AGAIN_S
 from overfly.model.future import spawn

@@ -145,7 +145,7 @@ class Invariants:
 
 
 def has_intact_segments(archive: Archive) -> bool:
-    segments = (archive.lend(number) or b"" for number in range(1, archive.count + 1))
+    segments = (archive.read(number) or b"" for number in range(1, archive.count + 1))
     return all(hashlib.sha256(segment[32:]).digest() == segment[:32] for segment in segments)
 
 
@@ -179,7 +179,7 @@ def _memory(machine: Machine) -> dict[str, object]:
     }
     if isinstance(core, SatelliteCore):
         return memory | {"tasks": core._camera.pending | core._processor.pending}
-    memory["mentions"] = core._mentioned_s
+    memory["mentions"] = core._reported_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.committer.ledger.timelines
         memory["admissions"] = core.leader.admissions.submissions.open

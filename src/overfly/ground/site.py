@@ -6,20 +6,8 @@ from msgspec.structs import replace
 
 from overfly.ground.election import Election
 from overfly.ground.leader.leader import Leader
+from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.network.messages import (
-    Admit,
-    Alarm,
-    AskRuns,
-    Cancel,
-    DryRun,
-    FetchSegment,
-    Heartbeat,
-    Message,
-    OperatorMessage,
-    ReplicateSegments,
-    Reply,
-)
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
@@ -47,7 +35,7 @@ class SiteCore(StationCore):
         self.service = JobService(
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue
         )
-        self.operators = OperatorService(host, fleet, self.membership, self.calls)
+        self.operators = OperatorService(host, fleet, self.calls)
         self.scrubber = Scrubber(host, fleet, self.membership, self.products, self.archive, self._report)
         make_leader = partial(
             Leader, host, fleet, contacts, self.router, self.membership, self.registry, self.tell
@@ -66,7 +54,7 @@ class SiteCore(StationCore):
 
     @property
     def nodes_down(self) -> int:
-        """How many nodes this site holds to be down, if it leads."""
+        """How many nodes this site considers down, if it leads."""
         return len(self.leader.state.down()) if self.leader else 0
 
     @property
@@ -91,37 +79,35 @@ class SiteCore(StationCore):
     def jobs(self) -> list[str]:
         return list(self.leader.jobs.controllers) if self.leader else super().jobs()
 
-    def handle(self, message: Message) -> None:
+    def handle(self, message: msg.Message) -> None:
         super().handle(message)
-        if isinstance(message, Heartbeat) and message.claim:
+        if isinstance(message, msg.Heartbeat) and message.claim:
             self._election.hear_claim(message.station, message.claim)
-        if isinstance(message, Admit) and self.calls.is_repeat(message.caller, message.call_id):
+        if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):
             return
-        if isinstance(message, FetchSegment):
-            self.tell(
-                message.caller, Reply(message.call_id, Answer(200, body=self.archive.lend(message.segment)))
-            )
-        elif isinstance(message, ReplicateSegments):
-            spawn(self._hold(message))
+        if isinstance(message, msg.FetchSegment):
+            self.calls.reply(message, Answer(200, body=self.archive.read(message.segment)))
+        elif isinstance(message, msg.ReplicateSegments):
+            spawn(self._replicate_segments(message))
         elif self.leader is not None:
             self.leader.handle(message)
-        elif isinstance(message, Admit | DryRun | Cancel | AskRuns | OperatorMessage):
-            self.tell(message.caller, Reply(message.call_id, UNSURE))
+        elif isinstance(message, msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.OperatorMessage):
+            self.calls.reply(message, UNSURE)
 
-    def heartbeat(self) -> Heartbeat:
+    def heartbeat(self) -> msg.Heartbeat:
         beat = super().heartbeat()
         if self.leader is None:
             return replace(beat, claim=self._election.recovering_term)
         term = self.leader.term.writer.term
         return replace(beat, term=term, down=self.leader.state.detector.down, claim=term)
 
-    def _report(self, alarm: Alarm) -> None:
+    def _report(self, alarm: msg.Alarm) -> None:
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)
         self._tell_leader(alarm)
 
-    async def _hold(self, hold: ReplicateSegments) -> None:
+    async def _replicate_segments(self, request: msg.ReplicateSegments) -> None:
         try:
-            await self.archive.catch_up(hold.segments)
+            await self.archive.catch_up(request.segments)
         except Unavailable:
-            return self.tell(hold.caller, Reply(hold.call_id, UNSURE))
-        self.tell(hold.caller, Reply(hold.call_id, Answer(200)))
+            return self.calls.reply(request, UNSURE)
+        self.calls.reply(request, Answer(200))

@@ -7,6 +7,7 @@ run takes the same path, and stops short of the commit.
 from collections.abc import Iterator
 from functools import partial
 
+from overfly.ground.admission.fair_share import FairShare
 from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
 from overfly.ground.admission.submissions import Submissions
 from overfly.ground.answers import answer_repeat
@@ -40,7 +41,7 @@ class Admissions:
         self._host, self._state, self._registry = host, state, registry
         self._ledger, self._planners, self._jobs = ledger, planners, jobs
         self.submissions = Submissions(host, state, self._decide)
-        self._limits = AnalystLimits(host, state.fleet, self._live_jobs)
+        self._limits = AnalystLimits(host, FairShare(state.fleet, ledger), self._live_jobs)
         self._dry_runs = 0
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:

@@ -1,15 +1,14 @@
-"""Whether an analyst has booked their fair share of the fleet.
+"""Decides whether an analyst has reserved their fair share of the fleet.
 
 An admitted job is never pushed aside, so room for the next analyst has to be kept before they ask. The rule is the
 dynamic threshold of Choudhury and Hahne (1998), which shares a switch's buffer in the same position: an analyst may
-book more of a resource only while they hold less than a fixed fraction of what is still free. So the limit is high
+reserve more of a resource only while they hold less than a fixed fraction of what is still free. So the limit is high
 in an idle fleet and falls as it fills, analysts who all ask for more get equal shares, and some is always left.
 
 Only work that is still ahead counts, so the rule limits an analyst's backlog and not how much they get in a day.
 """
 
-from collections.abc import Iterable, Iterator
-from enum import IntEnum
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,11 +16,15 @@ from numpy.typing import NDArray
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job
-from overfly.model.plan import Plan
+from overfly.model.plan import Reservations
+from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky
+from overfly.resources import timelines as tl
+from overfly.resources.catalog import TRANSMITTER
+from overfly.resources.ledger import Ledger
 
 FRACTION_OF_FREE = 0.25
-"""An analyst who is alone may book a fifth of a resource, and each of n may book 1/(4 + n)."""
+"""An analyst who is alone may reserve a fifth of a resource, and each of n may reserve 1/(4 + n)."""
 SPAN_S = 3 * 3600
 """Shares are measured over this long from a job's start, whatever its deadline."""
 PLACE_DEG = 5
@@ -30,27 +33,10 @@ MAX_PLACES = 8
 """The cameras are checked at this many of a job's places, which bounds the leader's work."""
 
 
-class Resource(IntEnum):
-    CAMERAS = 0
-    PROCESSORS = 1
-    CROSSLINKS = 2
-    ANTENNAS = 3
-
-
-_WORDS = {
-    Resource.CAMERAS: "the camera time over this job's targets",
-    Resource.PROCESSORS: "the fleet's processor time",
-    Resource.CROSSLINKS: "the fleet's crosslink time",
-    Resource.ANTENNAS: "the ground stations' antenna time",
-}
-_USE = np.dtype([("resource", np.int8), ("node", np.int32), ("start_s", float), ("end_s", float)])
-_Uses = NDArray[np.void]
-
-
 class Share(NamedTuple):
-    """Of one resource in one span: the fractions that an analyst holds, and that nobody does."""
+    """The fraction of one resource, in one span, that an analyst holds, and the fraction that is free."""
 
-    resource: Resource
+    resource: str
     held: float
     free: float
 
@@ -61,79 +47,65 @@ class Share(NamedTuple):
     def __str__(self) -> str:
         return (
             f"in the {SPAN_S // 3600} hours from this job's start, your jobs hold {self.held:.1%} of "
-            f"{_WORDS[self.resource]}. The {self.free:.0%} that is free is kept for other analysts"
+            f"{self.resource}. The {self.free:.0%} that is free is kept for other analysts"
         )
 
 
 class FairShare:
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
-        self._sky = Sky(fleet)
-        self._units = {
-            Resource.PROCESSORS: len(fleet.satellites),
-            Resource.CROSSLINKS: len(fleet.satellites) * fleet.crosslink.terminals,
-            Resource.ANTENNAS: sum(station.antennas for station in fleet.stations),
-        }
-        self._known: dict[tuple[str, int], _Uses] = {}
-        """What each plan uses, by job and revision."""
+    def __init__(self, fleet: Fleet, ledger: Ledger) -> None:
+        self._sky, self._ledger = Sky(fleet), ledger
+        nodes, count = list(fleet.capabilities.values()), len(fleet.satellites)
+        terminals = np.array([node.terminals for node in nodes[:count]])
+        self._processors, self._terminals = count, int(terminals.sum())
+        self._antennas = sum(node.antennas for node in nodes[count:])
+        self._ground_radios = ledger.resources.first[TRANSMITTER, :count] + terminals
+        """A satellite's ground radio follows its terminals. While it sends, it occupies a station's antenna."""
+        self._unpacked: dict[Reservations, tl.Rows] = {}
 
-    def used_up(self, job: Job, start_s: float, own: list[Plan], others: list[Plan]) -> Share | None:
-        """Return a share that the holder of the `own` plans has used up where and when this job would run."""
+    def used_up(
+        self, job: Job, start_s: float, own: list[Reservations], others: list[Reservations]
+    ) -> Share | None:
+        """Return a share that the holder of the `own` reservations has used up where and when this job would run."""
         if not own:
             return None
-        self._known = {(plan.job, plan.revision): self._uses(plan) for plan in own + others}
-        shares = self._shares(job, start_s, self._joined(own), self._joined(own + others))
-        return next((share for share in shares if share.is_used_up), None)
+        self._unpacked = {reservations: self._unpack(reservations) for reservations in own + others}
+        rows = np.concatenate([self._unpacked[reservations] for reservations in own + others])
+        is_own = np.arange(len(rows)) < sum(len(self._unpacked[reservations]) for reservations in own)
+        return next((share for share in self._shares(job, start_s, rows, is_own) if share.is_used_up), None)
 
-    def _shares(self, job: Job, start_s: float, own: _Uses, booked: _Uses) -> Iterator[Share]:
-        def share(resource: Resource, capacity_s: float, held_s: float, booked_s: float) -> Share:
+    def _shares(self, job: Job, start_s: float, rows: tl.Rows, is_own: NDArray[np.bool_]) -> Iterator[Share]:
+        def share(resource: str, capacity_s: float, used_s: Floats, is_own: NDArray[np.bool_]) -> Share:
             capacity_s = max(capacity_s, 1)
-            return Share(resource, held_s / capacity_s, max(0, 1 - booked_s / capacity_s))
+            return Share(resource, used_s[is_own].sum() / capacity_s, max(0, 1 - used_s.sum() / capacity_s))
 
-        end_s = start_s + SPAN_S
-        for resource, units in self._units.items():
-            used_s = (_overlap_s(u[u["resource"] == resource], start_s, end_s).sum() for u in (own, booked))
-            yield share(resource, units * SPAN_S, *used_s)
+        end_s, purpose = start_s + SPAN_S, rows[:, tl.PURPOSE]
+        used_s, is_down = _overlap_s(rows, start_s, end_s), np.isin(rows[:, tl.RESOURCE], self._ground_radios)
+        for resource, units, is_use in (
+            ("the fleet's processor time", self._processors, purpose == tl.COMPUTE),
+            ("the fleet's crosslink time", self._terminals, (purpose == tl.TRANSMIT) & ~is_down),
+            ("the ground stations' antenna time", self._antennas, is_down),
+        ):
+            yield share(resource, units * SPAN_S, used_s * is_use, is_own)
 
-        own, booked = (uses[uses["resource"] == Resource.CAMERAS] for uses in (own, booked))
-        if not _overlap_s(own, start_s, end_s).any():
+        is_capture = purpose == tl.CAPTURE
+        if not used_s[is_capture & is_own].any():
             return
+        captures = rows[is_capture, None]
+        satellite = self._ledger.resources.node[captures[..., tl.RESOURCE]]
         places = {(s.lat // PLACE_DEG, s.lon // PLACE_DEG): s for s in job.steps if s.op == CAPTURE}
-        for looks in self._sky.access_windows_of(list(places.values())[:MAX_PLACES], start_s, end_s):
-            used_s = (
-                _overlap_s(u[:, None], looks.start_s, looks.end_s)[
-                    u["node"][:, None] == looks.satellite
-                ].sum()
-                for u in (own, booked)
-            )
-            yield share(Resource.CAMERAS, (looks.end_s - looks.start_s).sum(), *used_s)
+        for windows in self._sky.access_windows_of(list(places.values())[:MAX_PLACES], start_s, end_s):
+            used_s = _overlap_s(captures, windows.start_s, windows.end_s) * (satellite == windows.satellite)
+            capacity_s = (windows.end_s - windows.start_s).sum()
+            yield share("the camera time over this job's targets", capacity_s, used_s, is_own[is_capture])
 
-    def _joined(self, plans: Iterable[Plan]) -> _Uses:
-        return np.frombuffer(b"".join(self._uses(plan).data for plan in plans), _USE)
-
-    def _uses(self, plan: Plan) -> _Uses:
-        if (known := self._known.get((plan.job, plan.revision))) is not None:
-            return known
-        fleet = self._fleet
-        tasks = [
-            (Resource.CAMERAS if t.target else Resource.PROCESSORS, fleet.index[t.node], t.start_s, t.end_s)
-            for t in plan.tasks
-        ]
-        hops = [
-            (
-                Resource.ANTENNAS if fleet.is_station(hop.to) else Resource.CROSSLINKS,
-                -1,
-                hop.start_s,
-                hop.end_s,
-            )
-            for transfer in plan.transfers
-            for hop in transfer.route
-        ]
-        return np.array(tasks + hops, _USE)
+    def _unpack(self, reservations: Reservations) -> tl.Rows:
+        """Return a job's reservations of cameras, processors and transmitters, which are the exclusive ones."""
+        if (rows := self._unpacked.get(reservations)) is None:
+            rows = self._ledger.unpack(reservations)
+            rows = rows[rows[:, tl.RESOURCE] < self._ledger.resources.exclusive_count]
+        return rows
 
 
-def _overlap_s(
-    uses: _Uses, start_s: float | NDArray[np.float64], end_s: float | NDArray[np.float64]
-) -> NDArray[np.float64]:
-    overlap_s = np.minimum(uses["end_s"], end_s) - np.maximum(uses["start_s"], start_s)
+def _overlap_s(rows: tl.Rows, start_s: float | Floats, end_s: float | Floats) -> Floats:
+    overlap_s = np.minimum(rows[..., tl.END], end_s) - np.maximum(rows[..., tl.START], start_s)
     return np.asarray(np.maximum(overlap_s, 0))

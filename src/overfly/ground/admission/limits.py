@@ -16,7 +16,6 @@ from typing import NamedTuple
 
 from overfly.ground.admission.fair_share import FairShare
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job, JobRecord, Limit
 from overfly.model.plan import Plan
@@ -24,11 +23,11 @@ from overfly.model.ports import Clock
 from overfly.model.principal import Principal, Quota
 
 PLANNED_AT_ONCE = 2
-"""Of one analyst's jobs. A leader plans at least twice as many at once."""
+"""How many of one analyst's jobs are planned at once. A leader plans at least twice as many in all."""
 MAX_WAITING = 200
-"""Of one analyst's jobs."""
+"""How many of one analyst's submissions may wait for an answer."""
 MAX_DRY_RUNS = 2
-"""Of one analyst, waiting or being planned."""
+"""How many of one analyst's dry runs may be waiting or being planned."""
 
 
 class AdmittedJob(NamedTuple):
@@ -44,7 +43,7 @@ class OverLimit(Exception):
 
 
 class _Queue:
-    """Lets so many requests through at a time, in the order in which they came."""
+    """A semaphore that lets requests through in the order in which they came."""
 
     def __init__(self, clock: Clock, at_once: int) -> None:
         self._clock = clock
@@ -76,10 +75,12 @@ class _Requests:
 
 
 class AnalystLimits:
-    def __init__(self, clock: Clock, fleet: Fleet, booked: Callable[[], Iterable[AdmittedJob]]) -> None:
+    def __init__(
+        self, clock: Clock, fair_share: FairShare, admitted: Callable[[], Iterable[AdmittedJob]]
+    ) -> None:
         self._clock = clock
-        self._booked = booked
-        self._fair_share = FairShare(fleet)
+        self._admitted = admitted
+        self._fair_share = fair_share
         self._requests: dict[str, _Requests] = {}
         self._dry_runs = _Queue(clock, at_once=1)
 
@@ -129,14 +130,14 @@ class AnalystLimits:
         return self._requests[who.name]
 
     def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
-        booked = list(self._booked())
-        own = [b for b in booked if b.record.owner == name]
+        admitted = list(self._admitted())
+        own = [b for b in admitted if b.record.owner == name]
         under_way = {b.job.key: b.job for b in own if not b.record.ended} | self._requests[name].planning
         _check_quota(name, quota, job, list(under_way.values()))
         # A cancelled job keeps its reservations until its satellites have heard, so it still counts here.
-        others = [b.plan for b in booked if b.record.owner != name]
+        others = [b.plan.reservations for b in admitted if b.record.owner != name]
         start_s = max(start_s, self._clock.now())
-        if share := self._fair_share.used_up(job, start_s, [b.plan for b in own], others):
+        if share := self._fair_share.used_up(job, start_s, [b.plan.reservations for b in own], others):
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "

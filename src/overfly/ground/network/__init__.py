@@ -1,1 +1,1 @@
-"""How stations talk to each other: the notes, questions with a time limit, and who can be heard."""
+"""The terrestrial network between stations: its messages, calls with a time limit, and membership."""

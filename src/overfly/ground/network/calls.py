@@ -1,51 +1,64 @@
-"""Questions from one station to another, each with a time limit."""
+"""Remote calls from one station to another, each with a time limit."""
 
 from collections.abc import Callable
 from itertools import count
+from typing import Concatenate, ParamSpec
 
-from overfly.ground.network.messages import Message, Reply
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Message, Reply, Request
 from overfly.model.future import Future
 from overfly.model.job import Answer
-from overfly.model.ports import Clock
+from overfly.model.ports import Host
 
 REMEMBER_WALL_S = 10
-"""Longer than anyone waits for a reply."""
+"""A request is remembered for this long, which is longer than any caller waits for its reply."""
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
+
+P = ParamSpec("P")
+_Kind = Callable[Concatenate[str, str, P], Message]
 
 
 class Calls:
-    def __init__(self, clock: Clock, tell: Callable[[str, Message], None]) -> None:
-        self._clock = clock
-        self._tell = tell
-        self._boot_s = clock.now()
+    def __init__(self, host: Host, membership: Membership, tell: Callable[[str, Message], None]) -> None:
+        self._host, self._membership, self._tell = host, membership, tell
+        self._boot_s = host.now()
         self._serial = count()
         self.pending: dict[str, tuple[str, Future[Answer]]] = {}
-        self._heard: set[tuple[str, str]] = set()
+        """The calls that have no answer yet, each with the site that was asked."""
+        self._seen: set[tuple[str, str]] = set()
 
-    def ask(self, site: str, question: Callable[[str], Message], limit_wall_s: float) -> Future[Answer]:
-        # The call_id names this incarnation, so a reply to an earlier one cannot be mistaken.
-        call_id = f"{self._boot_s}/{next(self._serial)}"
+    def ask(
+        self, site: str, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
+    ) -> Future[Answer]:
+        """Send a request of this kind, with these fields. The answer is `UNSURE` if none comes within `wall_s`."""
+        # The id includes the start time, so that a reply to a call from before a restart matches nothing.
+        host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
         answer: Future[Answer] = Future()
         self.pending[call_id] = site, answer
-        self._clock.at(
-            self._clock.now() + limit_wall_s * self._clock.speed, lambda: self.replied(Reply(call_id, UNSURE))
-        )
-        self._tell(site, question(call_id))
+        host.at(host.now() + wall_s * host.speed, lambda: self.replied(Reply(call_id, UNSURE)))
+        self._tell(site, kind(host.name, call_id, *args, **kwargs))
         return answer
+
+    async def ask_leader(self, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Answer:
+        leader = self._membership.leader
+        return await self.ask(leader, wall_s, kind, *args, **kwargs) if leader else UNSURE
+
+    def reply(self, request: Request, answer: Answer) -> None:
+        self._tell(request.caller, Reply(request.call_id, answer))
 
     def replied(self, reply: Reply) -> None:
         if reply.call_id in self.pending:
             self.pending.pop(reply.call_id)[1].resolve(reply.answer)
 
     def is_repeat(self, caller: str, call_id: str) -> bool:
-        """Whether this question has come before. Answered twice, one submission would be both new and known."""
-        if (caller, call_id) in self._heard:
+        """Return whether this request has come before. A submission handled twice would be both new and known."""
+        if (caller, call_id) in self._seen:
             return True
-        self._heard.add((caller, call_id))
-        forget_s = self._clock.now() + REMEMBER_WALL_S * self._clock.speed
-        self._clock.at(forget_s, lambda: self._heard.remove((caller, call_id)))
+        self._seen.add((caller, call_id))
+        forget_s = self._host.now() + REMEMBER_WALL_S * self._host.speed
+        self._host.at(forget_s, lambda: self._seen.remove((caller, call_id)))
         return False
 
-    def give_up(self, is_lost: Callable[[str], bool]) -> None:
-        for call_id in [call_id for call_id, (site, _) in self.pending.items() if is_lost(site)]:
+    def give_up_on_unreachable(self) -> None:
+        for call_id in [i for i, (site, _) in self.pending.items() if not self._membership.hears(site)]:
             self.replied(Reply(call_id, UNSURE))

@@ -1,13 +1,15 @@
-"""How long a client may have been trying before any site saw its job.
+"""Estimates how long a client may have been trying to submit a job before any site saw it.
 
-Promise 5 counts a job from its client's first try. While all is well on the ground, the leader sees that try.
-After trouble it may have been lost, or answered 503, and the leader cannot know. So it assumes the earliest:
+Promise 5 counts a job's time from its client's first try. While all is well on the ground, the leader sees that try.
+After a fault, the try may have been lost or answered with 503, and the leader cannot know. So it assumes the
+earliest time that is possible:
 
-- A client that got no answer has asked again, at a site that works, within `CLIENT_RETRY_WALL_S`.
-- While no site led, no try could succeed. So a span that reaches into such a spell reaches back to before it.
-- If no site or product site was in trouble in that span, no try was lost.
+- A client that gets no answer tries again, at a site that works, within `CLIENT_RETRY_WALL_S`.
+- No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
+- If no control site or product site had a fault in that span, no try was lost.
 
-The guess changes no deadline. If the first plan does not make up for it, the job is logged as held up at admission.
+The estimate changes no deadline. If the first plan does not make up for it, the job is logged as held up at
+admission.
 """
 
 import math
@@ -22,50 +24,53 @@ CLIENT_LISTENS_WALL_S = 1.0
 
 
 class FirstTries:
-    """What one station knows of trouble on the ground."""
+    """What one station knows of recent faults on the ground."""
 
     def __init__(self, host: Host, fleet: Fleet, hears: Callable[[str], bool]) -> None:
         self._host = host
         self._product_sites = fleet.product_sites
         self._hears = hears
         self._troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
-        """When each station was last found to have been away."""
-        self._unled_s = (-math.inf, -math.inf)
-        """The start and end of the latest spell in which no leader was heard for long enough to serve everyone."""
+        """When each station was last found to have been unable to serve."""
+        self._leaderless_s = (-math.inf, -math.inf)
+        """The start and end of the latest period in which clients may have found no leader."""
         self.top_speed = host.speed
-        """The clock may have been slowed since a client's first try, so wall time is counted back at this speed."""
+        """The clock's highest speed. Wall time is counted back at it, since the clock may have been slowed since."""
 
     def tick(self) -> None:
         self.top_speed = max(self.top_speed, self._host.speed)
 
     def trouble(self, station: str, at_s: float | None = None) -> None:
-        """It could not serve clients, until now or until that time."""
+        """Record that the station could not serve clients until now, or until `at_s`."""
         self._troubled_s[station] = self._host.now() if at_s is None else at_s
 
-    def unled(self, since_s: float) -> None:
-        """A leader is heard again."""
-        self._unled_s = self._earliest_s(since_s), self._host.now()
+    def leaderless(self, since_s: float) -> None:
+        """Record that no leader was heard from `since_s` until now."""
+        self._leaderless_s = self._earliest_s(since_s), self._host.now()
 
     @property
     def retry_s(self) -> float:
         return CLIENT_RETRY_WALL_S * self.top_speed
 
     def unseen(self) -> tuple[float, tuple[str, ...]]:
-        """How long the client of a job that is admitted now may have been trying, and which sites were the reason."""
+        """Return how long the client of a job admitted now may have been trying, and the sites that caused it."""
         now_s = self._host.now()
         first_try_s = self._earliest_s(now_s)
         sites = tuple(sorted(self.troubled_since(frozenset(), first_try_s)))
         return now_s - first_try_s if sites else 0.0, sites
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
-        """Of these nodes and the product sites. If a product site is silent, it may be this station that is cut off."""
+        """Return those of these nodes and the product sites that have had a fault since this time.
+
+        If a product site is unreachable, this station is included, since it may be the one that is cut off.
+        """
         troubled = {name for name, at_s in self._troubled_s.items() if at_s >= time_s}
-        silent = {site for site in self._product_sites if not self._hears(site)}
+        unreachable = {site for site in self._product_sites if not self._hears(site)}
         ours = {name for name in troubled if name in nodes or name in self._product_sites}
-        return ours | silent | ({self._host.name} if silent else set())
+        return ours | unreachable | ({self._host.name} if unreachable else set())
 
     def _earliest_s(self, time_s: float) -> float:
-        """How far back the first try may lie of a client that is still trying at this time."""
-        from_s, until_s = self._unled_s
+        """Return the earliest possible first try of a client that is still trying at this time."""
+        from_s, until_s = self._leaderless_s
         earliest_s = time_s - self.retry_s
         return min(from_s, earliest_s) if until_s >= earliest_s else earliest_s

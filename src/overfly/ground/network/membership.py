@@ -1,6 +1,6 @@
-"""Which stations one station can hear, and which of them leads.
+"""Tracks, from heartbeats, which stations this station can reach and which of them leads.
 
-This only steers messages. Nothing that must be right depends on it: writes are fenced in the records.
+It only steers messages. No guarantee depends on it, because writes to the records are fenced.
 """
 
 import hashlib
@@ -24,7 +24,7 @@ class Membership:
         self._sites = fleet.sites
         self._product_sites = fleet.product_sites
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
-        """In the order of hearing, so that the silent come first."""
+        """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
@@ -35,12 +35,8 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
-        was_silent = (
-            beat.station in self._boot_s
-            and beat.station in self._product_sites
-            and not self.hears(beat.station)
-        )
-        if was_silent:
+        is_known_site = beat.station in self._boot_s and beat.station in self._product_sites
+        if is_known_site and not self.hears(beat.station):
             self.missed(beat.station)
         if beat.boot_s > self._boot_s.get(beat.station, 0):
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
@@ -48,16 +44,16 @@ class Membership:
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.leader is None:
-                self.first_tries.unled(max(0.0, self._led_s))
+                self.first_tries.leaderless(max(0.0, self._led_s))
             self.lead, self._led_s = beat, now_s
 
     def missed(self, station: str) -> None:
-        """It was silent. Either end may be the one that was cut off."""
+        """Record that the station was unreachable. Either end may be the one that was cut off."""
         self.first_tries.trouble(station)
         self.first_tries.trouble(self._host.name)
 
     def tick(self) -> None:
-        """Called at every beat, so a long gap means that this station was frozen."""
+        """Notice whether this station was frozen. Call it at every heartbeat, so that a long gap shows."""
         if not self._is_recent(self._ticked_s):
             self._woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
@@ -82,15 +78,15 @@ class Membership:
         return self.lead.station if self.lead and self._is_recent(self._led_s) else None
 
     def live_product_sites(self) -> dict[str, float]:
-        """The product sites of products that are up, and when each started."""
+        """Return the product sites that are up, and when each started."""
         return {site: self._boot_s[site] for site in self._product_sites if self.hears(site)}
 
     def product_sites(self, job: str) -> list[str]:
-        """The product sites that are up, in the job's own order. The first two should hold its product."""
+        """Return the product sites that are up, in this job's order. The first two should hold its product."""
         return product_sites_in_order(job, self.live_product_sites(), self._sites)
 
     def sites_leader_last(self) -> list[str]:
-        """The control sites that are up, with the leader last."""
+        """Return the control sites that are up. The leader comes last, since it is the busiest."""
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 
     def _is_recent(self, time_s: float) -> bool:
@@ -98,10 +94,14 @@ class Membership:
 
 
 def product_sites_in_order(job: str, product_sites: Iterable[str], sites: Sequence[str]) -> list[str]:
-    """The first control site comes after the others: it usually leads, and each piece would hold it up for a sync."""
+    """Order the product sites for one job, by rendezvous hashing (Thaler and Ravishankar, 1998).
+
+    The first control site comes after the other control sites. It usually leads, and each piece would cost it a
+    sync.
+    """
 
     def rank(product_site: str) -> tuple[bool, bool, bytes]:
-        lot = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
-        return product_site not in sites, product_site == sites[0], lot
+        weight = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
+        return product_site not in sites, product_site == sites[0], weight
 
     return sorted(product_sites, key=rank)

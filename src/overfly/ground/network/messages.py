@@ -1,4 +1,4 @@
-"""What stations say to each other over the terrestrial network. Any note may be lost."""
+"""The messages that stations send each other over the terrestrial network. Any of them may be lost."""
 
 from msgspec import Struct, msgpack
 
@@ -14,22 +14,31 @@ class _Message(Struct, frozen=True, tag=True, array_like=True):
     pass
 
 
+class Request(_Message, frozen=True):
+    """A message that is answered with a `Reply` to the caller, under the same call id."""
+
+    caller: str
+    call_id: str
+
+
 class Heartbeat(_Message, frozen=True):
-    """From a product site of products to every station, and from any other station to the leader."""
+    """A sign of life. A product site sends it to every station, and any other station to the leader."""
 
     station: str
     boot_s: float
     linked_s: float
-    """When a pass last came up here: proof that its antennas work."""
+    """When a pass last came up at the sender, which shows that its antennas work."""
     term: int = 0
-    """Not 0 if the sender leads."""
+    """The sender's term if it leads, and otherwise 0."""
     down: dict[str, float] = {}
-    """The nodes that the leader holds to be down, and since when, so that its successor need not start blind."""
+    """The nodes that the leader considers down, and since when, so that its successor knows them too."""
     claim: int = 0
-    """The term that the sender has won and not given up. Until `term` says the same, it is taking office."""
+    """The term that the sender has won and not given up. It is still recovering until `term` says the same."""
 
 
 class Uplink(_Message, frozen=True):
+    """A control bundle for the station to send up."""
+
     control_bundle: ControlBundle
 
 
@@ -45,7 +54,7 @@ class MissedPass(_Message, frozen=True):
 
 
 class Alarm(_Message, frozen=True):
-    """For the leader's failure log: a site has looked for something that should be on the ground, in vain."""
+    """An entry for the leader's failure log, about data on the ground that is damaged or missing."""
 
     station: str
     kind: str
@@ -63,32 +72,32 @@ class Forward(_Message, frozen=True):
 
 
 class Offer(_Message, frozen=True):
-    """Pieces of a bulky product, which its product sites may ask for."""
+    """A list of pieces of a large product, which its product sites may fetch from the sender."""
 
     station: str
     output: Output
     pieces: tuple[int, ...]
 
 
-class FetchPiece(_Message, frozen=True):
-    """Forward this piece, and then reply."""
+class FetchPiece(Request, frozen=True):
+    """Asks a station to forward one piece, and then to reply."""
 
-    caller: str
-    call_id: str
     output: Output
     index: int
 
 
 class Arrival(Struct, frozen=True, array_like=True):
+    """The pieces of one output that a station holds."""
+
     output: Output
     pieces: tuple[int, ...]
     count: int
     whole: Delivery | None
-    """What would be delivered, if this is a product site and has every piece."""
+    """The delivery that the output would make, if the station is a product site and has every piece."""
 
 
 class StationReport(_Message, frozen=True):
-    """All that a station holds of a job. It repeats this until it hears that the job has ended."""
+    """Everything that a station holds of a job. The station repeats it until it hears that the job has ended."""
 
     station: str
     job: str
@@ -97,7 +106,7 @@ class StationReport(_Message, frozen=True):
 
 
 class Resend(_Message, frozen=True):
-    """The whole product is on the ground, but two sites do not have it yet."""
+    """Asks a station to forward a job's pieces again, because the product is not yet at two sites."""
 
     job: str
 
@@ -107,86 +116,65 @@ class Ended(_Message, frozen=True):
     delivery: Delivery | None
 
 
-class Admit(_Message, frozen=True):
-    caller: str
-    call_id: str
+class Admit(Request, frozen=True):
     job: Job
     received_s: float
     who: Principal
 
 
-class DryRun(_Message, frozen=True):
-    caller: str
-    call_id: str
+class DryRun(Request, frozen=True):
     job: Job
     received_s: float
     who: Principal
 
 
-class Cancel(_Message, frozen=True):
-    caller: str
-    call_id: str
+class Cancel(Request, frozen=True):
     key: str
 
 
-class Fetch(_Message, frozen=True):
-    caller: str
-    call_id: str
+class Fetch(Request, frozen=True):
+    """Asks for a product, which comes in the reply's `body`."""
+
     key: str
     delivery: Delivery
     part: int = 0
-    """Of a bulky product."""
+    """The part that is wanted, if the product is large."""
 
 
-class ReplicateProduct(_Message, frozen=True):
-    """Make sure of having this product. The reply is 200 once it is on disk there."""
+class ReplicateProduct(Request, frozen=True):
+    """Asks a site to make sure that it has this product. The reply is 200 once it is on the disk there."""
 
-    caller: str
-    call_id: str
     key: str
     delivery: Delivery
 
 
-class AskRuns(_Message, frozen=True):
-    """What has been reported of a job under way? The reply's `product` is its runs."""
+class AskRuns(Request, frozen=True):
+    """Asks the leader for the runs that have been reported of a job under way. They come in the reply's `body`."""
 
-    caller: str
-    call_id: str
     key: str
 
 
-class FetchSegment(_Message, frozen=True):
-    """The reply's `product` is this segment of the archive, if the site has it."""
+class FetchSegment(Request, frozen=True):
+    """Asks for a segment of the archive, which comes in the reply's `body` if the site has it."""
 
-    caller: str
-    call_id: str
     segment: int
 
 
-class ReplicateSegments(_Message, frozen=True):
-    """Make sure of having this many segments. The reply is 200 once they are on disk there."""
+class ReplicateSegments(Request, frozen=True):
+    """Asks a site to make sure that it has this many segments. The reply is 200 once they are on its disk."""
 
-    caller: str
-    call_id: str
     segments: int
 
 
-class AskOverview(_Message, frozen=True):
-    """The reply's `product` is the leader's overview."""
-
-    caller: str
-    call_id: str
+class AskOverview(Request, frozen=True):
+    """Asks the leader for its overview, which comes in the reply's `body`."""
 
 
-class Announce(_Message, frozen=True):
-    caller: str
-    call_id: str
+class Announce(Request, frozen=True):
     outage: PlannedOutage
 
 
-class Withdraw(_Message, frozen=True):
-    caller: str
-    call_id: str
+class Withdraw(Request, frozen=True):
     node: str
     from_s: float | None
 

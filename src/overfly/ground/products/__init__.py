@@ -1,1 +1,1 @@
-"""Products on the ground: from the stations that receive them to the two sites that keep each for good."""
+"""Products on the ground, from the stations that receive them to the two sites that keep each for good."""

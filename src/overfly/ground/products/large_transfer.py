@@ -1,12 +1,11 @@
-"""How the pieces of a bulky product get from the stations to its product sites, and are summed there.
+"""Moves the pieces of a large product from the stations to its product sites, and computes its checksum there.
 
-Sending them unasked, as is done with a small product, would queue gigabytes for a slow product site. So a station only
-says what it has, and a product site asks for what it lacks, one piece at a time from each station.
+A small product's pieces are pushed to the sites. For a large one, that could queue gigabytes for a slow site. So a
+station only offers what it has, and a product site fetches what it lacks, one piece at a time from each station.
 """
 
 import hashlib
 from collections.abc import Callable
-from functools import partial
 
 from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
@@ -17,14 +16,14 @@ from overfly.model.plan import Output
 from overfly.model.ports import Host, next_turn
 
 PIECE_WALL_S = 20.0
-"""For one piece to come from another station."""
+"""The time limit for one piece to come from another station."""
 
 
 class LargeProductTransfer:
-    def __init__(self, host: Host, store: Store, calls: Calls, is_shelved: Callable[[str], bool]) -> None:
-        self._host, self._store, self._calls, self._is_shelved = host, store, calls, is_shelved
+    def __init__(self, host: Host, store: Store, calls: Calls, is_stored: Callable[[str], bool]) -> None:
+        self._host, self._store, self._calls, self._is_stored = host, store, calls, is_stored
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
-        """By station, for as long as pieces are being fetched from it."""
+        """The pieces that are still to be fetched, for each station that is being fetched from."""
         self._sums: dict[Output, Delivery | None] = {}
 
     def offered(self, offer: Offer) -> None:
@@ -35,7 +34,7 @@ class LargeProductTransfer:
             spawn(self._collect(offer.station))
 
     def whole(self, output: Output, on_summed: Callable[[], None]) -> Delivery | None:
-        """Of an output that is all here. None until it has been read through once."""
+        """Return the delivery for an output that is all here, or None while its checksum is being computed."""
         if output not in self._sums:
             self._sums = {other: sum_ for other, sum_ in self._sums.items() if self._store.pieces(other)}
             self._sums[output] = None
@@ -43,14 +42,16 @@ class LargeProductTransfer:
         return self._sums.get(output)
 
     async def _collect(self, station: str) -> None:
-        """After a silence it gives up. The station offers again when the leader misses the product."""
+        """Fetch a station's pieces until it fails to answer. It offers them again when the leader asks it to resend."""
         pieces = self._offered[station]
         while pieces:
             output, index = next(iter(pieces))
-            if index not in self._store.pieces(output) and not self._is_shelved(output.job):
-                want = partial(FetchPiece, self._host.name, output=output, index=index)
-                if (await self._calls.ask(station, want, PIECE_WALL_S)).code == 503:
-                    break
+            is_wanted = index not in self._store.pieces(output) and not self._is_stored(output.job)
+            if (
+                is_wanted
+                and (await self._calls.ask(station, PIECE_WALL_S, FetchPiece, output, index)).code == 503
+            ):
+                break
             del pieces[output, index]
         del self._offered[station]
 

@@ -1,102 +1,105 @@
-"""Delivered products at one station. They stay for good: nothing here deletes one that is intact.
+"""The delivered products at one station. They stay for good: nothing here deletes one that is intact.
 
-A station never holds a product and pieces of it too. The record counts bytes, so releasing either would deny both.
+A small product is one blob. A large one stays in the parts that it arrived in, and is never read all at once. Its
+entry on the shelf of products is written after its parts, so parts without an entry belong to a copy that was cut
+short, and the next copy overwrites them.
+
+A station never holds both a product and pieces of it. The event log counts bytes, so releasing either would deny both.
 """
 
 import hashlib
+import math
 from collections.abc import Callable
-from functools import partial
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import google_crc32c
 from msgspec import msgpack
 
 from overfly.dtn.store import Store, log_span
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
-from overfly.ground.products.large_store import LargeProductStore, output_of, put_part
+from overfly.ground.products.large_transfer import PIECE_WALL_S
 from overfly.model.fleet import Fleet
+from overfly.model.future import Future
 from overfly.model.job import Delivery
-from overfly.model.ports import PRODUCTS, Disk, Host
+from overfly.model.plan import Output
+from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
 
 FETCH_WALL_S = 2.0
+VERIFIED_WALL_S = 60.0
+"""A large product that was verified this recently is taken to be intact, since callers cannot wait for a reading."""
 
 _decode = msgpack.Decoder(Delivery).decode
 
 
 class Absence(NamedTuple):
-    """Every product site that can be heard has said that it does not have a product."""
+    """The finding that every reachable product site has said that it does not have a product."""
 
-    silent: tuple[str, ...]
-    """The others."""
+    unreachable: tuple[str, ...]
 
     @property
     def kind(self) -> str:
-        return "product_out_of_reach" if self.silent else "product_lost"
+        return "product_out_of_reach" if self.unreachable else "product_lost"
 
 
-def _matches(data: bytes, delivery: Delivery) -> bool:
-    return hashlib.sha256(data).hexdigest() == delivery.sha256
+def output_of(key: str, delivery: Delivery) -> Output:
+    return Output(key, delivery.step, delivery.attempts[delivery.step])
 
 
 def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], bytes]) -> bool:
-    """Put a product from a backup on a disk, given its file's `read`. False if it does not match its checksum."""
-    parts, data = delivery.parts, b""
-    if parts is None:
-        digest = hashlib.sha256(data := read(-1))
-    else:
-        digest = hashlib.sha256()
+    """Write a product from a backup to a disk, given its file's `read`. Return False if it fails its checksum."""
+    digest = hashlib.sha256(data := b"" if delivery.parts else read(-1))
+    if parts := delivery.parts:
         for index in range(parts.count):
-            part = read(parts.start_byte(index + 1) - parts.start_byte(index))
-            digest.update(part)
-            put_part(disk, key, index, part)
+            digest.update(part := read(parts.start_byte(index + 1) - parts.start_byte(index)))
+            disk.put(PARTS, f"{index}/{key}", _crc(part), part)
     if digest.hexdigest() != delivery.sha256:
         return False
     disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
     return True
 
 
+@dataclass(eq=False)
 class ProductStore:
-    def __init__(
-        self,
-        host: Host,
-        fleet: Fleet,
-        store: Store,
-        membership: Membership,
-        calls: Calls,
-        on_damage: Callable[[str], None],
-    ) -> None:
-        self._on_damage = on_damage
-        self._host = host
-        self._fleet = fleet
-        self._store = store
-        self._membership = membership
-        self._calls = calls
-        self._large = LargeProductStore(host, store, membership, calls, self._lost_one)
-        self.has_lost_one = False
+    _host: Host
+    _fleet: Fleet
+    _store: Store
+    _membership: Membership
+    _calls: Calls
+    _on_damage: Callable[[str], None]
+    has_lost_one: bool = False
+    """Set when a product fails its checksum, so that the scrubber starts a round."""
+    _securing: dict[str, Future[bool]] = field(default_factory=dict)
+    _verified_s: dict[str, float] = field(default_factory=dict)
 
     def load(self) -> None:
-        incomplete = []
-        for key, label in self._host.disk.labels(PRODUCTS):
+        """Log each product on the disk as `kept`. Discard any whose parts did not all survive a salvage."""
+        disk = self._host.disk
+        for key, label in list(disk.labels(PRODUCTS)):
             delivery = _decode(label)
-            if delivery.parts is None or self._large.has_all_parts(key, delivery):
+            if all(disk.label(PARTS, part) is not None for part in _part_keys(key, delivery)):
                 self._log("kept", key, delivery)
             else:
-                incomplete.append((key, delivery))
-        for key, delivery in incomplete:
-            self._large.discard(key, delivery)
+                self._discard(key, delivery)
         for key in list(self._store.jobs):
             self.absorb(key)
 
     def accept(self, key: str, delivery: Delivery) -> None:
-        """Move the accepted product, if it is whole here, from the pieces to the shelf where it stays."""
+        """Turn the accepted product's pieces into a stored product, if they are all here."""
+        output = output_of(key, delivery)
+        if self.has(key) or self._store.label(output) is None:
+            return
         if delivery.parts is not None:
-            self._large.shelve(key, delivery)
-        elif not self.has(key) and (data := self._store.read_whole(output_of(key, delivery))) is not None:
+            for index, held in list(self._store.pieces(output).items()):
+                self._store.move_out(held, PARTS, f"{index}/{key}", held.piece.crc32c.to_bytes(4))
+            self._keep(key, delivery)
+        elif (data := self._store.read_whole(output)) is not None:
             self._keep(key, delivery, data)
 
     def absorb(self, key: str) -> None:
-        """Drop the pieces of a product that is here already."""
+        """Delete the pieces of a product that is already stored here."""
         if (label := self._host.disk.label(PRODUCTS, key)) is not None:
             self._store.remove(list(self._store.pieces(output_of(key, _decode(label))).values()))
 
@@ -104,81 +107,127 @@ class ProductStore:
         return self._host.disk.label(PRODUCTS, key) is not None
 
     def read(self, key: str, delivery: Delivery, part: int = 0) -> bytes | None:
-        """The product, or if it is bulky one part of it. So for `fetch`."""
-        if delivery.parts is not None:
-            return self._large.read(key, delivery, part)
-        data = self._host.disk.get(PRODUCTS, key)
-        if data is None:
-            return self._store.read_whole(output_of(key, delivery))
-        if _matches(data, delivery):
+        """Return a small product, or one part of a large one. If it is corrupt, delete the whole product."""
+        disk, output = self._host.disk, output_of(key, delivery)
+        if delivery.parts is None:
+            if (data := disk.get(PRODUCTS, key)) is None:
+                return self._store.read_whole(output)
+            if _matches(data, delivery):
+                return data
+        elif not self.has(key):
+            held = self._store.pieces(output).get(part)
+            return self._store.read(held) if held else None
+        elif (data := disk.get(PARTS, name := f"{part}/{key}")) is not None and _crc(data) == disk.label(
+            PARTS, name
+        ):
             return data
         self._log("released", key, delivery, why="corrupt")
-        self._host.disk.delete(PRODUCTS, key)
+        self._discard(key, delivery)
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
-        self._lost_one()
-        return None
-
-    def _lost_one(self) -> None:
         self.has_lost_one = True
         self._on_damage("A product did not match its checksum. It will be copied again from another site.")
+        return None
 
     async def fetch(self, key: str, delivery: Delivery, part: int = 0) -> tuple[str, bytes] | None:
-        """The product from another site, and that site's name."""
-        if delivery.parts is not None:
-            return await self._large.fetch(key, delivery, part)
+        """Fetch a small product, or one part of a large one, from another site. Return that site and the bytes."""
+        limit_wall_s = PIECE_WALL_S if delivery.parts else FETCH_WALL_S
         for site in self._membership.product_sites(key):
             if site != self._host.name:
-                answer = await self._calls.ask(
-                    site, lambda call_id: Fetch(self._host.name, call_id, key, delivery), FETCH_WALL_S
-                )
-                if answer.body is not None and _matches(answer.body, delivery):
-                    return site, answer.body
+                data = (await self._calls.ask(site, limit_wall_s, Fetch, key, delivery, part)).body
+                if data is not None and (delivery.parts or _matches(data, delivery)):
+                    return site, data
         return None
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """For when a fetch has failed. None if a product site has the product after all, or is slow to say."""
-        question = partial(Fetch, self._host.name, key=key, delivery=delivery)
-        asked = {
-            site: self._calls.ask(site, question, FETCH_WALL_S)
-            for site in self._membership.live_product_sites()
-        }
-        for answer in asked.values():
+        """Ask every product site for a product that could not be fetched. Return None if one has it or is slow."""
+        sites = self._membership.live_product_sites()
+        for answer in [self._calls.ask(site, FETCH_WALL_S, Fetch, key, delivery) for site in sites]:
             if (await answer).code != 404:
                 return None
-        return Absence(tuple(site for site in self._fleet.product_sites if site not in asked))
+        return Absence(tuple(site for site in self._fleet.product_sites if site not in sites))
 
     async def secure(self, key: str, delivery: Delivery) -> bool:
-        """Whether the product is intact here, after fetching it if need be."""
+        """Verify the product here, fetching it if it is missing or corrupt, and return whether it is now intact."""
         if delivery.parts is not None:
-            return await self._large.secure(key, delivery)
+            return await self._secure_large(key, delivery, range(delivery.parts.count))
         if self.read(key, delivery) is not None:
             return True
-        fetched = await self.fetch(key, delivery)
-        if fetched is not None:
+        if (fetched := await self.fetch(key, delivery)) is not None:
             self._keep(key, delivery, fetched[1])
             self._log("stored", key, delivery, **{"from": fetched[0]})
         return fetched is not None
 
+    async def secure_at(self, site: str, key: str, delivery: Delivery) -> bool:
+        """Have that product site `secure` the product, and return whether it did."""
+        if site == self._host.name:
+            return await self.secure(key, delivery)
+        return (await self._calls.ask(site, FETCH_WALL_S, ReplicateProduct, key, delivery)).code == 200
+
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
-        """Ask the product's two product sites to make sure of it."""
-        product_sites = self._membership.product_sites(key)[:2]
-        kept = [await self.secure_at(product_site, key, delivery) for product_site in product_sites]
+        """Have the product's two product sites secure it, and return whether both did."""
+        kept = [await self.secure_at(site, key, delivery) for site in self._membership.product_sites(key)[:2]]
         return sum(kept) >= min(2, len(self._fleet.product_sites))
 
-    async def secure_at(self, product_site: str, key: str, delivery: Delivery) -> bool:
-        if product_site == self._host.name:
-            return await self.secure(key, delivery)
-        answer = await self._calls.ask(
-            product_site,
-            lambda call_id: ReplicateProduct(self._host.name, call_id, key, delivery),
-            FETCH_WALL_S,
-        )
-        return answer.code == 200
+    async def _secure_large(self, key: str, delivery: Delivery, parts: range) -> bool:
+        """Secure a large product. Callers that come while this is under way share its outcome."""
+        since_s = self._host.now() - VERIFIED_WALL_S * self._host.speed
+        if self._verified_s.get(key, -math.inf) >= since_s:
+            return True
+        if key in self._securing:
+            return await self._securing[key]
+        self._securing[key] = Future()
+        self.accept(key, delivery)
+        is_intact = await self._verify(key, delivery, parts) or await self._copy(key, delivery, parts)
+        if is_intact:
+            self._verified_s = {other: at_s for other, at_s in self._verified_s.items() if at_s >= since_s}
+            self._verified_s[key] = self._host.now()
+        self._securing.pop(key).resolve(is_intact)
+        return is_intact
 
-    def _keep(self, key: str, delivery: Delivery, data: bytes) -> None:
+    async def _verify(self, key: str, delivery: Delivery, parts: range) -> bool:
+        for index in parts:
+            await next_turn(self._host)
+            if not self.has(key) or self.read(key, delivery, index) is None:
+                return False
+        return self.has(key)
+
+    async def _copy(self, key: str, delivery: Delivery, parts: range) -> bool:
+        digest = hashlib.sha256()
+        for index in parts:
+            fetched = await self.fetch(key, delivery, index)
+            if fetched is None or self.has(key):
+                return self.has(key)
+            source, data = fetched
+            digest.update(data)
+            self._host.disk.put(PARTS, f"{index}/{key}", _crc(data), data)
+        if digest.hexdigest() != delivery.sha256:
+            return False
+        self._keep(key, delivery)
+        self._log("stored", key, delivery, **{"from": source})
+        return True
+
+    def _keep(self, key: str, delivery: Delivery, data: bytes = b"") -> None:
         self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
         self.absorb(key)
         self._host.disk.sync()
 
+    def _discard(self, key: str, delivery: Delivery) -> None:
+        self._host.disk.delete(PRODUCTS, key)
+        for part in _part_keys(key, delivery):
+            self._host.disk.delete(PARTS, part)
+        self._verified_s.pop(key, None)
+
     def _log(self, event: str, key: str, delivery: Delivery, **more: object) -> None:
         log_span(self._host, event, output_of(key, delivery), 0.0, delivery.size_mb, **more)
+
+
+def _part_keys(key: str, delivery: Delivery) -> list[str]:
+    return [f"{index}/{key}" for index in range(delivery.parts.count if delivery.parts else 0)]
+
+
+def _crc(data: bytes) -> bytes:
+    return int(google_crc32c.value(data)).to_bytes(4)
+
+
+def _matches(data: bytes, delivery: Delivery) -> bool:
+    return hashlib.sha256(data).hexdigest() == delivery.sha256

@@ -1,1 +1,1 @@
-"""Job records: their layout in the replicated store, the archive of ended jobs, and the ways to find one."""
+"""Job records: their layout in the replicated store, the archive of ended jobs, and how to find a job in either."""

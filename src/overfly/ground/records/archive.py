@@ -1,14 +1,17 @@
 """One site's copy of the archive: the records of jobs that ended long ago, on its own disk.
 
-The archive is a row of numbered *segments*, each of which never changes. A site holds the first `count` of them,
-with no gap, so one number says all that it has. `archiver.py` makes them, and argues why that is safe.
+The archive is a sequence of numbered *segments*, none of which ever changes. A site holds the first `count` of them
+with no gap, so one number says all that it has. `archiver.py` makes the segments, and argues why that is safe.
 
-A salvage may take any segment, or any row of the indexes. So after one the count starts again from 0, and catching
-up rebuilds the indexes from the segments that are still here. Until then the site cannot say that a key is unknown.
+Salvaging a damaged disk may lose any segment, or any row of the indexes. So after a salvage the count starts again
+from 0, and catching up rebuilds the indexes from the segments that remain. Until then the site cannot say that a key
+is unknown.
 """
 
 import hashlib
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 from msgspec import Struct, msgpack
 
@@ -23,7 +26,7 @@ from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
 from overfly.model.ports import DAMAGE, Disk, SiteHost, next_turn
 
-LEND_WALL_S = 2.0
+FETCH_WALL_S = 2.0
 
 _SEGMENTS = "segments"
 _COUNT = "count of segments"
@@ -33,7 +36,7 @@ _DIGEST_BYTES = 32
 
 
 class SegmentLost(Unavailable):
-    """Every site has said that it does not have it."""
+    """Every site has said that it does not have the segment."""
 
 
 class ArchivedJob(Struct, frozen=True, array_like=True):
@@ -47,49 +50,45 @@ class ArchivedJob(Struct, frozen=True, array_like=True):
 
 class Segment(Struct, frozen=True, array_like=True):
     number: int
-    """From 1."""
+    """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
-    """In the order in which they ended, within a segment and from one to the next."""
+    """The jobs in the order in which they ended, which also holds from one segment to the next."""
 
-    def sealed(self) -> bytes:
+    def encoded(self) -> bytes:
+        """Return the segment's bytes, preceded by their SHA-256."""
         body = encode(self)
         return hashlib.sha256(body).digest() + body
 
 
-class _Card(Struct, frozen=True, array_like=True):
+class _IndexEntry(Struct, frozen=True, array_like=True):
     segment: int
     record: JobRecord
 
 
-class _Spine(Struct, frozen=True, array_like=True):
+class _Summary(Struct, frozen=True, array_like=True):
     last_revision: int
     keys: tuple[str, ...]
 
 
 _decode_segment = msgpack.Decoder(Segment).decode
-_decode_card = msgpack.Decoder(_Card).decode
-_decode_spine = msgpack.Decoder(_Spine).decode
+_decode_entry = msgpack.Decoder(_IndexEntry).decode
+_decode_summary = msgpack.Decoder(_Summary).decode
 
 
+@dataclass(eq=False)
 class Archive:
-    def __init__(
-        self,
-        host: SiteHost,
-        fleet: Fleet,
-        membership: Membership,
-        calls: Calls,
-        on_damage: Callable[[str], None],
-    ) -> None:
-        self._on_damage = on_damage
-        self._host = host
-        self._disk = host.disk
-        self._sites = fleet.sites
-        self._membership = membership
-        self._calls = calls
-        self._fetching: Future[None] | None = None
-        if host.disk.label(DAMAGE, DAMAGE) is not None:
-            host.disk.delete(_COUNT, _COUNT)
-        self.count = int(host.disk.label(_COUNT, _COUNT) or 0)
+    _host: SiteHost
+    _fleet: Fleet
+    _membership: Membership
+    _calls: Calls
+    _on_damage: Callable[[str], None]
+    _fetching: Future[None] | None = None
+
+    def __post_init__(self) -> None:
+        self._disk = self._host.disk
+        if self._disk.label(DAMAGE, DAMAGE) is not None:
+            self._disk.delete(_COUNT, _COUNT)
+        self.count = int(self._disk.label(_COUNT, _COUNT) or 0)
 
     async def catch_up(self, count: int) -> None:
         """Return once the first `count` segments are durable here. Raises `Unavailable` if one cannot be had."""
@@ -109,7 +108,7 @@ class Archive:
 
     async def _take_next(self) -> None:
         number = self.count + 1
-        if (segment := _opened(self.lend(number), number)) is not None:
+        if (segment := _verified(self.read(number), number)) is not None:
             await next_turn(self._host)
         else:
             segment = await self._fetch(number)
@@ -122,59 +121,55 @@ class Archive:
     async def history(self, key: str) -> bytes:
         label = self._disk.label(_BY_KEY, key)
         assert label is not None, "only for a job that is archived here"
-        segment = await self.segment(_decode_card(label).segment)
-        return next(filed.history for filed in segment.jobs if filed.record.key == key)
+        segment = await self.segment(_decode_entry(label).segment)
+        return next(job.history for job in segment.jobs if job.record.key == key)
 
     async def segment(self, number: int) -> Segment:
-        """One that is here. If its bytes have gone bad, they are replaced first."""
-        segment = _opened(self.lend(number), number)
+        """Return a segment that this site holds. If it is corrupt, copy it from another site first."""
+        segment = _verified(self.read(number), number)
         if segment is None:
             segment = await self._fetch(number)
-            _shelve(self._disk, segment)
+            _write_segment(self._disk, segment)
             self._on_damage(
                 f"Segment {number} of the archive did not match its checksum, and was copied again."
             )
         return segment
 
-    def lend(self, number: int) -> bytes | None:
+    def read(self, number: int) -> bytes | None:
+        """Return a segment's bytes as they are on the disk, unchecked."""
         return self._disk.get(_SEGMENTS, _name(number))
 
     def keys(self, number: int) -> tuple[str, ...]:
-        return self._spine(number).keys
+        return self._summary(number).keys
 
     def newest_first(self, owner: str | None, after: str) -> Iterator[tuple[str, JobRecord]]:
-        """Each with its place."""
+        """Yield the archived jobs after that place in the list, each with its own place."""
         for place, label in self._disk.labels(_shelf_of(owner), after):
             yield place, decode_record(label)
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
-        """The next endings in the first `count` segments: those of one segment, or none if there are no more."""
-        low, high = 1, count + 1
-        while low < high:
-            middle = (low + high) // 2
-            low, high = (low, middle) if self._spine(middle).last_revision > revision else (middle + 1, high)
+        """Return the jobs that ended after this revision, from the first of `count` segments that has any."""
+        low = 1 + bisect_right(range(1, count + 1), revision, key=lambda n: self._summary(n).last_revision)
         jobs = (await self.segment(low)).jobs if low <= count else ()
-        return [Change(filed.revision, filed.record) for filed in jobs if filed.revision > revision]
+        return [Change(job.revision, job.record) for job in jobs if job.revision > revision]
 
-    def _spine(self, number: int) -> _Spine:
+    def _summary(self, number: int) -> _Summary:
         label = self._disk.label(_SEGMENTS, _name(number))
         assert label is not None, "only for a segment that is here"
-        return _decode_spine(label)
+        return _decode_summary(label)
 
     async def _fetch(self, number: int) -> Segment:
-        """From the records while it is still there, and after that from any site that has it."""
+        """Fetch a segment from the records while it is still there, and otherwise from any site that has it."""
         entry = await self._host.records.get(SEGMENT + str(number))
-        segment = _opened(entry.value if entry else None, number)
+        segment = _verified(entry.value if entry else None, number)
         answered = {self._host.name}
         for site in self._membership.sites_leader_last():
             if segment is None and site != self._host.name:
-                answer = await self._calls.ask(
-                    site, lambda call_id: FetchSegment(self._host.name, call_id, number), LEND_WALL_S
-                )
-                segment = _opened(answer.body, number)
+                answer = await self._calls.ask(site, FETCH_WALL_S, FetchSegment, number)
+                segment = _verified(answer.body, number)
                 if answer.code == 200:
                     answered.add(site)
-        if segment is None and answered.issuperset(self._sites):
+        if segment is None and answered.issuperset(self._fleet.sites):
             raise SegmentLost(f"no site has segment {number} of the archive")
         if segment is None:
             raise Unavailable(f"no site that holds segment {number} of the archive can be reached")
@@ -184,31 +179,31 @@ class Archive:
 def append_segment(disk: Disk, segment: Segment) -> None:
     """Add the next segment to a disk that has all those before it."""
     disk.put(_COUNT, _COUNT, str(segment.number).encode(), b"")
-    _shelve(disk, segment)
+    _write_segment(disk, segment)
 
 
-def _shelve(disk: Disk, segment: Segment) -> None:
-    """One sync covers it all, so a crash or a rollback leaves a segment and its indexes, or neither."""
-    for filed in segment.jobs:
-        record = filed.record
-        disk.put(_BY_KEY, record.key, encode(_Card(segment.number, record)), b"")
+def _write_segment(disk: Disk, segment: Segment) -> None:
+    """Write a segment and its index rows under one sync, so that a crash or a rollback keeps both or neither."""
+    for job in segment.jobs:
+        record = job.record
+        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record)), b"")
         for shelf in (_shelf_of(None), _shelf_of(record.owner)):
             disk.put(shelf, place_of(record), encode(record), b"")
-    spine = _Spine(segment.jobs[-1].revision, tuple(filed.record.key for filed in segment.jobs))
-    disk.put(_SEGMENTS, _name(segment.number), encode(spine), segment.sealed())
+    summary = _Summary(segment.jobs[-1].revision, tuple(job.record.key for job in segment.jobs))
+    disk.put(_SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
 
 
 def record_in(label_of: Callable[[str, str], bytes | None], key: str) -> JobRecord | None:
-    """From the disk whose labels these are, if the job is archived there."""
+    """Return a job's archived record from the disk whose labels `label_of` reads, or None."""
     label = label_of(_BY_KEY, key)
-    return _decode_card(label).record if label else None
+    return _decode_entry(label).record if label else None
 
 
-def _opened(sealed: bytes | None, number: int) -> Segment | None:
-    if sealed is None or hashlib.sha256(sealed[_DIGEST_BYTES:]).digest() != sealed[:_DIGEST_BYTES]:
+def _verified(encoded: bytes | None, number: int) -> Segment | None:
+    if encoded is None or hashlib.sha256(encoded[_DIGEST_BYTES:]).digest() != encoded[:_DIGEST_BYTES]:
         return None
-    segment = _decode_segment(sealed[_DIGEST_BYTES:])
+    segment = _decode_segment(encoded[_DIGEST_BYTES:])
     return segment if segment.number == number else None
 
 

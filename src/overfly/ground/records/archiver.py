@@ -5,7 +5,7 @@ A job moves in two writes, and either may be repeated, or made by any site:
 1. *Seal.* One compare-and-swap on the head takes the oldest ended jobs out of their own keys, puts them back as
    `segment/N` with a checksum, and raises the head's count to N. Ended jobs never change, so what was read is
    what is removed, and the swap lets only one segment N ever exist.
-2. *Prune.* `segment/N` is deleted once most sites, and all that can be heard, have just said that the first N
+2. *Prune.* `segment/N` is deleted once most sites, and all that are reachable, have just said that the first N
    segments are synced to their disks.
 
 Why promise 1 holds:
@@ -22,6 +22,7 @@ Only one segment is in the records at a time. If too few sites can take it, seal
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -29,81 +30,65 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Alarm, ReplicateSegments
 from overfly.ground.records.archive import Archive, ArchivedJob, Segment, SegmentLost
-from overfly.ground.records.schema import (
-    HEAD,
-    HISTORY,
-    JOB,
-    LIVE,
-    SEGMENT,
-    decode_record,
-    encode,
-    head_of,
-)
+from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, SEGMENT, decode_record, encode, head_of
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Entry, SiteHost, sleep
 
 ROUND_WALL_S = 1.0
-HOLD_WALL_S = 2.0
-LOOKS = 6
-"""In the time for which an ended job stays in the records."""
-LEAST_LOOK_GAP_WALL_S = 5.0
+REPLICATE_WALL_S = 2.0
+SCANS = 6
+"""The records are scanned this many times in the period for which an ended job stays in them."""
+MIN_SCAN_GAP_WALL_S = 5.0
 SEGMENT_JOBS = 64
-"""Shelving a segment holds up a site's loop for about ten milliseconds."""
+"""Writing a segment of this many jobs blocks a site's event loop for about ten milliseconds."""
 SEGMENT_BYTES = 1_000_000
 
 
+@dataclass(eq=False)
 class Archiver:
-    def __init__(
-        self,
-        host: SiteHost,
-        fleet: Fleet,
-        membership: Membership,
-        calls: Calls,
-        archive: Archive,
-        report: Callable[[Alarm], None],
-    ) -> None:
-        self._host = host
-        self._fleet = fleet
-        self._membership = membership
-        self._calls = calls
-        self._archive = archive
-        self._after_s = fleet.settings.archive_after_h * 3600
-        self._look_s = 0.0
-        self._report = report
-        self._is_lost = False
+    _host: SiteHost
+    _fleet: Fleet
+    _membership: Membership
+    _calls: Calls
+    _archive: Archive
+    _report: Callable[[Alarm], None]
+    _next_scan_s: float = 0.0
+    _is_lost: bool = False
 
     async def work(self) -> None:
-        """Every site keeps its own copy whole. The one with the most leisure also seals and prunes."""
-        host = self._host
+        """Keep this site's archive complete. The first site that is up and does not lead also seals and prunes."""
+        host, after_s = self._host, self._fleet.settings.archive_after_h * 3600
         while True:
             try:
                 await self._archive.catch_up(head_of(await host.records.get(HEAD)).count)
                 self._is_lost = False
-                if host.now() >= self._look_s and self._membership.sites_leader_last()[:1] == [host.name]:
-                    await self._move_old_jobs()
-                    self._look_s = host.now() + max(self._after_s / LOOKS, LEAST_LOOK_GAP_WALL_S * host.speed)
+                if host.now() >= self._next_scan_s and self._membership.sites_leader_last()[:1] == [
+                    host.name
+                ]:
+                    await self._move_old_jobs(after_s)
+                    self._next_scan_s = host.now() + max(after_s / SCANS, MIN_SCAN_GAP_WALL_S * host.speed)
             except SegmentLost:
                 if not self._is_lost:
                     self._is_lost = True
                     self._report(Alarm(host.name, "archive_lost", [], [], host.now()))
             except Unavailable:
-                pass  # the next round starts from what the records say then
+                pass  # The next round starts from what the records say then.
             await sleep(host, ROUND_WALL_S * host.speed)
 
-    async def _move_old_jobs(self) -> None:
+    async def _move_old_jobs(self, after_s: float) -> None:
         head = await self._host.records.get(HEAD)
         await self._prune(head_of(head).count)
-        old = await self._old_jobs()
+        old = await self._old_jobs(after_s)
         while old:
             head, sealed = await self._seal(head, old[:SEGMENT_JOBS])
             await self._prune(head_of(head).count)
             old = old[sealed:]
 
-    async def _old_jobs(self) -> list[Entry]:
-        """The jobs that ended first, up to one that is too recent. No job can end before them any more."""
+    async def _old_jobs(self, after_s: float) -> list[Entry]:
+        """Return the jobs that ended first, up to one that is too recent. No job can end before them any more."""
         entries = await self._host.records.changed(JOB, 0)
-        before_s = self._host.now() - self._after_s
+        before_s = self._host.now() - after_s
         old = []
         for entry in sorted(entries, key=lambda entry: entry.revision):
             if (ended_s := decode_record(entry.value).ended_s) is not None:
@@ -113,7 +98,7 @@ class Archiver:
         return old
 
     async def _seal(self, head: Entry | None, entries: list[Entry]) -> tuple[Entry, int]:
-        """The new head, and how many of these jobs went."""
+        """Move a prefix of these jobs into a new segment. Return the new head, and how many jobs moved."""
         keys = [entry.key.removeprefix(JOB) for entry in entries]
         found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
         jobs: list[ArchivedJob] = []
@@ -126,11 +111,11 @@ class Archiver:
             )
             size += len(history.value)
         if not jobs:
-            raise Unavailable("the oldest job is still being wound up, or another site has sealed it")
+            raise Unavailable("the oldest job still has a plan, or another site has sealed it")
         segment = Segment(head_of(head).count + 1, tuple(jobs))
         put = {
             HEAD: encode(replace(head_of(head), count=segment.number)),
-            SEGMENT + str(segment.number): segment.sealed(),
+            SEGMENT + str(segment.number): segment.encoded(),
         }
         delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, HISTORY)]
         revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)
@@ -140,14 +125,11 @@ class Archiver:
         return Entry(HEAD, put[HEAD], revision), len(jobs)
 
     async def _prune(self, count: int) -> None:
-        name = self._host.name
+        """Delete the latest segment from the records, once enough sites have it on their disks."""
         if await self._host.records.get(SEGMENT + str(count)) is None:
             return
         sites = self._membership.sites_leader_last()
-        asked = [
-            self._calls.ask(site, lambda call_id: ReplicateSegments(name, call_id, count), HOLD_WALL_S)
-            for site in sites
-        ]
+        asked = [self._calls.ask(site, REPLICATE_WALL_S, ReplicateSegments, count) for site in sites]
         holders = [answer for answer in asked if (await answer).code == 200]
         if len(holders) < len(sites) or 2 * len(holders) <= len(self._fleet.sites):
             raise Unavailable(f"too few sites have segment {count} yet")

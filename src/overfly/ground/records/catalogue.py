@@ -1,10 +1,10 @@
-"""Lists of jobs, and the stream of changes, from one site's mirror of the records and its archive.
+"""Serves lists of jobs and the stream of changes, from one site's mirror of the records and from its archive.
 
-- Before any answer the mirror reads all that has changed, in one linearizable call that began after the
-  question was asked. So a list is as fresh as a status. When nobody asks, nothing is read.
-- A change's *cursor* follows from the revision of its write. Revisions rise over the whole store and are the same
-  at every site, so a watcher can go on at any of them, and never sees a job move backward.
-- No answer looks at more than a bounded number of jobs, since it shares a loop with ground control.
+- Before each answer, the mirror reads everything that has changed, in one linearizable call that starts after the
+  request arrived. So a list is as fresh as a status. When nobody asks, nothing is read.
+- A change's *cursor* follows from the revision of its write. Revisions rise over the whole store and are the same at
+  every site, so a watcher can continue at any site, and never sees a job move backward.
+- An answer scans a bounded number of jobs, because it shares an event loop with ground control.
 """
 
 import heapq
@@ -28,13 +28,13 @@ class Catalogue:
         self._records = records
         self._archive = archive
         self._latest: dict[str, Change] = {}
-        """Of each job in the records, in the order of their cursors."""
+        """The latest change of each job in the records, in the order of their cursors."""
         self._places: list[tuple[str, str]] = []
-        """Their places and keys, in order."""
+        """The place in the list and the key of each of those jobs, sorted."""
         self._head = Head()
         self._revision = self._cursor = 0
         self._segments = 0
-        """How many the archive had at that cursor."""
+        """How many segments the archive had at the current cursor."""
         self._reading = False
         self._next: Future[None] | None = None
 
@@ -42,11 +42,11 @@ class Catalogue:
         await self._refreshed()
         jobs: list[JobRecord] = []
         after, oldest = max(query.after, place_at(query.until_s)), place_at(query.since_s) + "/"
-        for looked_at, (place, record) in enumerate(self._newest_first(query, after)):
+        for scanned, (place, record) in enumerate(self._newest_first(query, after)):
             if place > oldest:
                 break
-            if place != after:  # a job that has only just been archived is in both
-                if len(jobs) == query.limit or looked_at >= MAX_SCANNED:
+            if place != after:  # A job that has just been archived is in both the mirror and the archive.
+                if len(jobs) == query.limit or scanned >= MAX_SCANNED:
                     return Page(tuple(jobs), after, self._cursor)
                 after = place
                 if query.admits(record):
@@ -54,7 +54,7 @@ class Catalogue:
         return Page(tuple(jobs), None, self._cursor)
 
     async def changes(self, after: int | None) -> Changes:
-        """Without `after`, just where the stream is now."""
+        """Return the changes after this cursor. Without a cursor, return only the current one."""
         await self._refreshed()
         if after is None:
             return Changes((), self._cursor, more=False)
@@ -70,14 +70,14 @@ class Catalogue:
     def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
         first = bisect_right(self._places, after, key=lambda pair: pair[0])
         recent = ((place, self._latest[key].job) for place, key in islice(self._places, first, None))
-        if query.owner is not None:  # Or a page's `next` could name somebody else's job.
+        if query.owner is not None:  # Otherwise a page's `next` could name somebody else's job.
             recent = (pair for pair in recent if pair[1].owner == query.owner)
         if query.statuses and query.statuses.issubset(UNDER_WAY):
             return recent
         return heapq.merge(self._archive.newest_first(query.owner, after), recent, key=lambda pair: pair[0])
 
     def _refreshed(self) -> Future[None]:
-        """One read at a time. Whoever asks while it is under way shares the next."""
+        """Bring the mirror up to date. Requests that arrive during one read share the next."""
         refreshed = self._next = self._next or Future()
         if not self._reading:
             spawn(self._refresh())

@@ -5,26 +5,16 @@ write that raises the head's count. So a job that this read does not find is eit
 or had not been admitted; and this site looks in its own archive only once it has that many.
 
 A leader can be stopped between writing a delivery and logging it. If the deadline passes meanwhile, the job is late,
-and nobody has yet logged why. So until a leader has, clients are told to ask again.
+and nobody has yet logged why. So until a leader has, clients are ended to ask again.
 """
 
 from collections.abc import Sequence
 
 from msgspec import msgpack
 
+from overfly.ground.records import schema
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.schema import (
-    HEAD,
-    HISTORY,
-    JOB,
-    LIVE,
-    UNLOGGED,
-    LiveJob,
-    decode_live,
-    decode_record,
-    head_of,
-    unpack,
-)
+from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, UNLOGGED, LiveJob
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
@@ -39,7 +29,10 @@ class Registry:
         self._archive = archive
 
     async def record(self, key: str) -> JobRecord | None:
-        """None only if it was never admitted. Like every call here, it raises `Unavailable` if it cannot be sure."""
+        """Return the job's record, or None if it was never admitted.
+
+        Like every call here, it raises `Unavailable` if this site cannot be sure.
+        """
         return (await self.records([key]))[0]
 
     async def records(self, keys: Sequence[str]) -> list[JobRecord | None]:
@@ -48,23 +41,23 @@ class Registry:
             some = keys[first : first + MAX_PER_READ]
             head, *entries = await self._host.records.get_many([HEAD, *(JOB + key for key in some)])
             if None in entries:
-                await self._archive.catch_up(head_of(head).count)
+                await self._archive.catch_up(schema.head_of(head).count)
             found += map(self._record_in, some, entries)
         return found
 
     async def shown(self, key: str) -> JobRecord | None:
-        """As `record`, for a client's eyes."""
+        """Return the job's record as a client may see it, which is only once a late delivery has been logged."""
         record = await self.record(key)
         await self.check_logged([record] if record else [])
         return record
 
     async def check_logged(self, records: Sequence[JobRecord]) -> None:
-        """Raises `Unavailable` if one of these is a delivery that may be late, and that no leader has logged yet."""
+        """Raise `Unavailable` if one of these is a delivery that may be late, and that no leader has logged yet."""
         if any(self._host.now() > due_s for due_s in (await self.unlogged(records)).values()):
             raise Unavailable("ground control has yet to log a delivery")
 
     async def unlogged(self, records: Sequence[JobRecord]) -> dict[str, float]:
-        """The deliveries among these that no leader is known to have logged, each with its earliest deadline."""
+        """Return the deliveries among these that no leader is known to have logged, each with its earliest deadline."""
         keys, found = [record.key for record in records if record.delivery], {}
         for first in range(0, len(keys), MAX_PER_READ):
             some = keys[first : first + MAX_PER_READ]
@@ -75,18 +68,18 @@ class Registry:
         return found
 
     async def history(self, key: str) -> JobHistory | tuple[JobRecord, LiveJob] | None:
-        """The history of a job that has ended, or what the records have of one that has not."""
+        """Return the history of a job that has ended, or the record and the plan of one that has not."""
         head, job, live, history = await self._host.records.get_many(
             [HEAD, JOB + key, LIVE + key, HISTORY + key]
         )
         if history is not None:
-            told = unpack(history.value)
-            await self.check_logged([told.record])
-            return told
+            ended = schema.unpack(history.value)
+            await self.check_logged([ended.record])
+            return ended
         if job is not None and live is not None:
-            return decode_record(job.value), decode_live(live.value)
-        await self._archive.catch_up(head_of(head).count)
-        return unpack(await self._archive.history(key)) if self._archive.record(key) else None
+            return schema.decode_record(job.value), schema.decode_live(live.value)
+        await self._archive.catch_up(schema.head_of(head).count)
+        return schema.unpack(await self._archive.history(key)) if self._archive.record(key) else None
 
     def _record_in(self, key: str, entry: Entry | None) -> JobRecord | None:
-        return decode_record(entry.value) if entry else self._archive.record(key)
+        return schema.decode_record(entry.value) if entry else self._archive.record(key)

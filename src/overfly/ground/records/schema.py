@@ -31,11 +31,11 @@ UNLOGGED = "unlogged/"
 HEAD = "job.archive"
 SEGMENT = "segment/"
 JOBS_AND_HEAD = "job"
-"""One prefix, so that one read sees a job either in the records or counted in the archive."""
+"""The prefix of both jobs and the head, so that one read sees a job either in the records or in the archive."""
 
 
 class LiveJob(Struct, frozen=True):
-    """All that a new leader needs to take over a job."""
+    """Everything that a new leader needs to take over a job."""
 
     job: Job
     plan: Plan
@@ -47,13 +47,14 @@ class LiveJob(Struct, frozen=True):
     """How long the client may have been trying before any site saw the job: see `network/first_try.py`."""
     revisions: tuple[Revision, ...] = ()
     runs: tuple[Run, ...] = ()
-    """What had been reported when this plan was made."""
+    """The runs that had been reported when this plan was made."""
     held_up_by: tuple[str, ...] = ()
     """The sites that were in trouble during `unseen_s`."""
     planned_by: str = ""
     """The site that led when this plan was made, and sent its commands."""
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
+        """Return the job's history, given the runs that have been reported since this plan was made."""
         tasks = placed_steps(self.plan, self.runs + since)
         return JobHistory(record, self.job, self.revisions, tasks, planned_transfers(self.plan, fleet))
 
@@ -85,6 +86,7 @@ def unpack(history: bytes) -> JobHistory:
 
 
 async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:
+    """Yield every entry under the prefix, a page at a time."""
     after = ""
     while True:
         page = await records.scan(prefix, after, per_page)

@@ -1,1 +1,1 @@
-"""What any control site answers to analysts and operators."""
+"""The calls that analysts and operators can make at any control site."""

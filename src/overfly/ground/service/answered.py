@@ -1,0 +1,26 @@
+"""Turns a service's coroutines into calls that a driver can make, and their errors into answers."""
+
+from collections.abc import Awaitable, Callable
+from typing import ParamSpec, TypeVar
+
+from overfly.ground.network.calls import UNSURE
+from overfly.model.errors import InputError, Unavailable
+from overfly.model.future import Future, spawn
+from overfly.model.job import Answer
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def answered(call: Callable[P, Awaitable[T]]) -> Callable[P, Future[T | Answer]]:
+    """Make the coroutine start when it is called. `Unavailable` is answered with 503, and `InputError` with 422."""
+
+    async def answer(outcome: Awaitable[T]) -> T | Answer:
+        try:
+            return await outcome
+        except Unavailable:
+            return UNSURE
+        except InputError as error:
+            return Answer(422, reason=str(error))
+
+    return lambda *args, **kwargs: spawn(answer(call(*args, **kwargs)))

@@ -1,5 +1,6 @@
 """Old jobs leave the replicated records, and every site still answers for them, or says that it cannot."""
 
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -8,6 +9,7 @@ import pytest
 from overfly.ground.products import scrubber
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records import archiver, catalogue
+from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import JOB, SEGMENT
 from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
@@ -64,7 +66,7 @@ def test_a_site_that_cannot_complete_its_archive_is_not_sure(tmp_path: Path, kin
     struck_s = stage.now_s + 1500
     until_archived(stage)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("overfly.ground.records.archive.Archive.lend", lambda *_: None)
+        patch.setattr("overfly.ground.records.archive.Archive.read", lambda *_: None)
         stage.run(struck_s + 600 - stage.now_s)
         assert stage.world.cluster.answers(site)
         assert stage.ask(site, "status", "a").code == 503
@@ -98,15 +100,17 @@ def test_a_segment_stays_in_the_records_until_most_disks_have_it(tmp_path: Path)
     stage.until("delivered")
     with pytest.MonkeyPatch.context() as patch:
         for site in stage.world.fleet.sites[2:]:
-            patch.setattr(stage.world.machines[site].core.archive, "_fetch", _unreachable)
+            archive = stage.world.machines[site].core.archive
+            patch.setattr(archive, "catch_up", partial(fail_to_fetch, archive))
         stage.until("archived")
         stage.run(3600)
         assert stage.world.cluster.scan(SEGMENT, "", 1)
     stage.keeps_every_promise()
 
 
-async def _unreachable(_: int) -> None:
-    raise Unavailable
+async def fail_to_fetch(archive: Archive, count: int) -> None:
+    if archive.count < count:
+        raise Unavailable
 
 
 def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Path) -> None:
@@ -114,12 +118,16 @@ def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Pa
     until_archived(stage)
     site = stage.world.machines["oregon"].core.membership.product_sites("a")[0]
     disk = stage.world.machines[site].disk
-    whole = {shelf: dict(disk._shelves[shelf]) for shelf in ("segments", PRODUCTS)}
-    for shelf, blobs in whole.items():
-        for key, (label, data) in blobs.items():
-            disk.put(shelf, key, label, data[:-1] + bytes([data[-1] ^ 1]))
+
+    def blobs() -> list[tuple[str, str, bytes, bytes]]:
+        shelves = ("segments", PRODUCTS)
+        return [(s, key, label, disk.get(s, key)) for s in shelves for key, label in disk.labels(s)]
+
+    whole = blobs()
+    for shelf, key, label, data in whole:
+        disk.put(shelf, key, label, data[:-1] + bytes([data[-1] ^ 1]))
     stage.run(scrubber.ROUND_S + 300)
-    assert {shelf: disk._shelves[shelf] for shelf in whole} == whole
+    assert blobs() == whole
 
 
 def test_routine_scrubbing_reads_only_so_much_of_history(tmp_path: Path, monkeypatch: Any) -> None:

@@ -81,7 +81,7 @@ def test_a_piece_that_never_came_names_its_route_and_not_a_bystander(tmp_path: P
     for bystander in sorted(bystanders):
         stage.ground_control.state.detector.suspect(bystander, MissedContact(bystander, stage.now_s))
     relay = stage.world.machines[plan.transfers[0].route[0].to].core
-    relay.custody._move = lambda _: None  # It sits on what it is given, and says nothing.
+    relay.custody.forward = lambda _: None  # It sits on what it is given, and says nothing.
     about = stage.until("replanned")["about"]
     assert route <= set(about)
     assert bystanders.isdisjoint(about)

@@ -43,7 +43,7 @@ def test_a_winner_that_is_slow_to_take_office_is_not_deposed(
     stage, recover = led(tmp_path), Leader.recover
 
     async def slowly(leader: Leader) -> None:
-        await sleep(leader._host, needs_wall_s * WALL_S)
+        await sleep(stage.world.machines[leader.state.site], needs_wall_s * WALL_S)
         await recover(leader)
 
     monkeypatch.setattr(Leader, "recover", slowly)
@@ -67,8 +67,8 @@ def test_a_winner_that_cannot_go_on_is_replaced_as_promptly_as_a_leader(
 
     async def after_many_reads(leader: Leader) -> None:
         for _ in range(240):
-            await leader._host.records.get(LEADER)
-            await sleep(leader._host, WALL_S / 4)
+            await stage.world.machines[leader.state.site].records.get(LEADER)
+            await sleep(stage.world.machines[leader.state.site], WALL_S / 4)
         await recover(leader)
 
     with monkeypatch.context() as patch:
@@ -98,7 +98,7 @@ def test_a_site_that_can_win_but_never_read_the_jobs_lets_another_lead(
     stage, scan, stuck = led(tmp_path), SiteRecords.scan, []
 
     def scan_unless_stuck(records: SiteRecords, prefix: str, after: str, limit: int) -> Future[list[Entry]]:
-        machine = records._machine
+        machine = next(m for m in stage.world.machines.values() if getattr(m, "records", None) is records)
         if prefix == LIVE and not stuck:
             stuck.append(machine.name)
         if prefix != LIVE or machine.name not in stuck:
@@ -120,7 +120,7 @@ def test_a_new_leader_admits_before_it_has_sent_all_orders_again_and_forgets_no_
 ) -> None:
     monkeypatch.setattr(leading, "JOBS_PER_READ", per_read)
     monkeypatch.setattr(leading, "JOBS_PER_TURN", 4)
-    monkeypatch.setattr(leading, "breathe", lambda host: sleep(host, 10 * WALL_S))
+    monkeypatch.setattr(leading, "next_turn", lambda host: sleep(host, 10 * WALL_S))
     stage = Stage(tmp_path, *(chain(f"j{i}", not_before_s=3000) for i in range(7)), gap_s=30)
     stage.strike("reboot", stage.until("booked", job="j5")["node"], for_s=900)
     leader = stage.until("elected")["node"]

@@ -11,7 +11,7 @@ from tests.simulation.stage import Stage, chain, job
 
 @pytest.fixture(autouse=True)
 def all_is_large(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(fleet, "_LARGE_REAL_MB", 0)
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
 
 
 def shelves(stage: Stage, shelf: str) -> set[str]:

@@ -26,7 +26,7 @@ def flood(folder: Path, patch: Patch) -> Stage:
 
 
 def test_each_job_of_a_flood_is_answered_and_none_is_late(tmp_path: Path, monkeypatch: Patch) -> None:
-    monkeypatch.setattr(SimulatedPlanners, "_pace", lambda _: 1)
+    monkeypatch.setattr(SimulatedPlanners, "pace", lambda _: 1)
     stage = flood(tmp_path, monkeypatch)
     figures = stage.keeps_every_promise().figures
     assert figures["admitted"] + figures["refused"] == 300
@@ -48,7 +48,7 @@ def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, m
 def test_a_wait_from_before_the_clock_slowed_does_not_pass_for_a_longer_one(
     tmp_path: Path, monkeypatch: Patch
 ) -> None:
-    monkeypatch.setattr(SimulatedPlanners, "_pace", lambda _: 1)
+    monkeypatch.setattr(SimulatedPlanners, "pace", lambda _: 1)
     stage = flood(tmp_path, monkeypatch)
     stage.until("booked")
     queue = stage.ground_control.planners

@@ -97,7 +97,7 @@ class Custody:
 
     def resume(self) -> None:
         """Send on the pieces that were in custody before a restart."""
-        self._move(
+        self.forward(
             [Transit(held, route) for held in self._store.everything() for route in held.source_routes]
         )
 
@@ -106,7 +106,7 @@ class Custody:
         transits = [Transit(held, source_route) for held, source_route in pieces]
         for transit in transits:
             transit.held.source_routes.append(transit.source_route)
-        self._move(transits)
+        self.forward(transits)
 
     def cancel(self, job: str, unwanted: Callable[[Held, SourceRoute], bool]) -> None:
         """Cancel this node's own unwanted transfers, unless the radio has them already."""
@@ -167,7 +167,7 @@ class Custody:
         """Send or reroute the waiting pieces whose contact has opened or failed."""
         if self._is_due():
             waiting, self._waiting, self._first_opens_s = self._waiting, [], math.inf
-            self._move(waiting)
+            self.forward(waiting)
 
     def link_down(self, peer: str) -> set[str]:
         """Reroute the pieces that were to cross to this peer, and return the jobs that this newly sets back."""
@@ -206,7 +206,7 @@ class Custody:
                 self._received.setdefault(held.job, []).append((self._host.now(), source_route.origin, held))
             self._owner.arrived(held)
         else:
-            self._move([Transit(held, onward)])
+            self.forward([Transit(held, onward)])
 
     def signal(self, peer: str, signal: CustodySignal) -> None:
         """Apply a custody signal: count the pieces that the peer accepted, and reroute those that it refused."""
@@ -266,7 +266,8 @@ class Custody:
     def _is_due(self) -> bool:
         return self._host.now() >= self._first_opens_s
 
-    def _move(self, transits: Iterable[Transit]) -> None:
+    def forward(self, transits: Iterable[Transit]) -> None:
+        """Send each piece if its contact is open, hold it if the contact is still to come, and else reroute it."""
         stranded = []
         for transit in transits:
             hop = transit.hop
@@ -372,4 +373,4 @@ class Custody:
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             journey = held.piece.output, held.piece.index, old.destination, old.issued_s
             self._owner.detoured(Detour(*journey, now_s, arrival_s, (*avoid, self._host.name), leaves_s))
-        self._move(rerouted)
+        self.forward(rerouted)

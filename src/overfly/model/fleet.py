@@ -110,7 +110,7 @@ class Capabilities(Struct, frozen=True):
     """The processing steps that it can run, and what each costs there."""
 
 
-_LARGE_REAL_MB = 16
+LARGE_REAL_MB = 16
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 
 
@@ -146,7 +146,7 @@ class Settings(Table, frozen=True):
 
     def is_large(self, output_mb: float) -> bool:
         """Whether an output's real bytes are too many to hold in memory at once."""
-        return output_mb > _LARGE_REAL_MB * self.byte_scale
+        return output_mb > LARGE_REAL_MB * self.byte_scale
 
 
 class Fleet(Struct, frozen=True, dict=True):

@@ -37,10 +37,10 @@ class SimulatedPlanners:
                 self._plan_ms.append(result.cpu_ms)
             future.resolve(result.answer)
 
-        self._machine.at(self._machine.now() + PLANNING_S * self._pace(), answer)
+        self._machine.at(self._machine.now() + PLANNING_S * self.pace(), answer)
         return future
 
-    def _pace(self) -> float:
+    def pace(self) -> float:
         """Return the factor by which planning time shrinks, as a real run slows its clock for busy planners."""
         site = self._machine.core
         assert isinstance(site, SiteCore)

@@ -15,12 +15,12 @@ T = TypeVar("T")
 def answered(call: Callable[P, Awaitable[T]]) -> Callable[P, Future[T | Answer]]:
     """Make the coroutine start when it is called. `Unavailable` is answered with 503, and `InputError` with 422."""
 
-    async def answer(outcome: Awaitable[T]) -> T | Answer:
+    async def answer(*args: P.args, **kwargs: P.kwargs) -> T | Answer:
         try:
-            return await outcome
+            return await call(*args, **kwargs)
         except Unavailable:
             return UNSURE
         except InputError as error:
             return Answer(422, reason=str(error))
 
-    return lambda *args, **kwargs: spawn(answer(call(*args, **kwargs)))
+    return lambda *args, **kwargs: spawn(answer(*args, **kwargs))

@@ -1,33 +1,19 @@
-"""Messages on a stream socket, each behind its length."""
+"""Length-prefixed frames, which mark where each message on a stream socket ends."""
 
 import asyncio
-import struct
-from typing import BinaryIO
 
-_LENGTH = struct.Struct("!I")
+LENGTH_BYTES = 4
 
 
 def frame(message: bytes) -> bytes:
-    return _LENGTH.pack(len(message)) + message
+    """Put a message's length in front of it, in network byte order."""
+    return len(message).to_bytes(LENGTH_BYTES) + message
 
 
 async def read_frame(reader: asyncio.StreamReader, limit_bytes: int = 2**32) -> bytes | None:
-    """None once the stream has ended, has broken, or announces more than the limit."""
+    """Return the next message, or None once the stream has ended, has broken, or announces more than the limit."""
     try:
-        (size,) = _LENGTH.unpack(await reader.readexactly(_LENGTH.size))
+        size = int.from_bytes(await reader.readexactly(LENGTH_BYTES))
         return await reader.readexactly(size) if size <= limit_bytes else None
     except (asyncio.IncompleteReadError, OSError):
         return None
-
-
-def wait_for_frame(stream: BinaryIO) -> bytes | None:
-    """The same, for a process that has nothing else to do."""
-    try:
-        head = stream.read(_LENGTH.size)
-        if len(head) < _LENGTH.size:
-            return None
-        (size,) = _LENGTH.unpack(head)
-        message = stream.read(size)
-    except OSError:
-        return None
-    return message if len(message) == size else None

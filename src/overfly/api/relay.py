@@ -1,56 +1,78 @@
-"""Relays requests from a site's API process to the site, as ASGI messages on a Unix socket.
+"""Relays HTTP requests from a site's API process to the site, as ASGI messages on a Unix socket.
 
-Each request has a connection to itself, so a slow client holds up only its own answer. The messages are pickles,
-so the site reads nothing until the kernel has told it that the caller is in its own process group.
+Each request has its own connection, so a slow client holds up only its own response. The site believes what a
+message says about whose token the request had. So it reads nothing until the kernel has confirmed that the caller is
+in the site's own process group.
 """
 
 import asyncio
 import os
-import pickle
 import socket
 import struct
 from collections.abc import Callable
-from contextlib import closing, suppress
-from functools import partial
+from contextlib import closing
 from pathlib import Path
+from typing import TypedDict
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.aio.frames import frame, read_frame
+from overfly.aio.rpc import Channel
 from overfly.api.replies import respond
 from overfly.ground.network.calls import UNSURE
+from overfly.model.principal import Principal
 
 _DISCONNECT = "http.disconnect"
+_END = "overfly.end"
+"""The type of the message with which the site ends a response."""
 _PEER = struct.Struct("iII")
-"""The layout of SO_PEERCRED: a process id, a user id and a group id."""
+"""The kernel's `struct ucred`: a process id, a user id and a group id."""
+
+
+class _Relayed(TypedDict, total=False):
+    """The fields of an ASGI scope or message that are relayed, and the holder of the request's token."""
+
+    type: str
+    asgi: dict[str, str]
+    http_version: str
+    method: str
+    scheme: str
+    root_path: str
+    path: str
+    raw_path: bytes
+    query_string: bytes
+    client: tuple[str, int] | None
+    server: tuple[str, int | None] | None
+    holder: Principal
+    status: int
+    headers: list[tuple[bytes, bytes]]
+    body: bytes
+    more_body: bool
 
 
 def relay_to(path: Path) -> ASGIApp:
-    """Return the API process's end of the relay, which passes each request to the socket at `path`."""
+    """Return the API process's end: an app that passes each request to the site that listens at `path`."""
 
     async def relay(scope: Scope, receive: Receive, send: Send) -> None:
         try:
-            reader, writer = await asyncio.open_unix_connection(path)
-        except OSError:  # The site has too many waiting.
+            site = Channel[Message](await asyncio.open_unix_connection(path), _Relayed)
+        except OSError:  # Too many connections are waiting for the site.
             return await respond(UNSURE)(scope, receive, send)
 
         async def pass_request() -> None:
             message = scope
-            while message["type"] != _DISCONNECT:
-                await _write(writer, message)
+            while await site.send_and_drain(message) and message["type"] != _DISCONNECT:
                 message = await receive()
-            await _write(writer, message)
 
         passing = asyncio.create_task(pass_request())
         try:
-            if (message := await read_frame(reader)) is None:  # The site has died.
+            if (message := await site.receive()) is None:  # The site has died.
                 await respond(UNSURE)(scope, receive, send)
-            while message:
-                await send(pickle.loads(message))
-                message = await read_frame(reader)
+            while message and message["type"] != _END:
+                await send(message)
+                message = await site.receive()
         finally:
             passing.cancel()
-            writer.transport.abort()
+            site.close()
 
     return relay
 
@@ -58,24 +80,26 @@ def relay_to(path: Path) -> ASGIApp:
 async def answer_relayed(
     api: ASGIApp, listener: socket.socket, on_bug: Callable[[Exception], None]
 ) -> asyncio.Server:
-    """Start the site's end of the relay, which passes each request to `api`."""
+    """Start the site's end: a server that answers relayed requests with `api`."""
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def receive() -> Message:
-            message = await read_frame(reader)
-            return pickle.loads(message) if message else {"type": _DISCONNECT}
+            return await channel.receive() or {"type": _DISCONNECT}
 
-        with closing(writer):
+        async def send(message: Message) -> None:
+            await channel.send_and_drain(message)
+
+        with closing(Channel[Message]((reader, writer), _Relayed)) as channel:
             if not _is_own_process(writer):
                 return
             if (scope := await receive())["type"] != _DISCONNECT:
                 try:
-                    await api(scope, receive, partial(_write, writer))
+                    await api(scope, receive, send)
                 except Exception as error:
                     on_bug(error)
-            # The API process closes first. Closing while a body is still arriving could lose the answer.
-            await _write(writer, None)
-            while await read_frame(reader):
+            # The API process disconnects first. Closing on a body that is still arriving could lose the response.
+            await send({"type": _END})
+            while await channel.receive():
                 pass
 
     return await asyncio.start_unix_server(answer, sock=listener, backlog=socket.SOMAXCONN)
@@ -88,11 +112,3 @@ def _is_own_process(writer: asyncio.StreamWriter) -> bool:
         return pid > 0 and os.getpgid(pid) == os.getpgrp()
     except (OSError, AttributeError):  # The caller has gone already.
         return False
-
-
-async def _write(writer: asyncio.StreamWriter, message: Message | None) -> None:
-    """Send one message. None marks the end of the answer."""
-    if not writer.is_closing():
-        writer.write(frame(b"" if message is None else pickle.dumps(message)))
-        with suppress(OSError):
-            await writer.drain()

@@ -5,7 +5,7 @@ import os
 import signal
 from pathlib import Path
 
-from msgspec import Struct
+from overfly.aio.rpc import Message
 
 CONTACT_CACHE = "_contact_cache"
 """The one child of the fork server that is not a node."""
@@ -13,12 +13,19 @@ CONTACT_CACHE = "_contact_cache"
 _FAVOURED_NICENESS = -10
 
 
-class Started(Struct, frozen=True):
+class Start(Message, frozen=True):
+    """Asks the fork server for a child. `founding` is true only on the very first start of a fleet."""
+
+    name: str
+    founding: bool
+
+
+class Started(Message, frozen=True):
     name: str
     pid: int
 
 
-class Exited(Struct, frozen=True):
+class Exited(Message, frozen=True):
     name: str
     code: int
 

@@ -12,6 +12,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from urllib.parse import unquote
 
+from overfly.aio.rpc import Streams
 from overfly.model.errors import InputError
 from overfly.security.connections import ConnectionLimit, accept_for_ever
 from overfly.security.rejections import Rejections
@@ -23,7 +24,6 @@ MAX_HANDSHAKES = 128
 """At one port at a time."""
 
 Address = tuple[str, int]
-Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 Handler = Callable[[str, asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
 

@@ -12,20 +12,22 @@ from overfly.runtime.node.records_proxy import RecordsProxy, RecordsServer
 from tests.runtime.memory_records import MemoryRecords
 
 
-def test_a_call_ends_as_the_porter_says_or_fails_if_it_is_stuck(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:
         near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
-        site, porter, records, events = RecordsProxy(*near), RecordsServer(*far), MemoryRecords(), []
+        site, server, records, events = RecordsProxy(near), RecordsServer(far), MemoryRecords(), []
         listening = asyncio.create_task(site.run(lambda event, **fields: events.append((event, fields))))
         records.entries["k"] = Entry("k", b"v", 7)
-        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="porter"):
-            patch.setattr(records_proxy, "PATIENCE_WALL_S", 0.01)
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="API process"):
+            patch.setattr(records_proxy, "TIMEOUT_WALL_S", 0.01)
             await awaited(site.get("answered too late"))
 
-        answering = asyncio.create_task(porter.run(records))
-        porter.log("etcd_idle", term=3)
+        answering = asyncio.create_task(server.run(records))
+        server.log("etcd_idle", term=3)
         assert await awaited(site.get_many(["k", "none"])) == [Entry("k", b"v", 7), None]
         assert events == [("etcd_idle", {"term": 3})]
+        revision = await awaited(site.commit({"k": 7}, {"new": b"w"}))
+        assert revision is not None and await awaited(site.get("new")) == Entry("new", b"w", revision)
         records.down = True
         with pytest.raises(Unavailable):
             await awaited(site.get("k"))

@@ -12,16 +12,15 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 import psutil
 
-from overfly.aio.frames import frame, read_frame, wait_for_frame
+from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model.errors import InputError, Unavailable
 from overfly.products.areas import Tile, footprint, tiles_of
-from overfly.security.identity import Streams
 
 
 class Limits(NamedTuple):
@@ -38,10 +37,20 @@ _ANSWER_BYTES = 1 << 22
 _OVER_LIMIT = (-signal.SIGPROF, -signal.SIGABRT, -signal.SIGSEGV, 3)
 """The exit codes of a worker that ran out of time or memory."""
 _TOO_INTRICATE = "geometry: is too intricate to work out; simplify it, or give the polygon that encloses it"
-_TASKS: dict[str, Callable[[Any], object]] = {
-    "tiles": tiles_of,
-    "footprint": lambda tiles: footprint([Tile(*tile) for tile in tiles]),
-}
+
+
+class _Cut(Message, frozen=True):
+    geojson: bytes
+    """The area as JSON, whose numbers may be too large for MessagePack."""
+
+
+class _Outline(Message, frozen=True):
+    tiles: Sequence[Tile]
+
+
+class _Answer(Message, frozen=True):
+    result: Any
+    error: str | None = None
 
 
 class GeometryWorker:
@@ -50,48 +59,46 @@ class GeometryWorker:
     def __init__(self, limits: Limits = LIMITS) -> None:
         self._limits = limits
         self._turn = asyncio.Lock()
-        self._worker: tuple[subprocess.Popen[bytes], Streams] | None = None
+        self._worker: tuple[subprocess.Popen[bytes], Channel[_Answer]] | None = None
 
     async def tiles_of(self, geojson: object) -> list[Tile]:
-        return [Tile(*tile) for tile in await self._ask("tiles", geojson)]
+        return [Tile(*tile) for tile in await self._ask(_Cut(msgspec.json.encode(geojson)))]
 
     async def footprint(self, tiles: Sequence[Tile]) -> dict[str, object]:
-        return dict(await self._ask("footprint", tiles))
+        return dict(await self._ask(_Outline(tiles)))
 
-    async def _ask(self, task: str, argument: object) -> Any:
+    async def _ask(self, request: _Cut | _Outline) -> Any:
         async with self._turn:
             if self._worker is None or self._worker[0].poll() is not None:
                 self._worker = await self._start()
             # It is put back only with its answer, so no request can get the answer to another.
-            (process, (reader, writer)), self._worker = self._worker, None
+            (process, channel), self._worker = self._worker, None
             try:
-                if not writer.is_closing():
-                    writer.write(frame(msgspec.json.encode((task, argument))))
-                answer = await asyncio.wait_for(read_frame(reader, _ANSWER_BYTES), _WORKER_TIMEOUT_WALL_S)
+                channel.send(request)
+                answer = await asyncio.wait_for(channel.receive(), _WORKER_TIMEOUT_WALL_S)
                 if answer is not None:
-                    self._worker = process, (reader, writer)
+                    self._worker = process, channel
             except TimeoutError:
                 answer = None
             finally:
                 if self._worker is None:
-                    writer.transport.abort()
+                    channel.close()
                     process.kill()
         if answer is None:
             if await asyncio.to_thread(process.wait) in _OVER_LIMIT:
                 raise InputError(_TOO_INTRICATE)
             raise Unavailable("the geometry worker did not answer; ask again")
-        result, complaint = msgspec.json.decode(answer)
-        if complaint is not None:
-            raise InputError(complaint)
-        return result
+        if answer.error is not None:
+            raise InputError(answer.error)
+        return answer.result
 
-    async def _start(self) -> tuple["subprocess.Popen[bytes]", Streams]:
+    async def _start(self) -> tuple["subprocess.Popen[bytes]", Channel[_Answer]]:
         ours, theirs = socket.socketpair()
         with theirs:
             command = [sys.executable, "-P", "-m", __name__, *map(str, self._limits)]
             environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
             process = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)
-        return process, await asyncio.open_unix_connection(sock=ours)
+        return process, await Channel.open(ours, _Answer, _ANSWER_BYTES)
 
 
 def _work(limits: Limits) -> None:
@@ -100,20 +107,20 @@ def _work(limits: Limits) -> None:
     max_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
     resource.setrlimit(resource.RLIMIT_AS, (max_bytes, max_bytes))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    sock = socket.socket(fileno=sys.stdin.fileno())
-    stream = sock.makefile("rb")
-    while request := wait_for_frame(stream):
+    site = BlockingChannel[_Cut | _Outline](socket.socket(fileno=sys.stdin.fileno()), _Cut | _Outline)
+    while request := site.receive():
         signal.setitimer(signal.ITIMER_PROF, limits.cpu_s)  # SIGPROF ends the process, even within GEOS.
         try:
-            task, argument = msgspec.json.decode(request)
-            answer: tuple[object, str | None] = _TASKS[task](argument), None
+            if isinstance(request, _Cut):
+                site.send(_Answer(tiles_of(msgspec.json.decode(request.geojson))))
+            else:
+                site.send(_Answer(footprint(request.tiles)))
         except InputError as error:
-            answer = None, str(error)
+            site.send(_Answer(None, str(error)))
         except Exception as error:
             if isinstance(error, MemoryError) or "bad_alloc" in str(error):
                 os._exit(3)
             raise
-        sock.sendall(frame(msgspec.json.encode(answer)))
 
 
 if __name__ == "__main__":

@@ -19,10 +19,11 @@ from pathlib import Path
 
 import psutil
 
+from overfly.aio.rpc import Streams
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.labels import INWARD, socket_name
 from overfly.runtime.etcd.rules import Card
-from overfly.security.identity import Identity, Streams
+from overfly.security.identity import Identity
 
 CHECK_EVERY_S = 0.02
 FOLDER_PREFIX = "overfly-links-"

@@ -9,19 +9,20 @@
 import contextlib
 import gc
 import os
+import select
 import signal
 import socket
 import sys
 from functools import partial
-from multiprocessing.connection import Connection, wait
 
 from msgspec.structs import replace
 
+from overfly.aio.rpc import BlockingChannel
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.forks import CONTACT_CACHE, Exited, Started, signal_group
+from overfly.runtime.forks import CONTACT_CACHE, Exited, Start, Started, signal_group
 from overfly.runtime.host import kernels
 from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
 from overfly.runtime.layout import Deployment
@@ -30,8 +31,8 @@ from overfly.runtime.overrun import guarded_for
 
 
 class ForkServer:
-    def __init__(self, line: Connection, deployment: Deployment) -> None:
-        self._line = line
+    def __init__(self, supervisor: BlockingChannel[Start], deployment: Deployment) -> None:
+        self._supervisor = supervisor
         # The contact plan follows from the fleet file alone, whatever the speed.
         self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
         self._contacts.discard_damaged()
@@ -40,10 +41,10 @@ class ForkServer:
         self._planner = Planner(fleet, self._contacts)
         self._warm_up()
         self._children: dict[int, str] = {}
-        self._bell, self._ringer = socket.socketpair()
-        self._ringer.setblocking(False)
+        self._wakeup, self._wakeup_writer = socket.socketpair()
+        self._wakeup_writer.setblocking(False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
-        signal.set_wakeup_fd(self._ringer.fileno(), warn_on_full_buffer=False)
+        signal.set_wakeup_fd(self._wakeup_writer.fileno(), warn_on_full_buffer=False)
         gc.collect()
         gc.freeze()
 
@@ -54,13 +55,15 @@ class ForkServer:
     def serve(self) -> None:
         try:
             while True:
-                ready = wait([self._line, self._bell])
-                if self._bell in ready:
-                    self._bell.recv(4096)
+                ready, _, _ = select.select([self._supervisor.connection, self._wakeup], [], [])
+                if self._wakeup in ready:
+                    self._wakeup.recv(4096)
                     self._reap()
-                if self._line in ready:
-                    self._bear(*self._line.recv())
-        except (EOFError, ConnectionError):
+                if self._supervisor.connection in ready:
+                    if (request := self._supervisor.receive()) is None:
+                        return
+                    self._start_child(request.name, request.founding)
+        except ConnectionError:
             pass
         finally:
             # All are stopped before any is killed, or the last would report the first as failures.
@@ -69,22 +72,22 @@ class ForkServer:
                     signal_group(pid, ending)
             _wait_for_all(-1)
 
-    def _bear(self, name: str, founding: bool) -> None:
-        ours, cord = socket.socketpair()
+    def _start_child(self, name: str, founding: bool) -> None:
+        ours, theirs = socket.socketpair()
         with ours:
-            with cord:
-                pid = fork(name, partial(self._become, name, founding, cord))
+            with theirs:
+                pid = fork(name, partial(self._run_child, name, founding, theirs))
             self._children[pid] = name
             ours.recv(1)  # Until the child has a group to be signalled by.
-        self._line.send(Started(name, pid))
+        self._supervisor.send(Started(name, pid))
 
-    def _become(self, name: str, founding: bool, cord: socket.socket) -> None:
+    def _run_child(self, name: str, founding: bool, theirs: socket.socket) -> None:
         # A session, not just a group: where Linux shares processors out by session, a fleet in one would
         # together weigh no more than any other busy program.
         os.setsid()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        for inherited in (cord, self._line, self._bell, self._ringer):
+        for inherited in (theirs, self._supervisor.connection, self._wakeup, self._wakeup_writer):
             inherited.close()
         with self._deployment.folders.log(name).open("ab") as log:
             os.dup2(log.fileno(), 1)
@@ -103,7 +106,7 @@ class ForkServer:
                 if pid in self._children:
                     signal_group(pid, signal.SIGKILL)
                     _wait_for_all(-pid)
-                    self._line.send(Exited(self._children.pop(pid), os.waitstatus_to_exitcode(status)))
+                    self._supervisor.send(Exited(self._children.pop(pid), os.waitstatus_to_exitcode(status)))
 
 
 def _wait_for_all(which: int) -> None:
@@ -115,8 +118,9 @@ def _wait_for_all(which: int) -> None:
 def main(descriptor: int, supervisor: int) -> None:
     die_with(supervisor)
     adopt_orphans()
-    line = Connection(descriptor)
-    ForkServer(line, line.recv()).serve()
+    connection = socket.socket(fileno=descriptor)
+    if deployment := BlockingChannel[Deployment](connection, Deployment).receive():
+        ForkServer(BlockingChannel(connection, Start), deployment).serve()
 
 
 if __name__ == "__main__":

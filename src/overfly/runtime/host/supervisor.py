@@ -10,15 +10,16 @@ import asyncio
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator, Sequence
-from multiprocessing import Pipe
 
+from overfly.aio.rpc import Channel
 from overfly.model.errors import OverflyError
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
-from overfly.runtime.forks import CONTACT_CACHE, Exited, Started, signal_group
+from overfly.runtime.forks import CONTACT_CACHE, Exited, Start, Started, signal_group
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
@@ -42,7 +43,7 @@ class _Child:
         self.pid: int | None = None
         self.wanted = True
         self.gone = asyncio.Event()
-        self.born_wall_s = 0.0
+        self.started_wall_s = 0.0
         self.restart_wall_s = FIRST_RESTART_WALL_S
         self.false_starts = 0
 
@@ -64,15 +65,16 @@ class Supervisor:
         self._crashes = 0
         self._holds = 0
         self._forking = asyncio.Lock()
-        self._news: asyncio.Queue[Started | Exited | None] = asyncio.Queue()
-        self._births: asyncio.Queue[Started] = asyncio.Queue()
+        self._started: asyncio.Queue[Started] = asyncio.Queue()
         self._launched = False
 
     @contextlib.asynccontextmanager
     async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
         """Inside, every node is ready and the clock still stands. Tasks of the group end with the fleet."""
         self._founding = founding
-        self._open_fork_server()
+        connection = self._open_fork_server()
+        self._channel = await Channel[Started | Exited].open(connection, Started | Exited)
+        self._channel.send(self.deployment)
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 self._tasks.create_task(self._follow_fork_server())
@@ -87,7 +89,7 @@ class Supervisor:
                 if not isinstance(error, _Over):
                     raise error from error.__cause__
         finally:
-            self._close_fork_server()
+            self._close_fork_server(connection)
 
     def run_clock(self) -> None:
         self.clock.run()
@@ -151,17 +153,18 @@ class Supervisor:
         self._children[name].wanted = True
         await self._fork(name, founding=False)
 
-    def _open_fork_server(self) -> None:
-        self._line, theirs = Pipe()
+    def _open_fork_server(self) -> socket.socket:
+        ours, theirs = socket.socketpair()
+        command = [
+            sys.executable,
+            "-m",
+            "overfly.runtime.host.fork_server",
+            str(theirs.fileno()),
+            str(os.getpid()),
+        ]
         with theirs, self.deployment.folders.log(_FORK_SERVER).open("ab") as log:
             self._fork_server = subprocess.Popen(
-                [
-                    sys.executable,
-                    "-m",
-                    "overfly.runtime.host.fork_server",
-                    str(theirs.fileno()),
-                    str(os.getpid()),
-                ],
+                command,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -169,40 +172,35 @@ class Supervisor:
                 env=os.environ | _ONE_THREAD | _NO_HUGE_PAGES,
                 start_new_session=True,
             )
-        self._line.send(self.deployment)
-        asyncio.get_running_loop().add_reader(self._line.fileno(), self._read_news)
+        return ours
 
-    def _close_fork_server(self) -> None:
-        asyncio.get_running_loop().remove_reader(self._line.fileno())
-        self._line.close()
+    def _close_fork_server(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The loop would close it only after the wait below.
+            connection.shutdown(socket.SHUT_RDWR)
+        self._channel.close()
         try:
-            self._fork_server.wait(20 if any(child.born_wall_s for child in self._children.values()) else 0)
+            self._fork_server.wait(
+                20 if any(child.started_wall_s for child in self._children.values()) else 0
+            )
         except subprocess.TimeoutExpired:  # Still warming up, or stopped.
             signal_group(self._fork_server.pid, signal.SIGKILL)
             self._fork_server.wait()
 
-    def _read_news(self) -> None:
-        try:
-            self._news.put_nowait(self._line.recv())
-        except (EOFError, OSError):
-            asyncio.get_running_loop().remove_reader(self._line.fileno())
-            self._news.put_nowait(None)
-
     async def _follow_fork_server(self) -> None:
-        while news := await self._news.get():
-            child = self._children[news.name]
-            if isinstance(news, Started):
-                child.pid, child.born_wall_s = news.pid, time.monotonic()
+        while report := await self._channel.receive():
+            child = self._children[report.name]
+            if isinstance(report, Started):
+                child.pid, child.started_wall_s = report.pid, time.monotonic()
                 child.gone.clear()
-                self._births.put_nowait(news)
+                self._started.put_nowait(report)
                 continue
             child.pid = None
             child.gone.set()
             if child.wanted and not self._launched:
-                self._note_false_start(news.name)
+                self._note_false_start(report.name)
             if child.wanted:
                 self._crashes += 1
-                self._tasks.create_task(self._restart(news.name))
+                self._tasks.create_task(self._restart(report.name))
         raise self._failure(_FORK_SERVER, "ended")
 
     def _note_false_start(self, name: str) -> None:
@@ -216,12 +214,12 @@ class Supervisor:
     async def _fork(self, name: str, founding: bool) -> None:
         async with self._forking:
             if self._children[name].wanted and self.pid(name) is None:
-                self._line.send((name, founding))
-                await self._births.get()
+                self._channel.send(Start(name, founding))
+                await self._started.get()
 
     async def _restart(self, name: str) -> None:
         child = self._children[name]
-        lasted = time.monotonic() - child.born_wall_s > LAST_RESTART_WALL_S
+        lasted = time.monotonic() - child.started_wall_s > LAST_RESTART_WALL_S
         child.restart_wall_s = FIRST_RESTART_WALL_S if lasted else 2 * child.restart_wall_s
         await asyncio.sleep(min(child.restart_wall_s, LAST_RESTART_WALL_S))
         await self._fork(name, founding=False)

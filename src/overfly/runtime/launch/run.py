@@ -12,7 +12,9 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
+from overfly.aio.rpc import decoder, encode
 from overfly.imaging.registry import not_installed
+from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.host.injector import Injector
@@ -76,7 +78,8 @@ class _Run:
         if not until_signalled(self._play_with_pulses()):
             raise KeyboardInterrupt
         self._on_status(RunStatus(self._end_s, self._clients.tally, "writing the record"))
-        contacts = ContactPlan(self._fleet, self._folders.contacts)
+        # The cache is named after the fleet as the fork server decoded it, with every whole default as a float.
+        contacts = ContactPlan(decoder(Fleet).decode(encode(self._fleet)), self._folders.contacts)
         self._record.write_contacts(contacts.rows(0, self._end_s), read_meters([self._folders.work]))
         return self._record.finish(
             speed=self._speed,

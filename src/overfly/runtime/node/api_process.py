@@ -39,7 +39,7 @@ async def run_api_process(
 ) -> None:
     """`line` leads to the site, `listener` listens for clients, and `relay` is where the site takes requests."""
     crash_on_loop_errors(_crash)
-    site = RecordsServer(*await asyncio.open_unix_connection(sock=line))
+    site = RecordsServer(await asyncio.open_unix_connection(sock=line))
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
     member = Member(

@@ -15,17 +15,16 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
-from overfly.aio.frames import frame, read_frame
+from overfly.aio.rpc import Channel, Streams
 from overfly.runtime.layout import Deployment
-from overfly.runtime.node.planners import PlannerPool, Worker, hire
-from overfly.security.identity import Streams
+from overfly.runtime.node.planners import PlannerPool, Report, Worker, kill, start_worker
 
 IDLE_WALL_S = 30.0
 """A worker that has not been asked for this long is given back, since each change must be sent to it."""
 
-_GLANCE_WALL_S = 0.1
-_GLANCES = 10
-_STRAINED = 0.5
+_SAMPLE_WALL_S = 0.1
+_SAMPLES = 10
+_BUSY_SHARE = 0.5
 """More workers are borrowed after a round of glances in which all were busy for this share."""
 _ANSWER_WALL_S = 2.0
 _CHUNK_BYTES = 2**18
@@ -50,48 +49,48 @@ class Borrower:
         self._pool, self._call, self._hears, self._log = pool, call, hears, log
         self._loans: Counter[str] = Counter()
 
-    async def run(self, sites: Sequence[str], most: int) -> None:
+    async def run(self, sites: Sequence[str], max_workers: int) -> None:
         """Under strain, borrow one more worker from each site in every round, up to `most` in all."""
         async with asyncio.TaskGroup() as loans:
-            while sites and most > 0:
-                if await self._strain() >= _STRAINED:
+            while sites and max_workers > 0:
+                if await self._busy_share() >= _BUSY_SHARE:
                     heard = sorted(filter(self._hears, sites), key=self._loans.__getitem__)
-                    for site in heard[: most - self._loans.total()]:
+                    for site in heard[: max_workers - self._loans.total()]:
                         self._loans[site] += 1
                         loans.create_task(self._borrow(site))
 
-    async def _strain(self) -> float:
+    async def _busy_share(self) -> float:
         saturated = 0
-        for _ in range(_GLANCES):
-            await asyncio.sleep(_GLANCE_WALL_S)
+        for _ in range(_SAMPLES):
+            await asyncio.sleep(_SAMPLE_WALL_S)
             saturated += self._pool.saturated
-        return saturated / _GLANCES
+        return saturated / _SAMPLES
 
     async def _borrow(self, site: str) -> None:
-        if streams := await self._ask(site):
-            worker = Worker(streams, streams[1].transport.abort, site)
+        if channel := await self._ask(site):
+            worker = Worker(channel, channel.close, site)
             self._log("planner_borrowed", lender=site)
             watching = asyncio.create_task(self._watch(worker, site))
-            await self._pool.take_on(worker)
+            await self._pool.use_borrowed(worker)
             watching.cancel()
             self._log("planner_returned", lender=site)
         self._loans[site] -= 1
 
-    async def _ask(self, site: str) -> Streams | None:
+    async def _ask(self, site: str) -> Channel[Report] | None:
         """None if the site has no worker to spare, or does not say."""
         try:
-            reader, writer = await self._call(site)
+            channel = Channel[Report](await self._call(site), Report)
         except OSError:
             return None
         with contextlib.suppress(TimeoutError):
-            if await asyncio.wait_for(read_frame(reader), _ANSWER_WALL_S):
-                return reader, writer
-        writer.transport.abort()
+            if await asyncio.wait_for(channel.receive(), _ANSWER_WALL_S):
+                return channel
+        channel.close()
         return None
 
     async def _watch(self, worker: Worker, site: str) -> None:
         while self._hears(site) and time.monotonic() - worker.asked_wall_s < IDLE_WALL_S:
-            await asyncio.sleep(_GLANCE_WALL_S)
+            await asyncio.sleep(_SAMPLE_WALL_S)
         worker.end()
 
 
@@ -100,11 +99,11 @@ class Lender:
         self,
         fork_server: socket.socket,
         sites: Collection[str],
-        most: int,
+        max_workers: int,
         is_cut_from: Callable[[str], bool],
         reject: Callable[[str, str, str], None],
     ) -> None:
-        self._fork_server, self._sites, self._most = fork_server, sites, most
+        self._fork_server, self._sites, self._max_workers = fork_server, sites, max_workers
         self._is_cut_from, self._reject = is_cut_from, reject
         self._loans: Counter[str] = Counter()
         """By borrower, so that a leader that has vanished does not keep its successor waiting."""
@@ -112,14 +111,14 @@ class Lender:
     async def lend(self, site: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if site not in self._sites:
             return self._reject("terrestrial", site, "only a control site may borrow a planner")
-        if self._loans[site] >= self._most:
+        if self._loans[site] >= self._max_workers:
             return
         self._loans[site] += 1
-        (from_worker, to_worker), kill = await hire(self._fork_server)
-        if not writer.is_closing():
-            writer.write(frame(b"yes"))
+        worker, ready = await start_worker(self._fork_server)
+        Channel((reader, writer), None).send(ready)
+        from_worker, to_worker = worker.streams
         await asyncio.gather(self._relay(site, reader, to_worker), self._relay(site, from_worker, writer))
-        kill()
+        kill(ready.pid)
         self._loans[site] -= 1
 
     async def _relay(self, site: str, source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:

@@ -20,33 +20,56 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-import msgspec
-from msgspec import Struct
+from msgspec import Raw
 from msgspec.structs import replace
 
-from overfly.aio.frames import frame, read_frame, wait_for_frame
+from overfly.aio.rpc import BlockingChannel, Channel, Message, decoder, encode
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.planning.planner import Planner
 from overfly.processes.forks import fork
-from overfly.security.identity import Streams
 
 HUNG_WALL_S = 60.0
 
 _BATCH = 16
 """Changes wait for the next request, or until there are this many: waking a worker costs the site time."""
-_RESET, _APPLY, _PLAN = b"R", b"A", b"P"
-_encode = msgspec.msgpack.Encoder(enc_hook=lambda number: number.item()).encode
 
 
-class _Result(Struct, array_like=True):
+class _Reset(Message, frozen=True):
+    pass
+
+
+class _Apply(Message, frozen=True):
+    change: Sequence[Reservations]
+
+
+class _Solve(Message, frozen=True):
+    request: Raw
+    """A `PlanRequest`. The worker decodes it as part of planning, so one that is invalid fails only its own job."""
+
+
+class Ready(Message, frozen=True):
+    """A worker's first message."""
+
+    pid: int
+
+
+class _Result(Message, frozen=True):
     plan: Plan | None
     refusal: Refusal | None
     ms: float
 
 
-class _Errand(NamedTuple):
+class _Raised(Message, frozen=True):
+    """The last message of a worker whose planner raised an exception."""
+
+
+_Command = _Reset | _Apply | _Solve
+Report = Ready | _Result | _Raised
+
+
+class _Task(NamedTuple):
     rank: int
     serial: int
     request: PlanRequest
@@ -57,89 +80,85 @@ def start_fork_server(planner: Planner) -> socket.socket:
     """Each socket sent to the fork_server gets a worker."""
     ours, theirs = socket.socketpair()
 
-    def recruit() -> None:
+    def serve() -> None:
         ours.close()
         while descriptors := socket.recv_fds(theirs, 1, 1)[1]:
-            with socket.socket(fileno=descriptors[0]) as line:
-                fork("overfly planner", partial(_work, planner, line))
+            with socket.socket(fileno=descriptors[0]) as connection:
+                fork("overfly planner", partial(_work, planner, connection))
             while os.waitpid(-1, os.WNOHANG)[0]:
                 pass
 
-    fork("overfly forks", recruit)
+    fork("overfly forks", serve)
     theirs.close()
     return ours
 
 
-def _work(planner: Planner, line: socket.socket) -> None:
+def _work(planner: Planner, connection: socket.socket) -> None:
     # Linux tends to wake a worker on the site's own processor, which it would then take from the site.
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    line.sendall(frame(str(os.getpid()).encode()))
-    stream = line.makefile("rb")
-    while message := wait_for_frame(stream):
-        kind, body = message[:1], message[1:]
-        if kind == _RESET:
+    site = BlockingChannel[_Command](connection, _Command)
+    site.send(Ready(os.getpid()))
+    while command := site.receive():
+        if isinstance(command, _Reset):
             planner.ledger.clear()
-        elif kind == _APPLY:
-            planner.ledger.apply(msgspec.msgpack.decode(body, type=list[Reservations]))
+        elif isinstance(command, _Apply):
+            planner.ledger.apply(command.change)
         else:
             began = time.perf_counter()
             try:
-                outcome = planner.plan(msgspec.msgpack.decode(body, type=PlanRequest))
+                outcome = planner.plan(decoder(PlanRequest).decode(command.request))
             except Exception:
-                line.sendall(frame(b""))
+                site.send(_Raised())
                 raise
             ms = (time.perf_counter() - began) * 1000
-            result = _Result(outcome, None, ms) if isinstance(outcome, Plan) else _Result(None, outcome, ms)
-            line.sendall(frame(_encode(result)))
+            site.send(_Result(outcome, None, ms) if isinstance(outcome, Plan) else _Result(None, outcome, ms))
 
 
-async def hire(fork_server: socket.socket) -> tuple[Streams, Callable[[], None]]:
-    """The stream to a new worker, and what kills it."""
+async def start_worker(fork_server: socket.socket) -> tuple[Channel[Report], Ready]:
+    """Have the fork server start a worker. Return the channel to it, and its first message."""
     while True:
         ours, theirs = socket.socketpair()
         with theirs:
             socket.send_fds(fork_server, [b"w"], [theirs.fileno()])
-        reader, writer = await asyncio.open_unix_connection(sock=ours)
-        if pid := await read_frame(reader):
-            return (reader, writer), partial(_kill, int(pid))
-        writer.close()
+        channel = await Channel[Report].open(ours, Report)
+        if isinstance(ready := await channel.receive(), Ready):
+            return channel, ready
+        channel.close()
 
 
-def _kill(pid: int) -> None:
+def kill(pid: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal.SIGKILL)
 
 
 class Worker:
-    def __init__(self, streams: Streams, end: Callable[[], None], lender: str | None = None) -> None:
-        self.reader, self._writer = streams
+    """The pool's handle on one worker. `end` stops the worker, and `lender` is the site that lent it, if any."""
+
+    def __init__(self, channel: Channel[Report], end: Callable[[], None], lender: str | None = None) -> None:
+        self.channel = channel
         self.end = end
         self.lender = lender
-        self.errand: _Errand | None = None
+        self.task: _Task | None = None
         self.asked_wall_s = time.monotonic()
         self._unsent: list[bytes] = []
 
-    def send(self, kind: bytes, body: bytes) -> None:
-        self._unsent.append(frame(kind + body))
-        if kind == _PLAN or len(self._unsent) >= _BATCH:
-            if not self._writer.is_closing():
-                self._writer.write(b"".join(self._unsent))
+    def send(self, command: bytes, *, flush: bool = False) -> None:
+        self._unsent.append(command)
+        if flush or len(self._unsent) >= _BATCH:
+            self.channel.send_encoded(*self._unsent)
             self._unsent.clear()
 
-    def ask(self, errand: _Errand) -> None:
-        self.errand, self.asked_wall_s = errand, time.monotonic()
-        self._patience = asyncio.get_running_loop().call_later(HUNG_WALL_S, self.end)
-        self.send(_PLAN, _encode(errand.request))
+    def ask(self, task: _Task) -> None:
+        self.task, self.asked_wall_s = task, time.monotonic()
+        self._timeout = asyncio.get_running_loop().call_later(HUNG_WALL_S, self.end)
+        self.send(encode(_Solve(Raw(encode(task.request)))), flush=True)
 
-    def relieve(self) -> _Errand:
-        errand, self.errand = self.errand, None
-        assert errand is not None
-        self._patience.cancel()
-        return errand
-
-    def close(self) -> None:
-        self._writer.transport.abort()
+    def take_task(self) -> _Task:
+        task, self.task = self.task, None
+        assert task is not None
+        self._timeout.cancel()
+        return task
 
 
 class PlannerPool:
@@ -152,76 +171,78 @@ class PlannerPool:
         self._on_crash = on_crash
         self._held: dict[str, Reservations] = {}
         self._workers: list[Worker] = []
-        self._queue: list[_Errand] = []
+        self._queue: list[_Task] = []
         self._order = itertools.count()
         self._latest: PlanRequest | None = None
 
     async def run(self, workers: int) -> None:
         """Keep this many workers, for ever."""
         self.workers += workers
-        await asyncio.gather(*(self._employ() for _ in range(workers)))
+        await asyncio.gather(*(self._keep_worker() for _ in range(workers)))
 
     @property
     def saturated(self) -> bool:
-        return all(worker.errand is not None for worker in self._workers)
+        return all(worker.task is not None for worker in self._workers)
 
     def reset(self) -> None:
         self._held.clear()
-        self._tell_all(_RESET, b"")
+        self._broadcast(_Reset())
 
     def apply(self, change: Sequence[Reservations]) -> None:
         for new in change:
             self._held[new.owner] = new
             if not new.packed:
                 del self._held[new.owner]
-        self._tell_all(_APPLY, _encode(change))
+        self._broadcast(_Apply(change))
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
         rank = 0 if request.progress is not None else 1 if request.job.priority == "urgent" else 2
         self._latest = request
         outcome: Future[Plan | Refusal] = Future()
-        heapq.heappush(self._queue, _Errand(rank, next(self._order), request, outcome))
+        heapq.heappush(self._queue, _Task(rank, next(self._order), request, outcome))
         self._dispatch()
         return outcome
 
-    async def take_on(self, worker: Worker) -> None:
+    async def use_borrowed(self, worker: Worker) -> None:
         """Use a borrowed worker until its stream ends. What it was asked then goes to another.
 
         It counts only once it has planned the latest job for nothing: a cold worker's first plan would be stale.
         """
-        self._enrol(worker)
+        self._add(worker)
         if self._latest is not None:
-            worker.ask(_Errand(0, 0, replace(self._latest, progress=None), Future()))
-            is_warm = await read_frame(worker.reader)
-            worker.relieve()
+            worker.ask(_Task(0, 0, replace(self._latest, progress=None), Future()))
+            is_warm = isinstance(await worker.channel.receive(), _Result)
+            worker.take_task()
             if not is_warm:
-                return self._dismiss(worker)
+                return self._remove(worker)
         self.workers += 1
-        await self._direct(worker)
+        await self._serve(worker)
         self.workers -= 1
-        if worker.errand is not None:
-            heapq.heappush(self._queue, worker.relieve())
+        if worker.task is not None:
+            heapq.heappush(self._queue, worker.take_task())
             self._dispatch()
 
-    def _tell_all(self, kind: bytes, body: bytes) -> None:
+    def _broadcast(self, command: _Command) -> None:
+        encoded = encode(command)
         for worker in self._workers:
-            worker.send(kind, body)
+            worker.send(encoded)
 
     def _dispatch(self) -> None:
         # Always from the first worker on: the fewer that work, the warmer their caches.
         for worker in self._workers:
-            if self._queue and worker.errand is None:
+            if self._queue and worker.task is None:
                 worker.ask(heapq.heappop(self._queue))
 
-    async def _employ(self) -> None:
+    async def _keep_worker(self) -> None:
         while True:
-            worker = Worker(*await hire(self._fork_server))
-            self._enrol(worker)
-            has_raised = await self._direct(worker)
+            channel, ready = await start_worker(self._fork_server)
+            worker = Worker(channel, partial(kill, ready.pid))
+            self._add(worker)
+            has_raised = await self._serve(worker)
             self._on_crash()
-            self._log("planner_died", job=worker.errand.request.job.key if worker.errand else None)
-            if worker.errand is not None:
-                _, _, request, outcome = worker.relieve()
+            self._log("planner_died", job=worker.task.request.job.key if worker.task else None)
+            if worker.task is not None:
+                _, _, request, outcome = worker.take_task()
                 if has_raised and request.progress is None:
                     outcome.resolve(
                         Refusal("the planner failed on this job; the control site's log says why")
@@ -229,23 +250,22 @@ class PlannerPool:
                 else:
                     outcome.fail(Unavailable("the planner worker died"))
 
-    def _enrol(self, worker: Worker) -> None:
+    def _add(self, worker: Worker) -> None:
         for reservations in self._held.values():
-            worker.send(_APPLY, _encode([reservations]))
+            worker.send(encode(_Apply([reservations])))
         self._workers.append(worker)
         self._workers.sort(key=lambda worker: worker.lender is not None)
 
-    def _dismiss(self, worker: Worker) -> None:
+    def _remove(self, worker: Worker) -> None:
         self._workers.remove(worker)
-        worker.close()
+        worker.channel.close()
 
-    async def _direct(self, worker: Worker) -> bool:
+    async def _serve(self, worker: Worker) -> bool:
         """Until its stream ends. Whether the planner raised, in which case its last message is an empty one."""
         self._dispatch()
         where = {"lender": worker.lender} if worker.lender else {}
-        while message := await read_frame(worker.reader):
-            result = msgspec.msgpack.decode(message, type=_Result)
-            _, _, request, outcome = worker.relieve()
+        while isinstance(result := await worker.channel.receive(), _Result):
+            _, _, request, outcome = worker.take_task()
             self._log(
                 "planned", job=request.job.key, ms=result.ms, repair=request.progress is not None, **where
             )
@@ -254,5 +274,5 @@ class PlannerPool:
             # The answer first: what it books then reaches the replicas before the next request does.
             outcome.resolve(answer)
             self._dispatch()
-        self._dismiss(worker)
-        return message is not None
+        self._remove(worker)
+        return isinstance(result, _Raised)

@@ -96,10 +96,12 @@ class NodeProcess:
             fork("overfly api", work)
         return ours, relay
 
-    async def _as_site(self, fork_server: socket.socket, porter: socket.socket, relay: socket.socket) -> None:
+    async def _as_site(
+        self, fork_server: socket.socket, api_process: socket.socket, relay: socket.socket
+    ) -> None:
         deployment, name = self._deployment, self._name
         host = SiteProcessHost(deployment, name, self._contacts)
-        host.records = records_proxy = RecordsProxy(*await asyncio.open_unix_connection(sock=porter))
+        host.records = records_proxy = RecordsProxy(await asyncio.open_unix_connection(sock=api_process))
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         is_cut_from = partial(host.link_faults.cut, name)
         lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)

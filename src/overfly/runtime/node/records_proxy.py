@@ -1,53 +1,69 @@
-"""The line between a site and its porter: calls on the records go one way, their outcomes and events the other.
+"""Lets a control site use the job records, which its API process holds.
 
-The porter makes each call on `EtcdRecords`, so the rules for when a site may answer hold as they are. Neither
-process goes on without the other: the porter dies with the site, and the site crashes when the line ends.
+Calls on the `Records` port go one way, and their results and the API process's events come back. The API process
+makes each call on `EtcdRecords`, so the rules for when a site may answer apply unchanged. Neither process goes on
+without the other: the API process dies with the site, and the site crashes when the connection ends.
 """
 
 import asyncio
 import itertools
-import pickle
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
 
-from overfly.aio.frames import frame, read_frame
+from msgspec import Raw
+
+from overfly.aio.rpc import Channel, Message, Streams, decoder, encode
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
 
-PATIENCE_WALL_S = 2.5
-"""Longer than the porter waits for etcd. A leader whose porter is stuck must find out, and resign."""
+TIMEOUT_WALL_S = 2.5
+"""This is longer than the API process waits for etcd. A leader whose API process is stuck must notice, and resign."""
+
+_SIGNATURES: dict[str, tuple[Any, Any]] = {
+    "get": (tuple[str], Entry | None),
+    "get_many": (tuple[list[str]], list[Entry | None]),
+    "changed": (tuple[str, int], list[Entry]),
+    "scan": (tuple[str, str, int], list[Entry]),
+    "commit": (tuple[dict[str, int], dict[str, bytes], list[str]], int | None),
+}
+"""The types of the arguments and of the result, for each method that may be called."""
 
 
-class Intercom:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
-
-    def _say(self, *message: object) -> None:
-        if not self._writer.is_closing():
-            self._writer.write(frame(pickle.dumps(message)))
-
-    async def _heard(self) -> AsyncIterator[Any]:
-        while message := await read_frame(self._reader):
-            yield pickle.loads(message)
-        raise EOFError("the site and its porter have lost each other")
+class _Call(Message, frozen=True):
+    id: int
+    method: str
+    arguments: Raw
 
 
-class RecordsProxy(Intercom):
-    """The `Records` port, for the site's core."""
+class _Reply(Message, frozen=True):
+    id: int
+    result: Raw
+    error: str | None = None
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        super().__init__(reader, writer)
-        self._tickets = itertools.count()
-        self._open: dict[int, tuple[Future[Any], asyncio.TimerHandle]] = {}
+
+class _Event(Message, frozen=True):
+    event: str
+    fields: dict[str, Any]
+
+
+class RecordsProxy:
+    """The site's end. It implements the `Records` port."""
+
+    def __init__(self, streams: Streams) -> None:
+        self._channel = Channel[_Reply | _Event](streams, _Reply | _Event)
+        self._ids = itertools.count()
+        self._pending: dict[int, tuple[str, Future[Any], asyncio.TimerHandle]] = {}
 
     async def run(self, log: Callable[..., None]) -> None:
-        async for about, what in self._heard():
-            if isinstance(about, str):
-                log(about, **what)
+        """Settle calls and log the API process's events. Raises EOFError when the connection ends."""
+        while message := await self._channel.receive():
+            if isinstance(message, _Event):
+                log(message.event, **message.fields)
             else:
-                self._settle(about, what)
+                self._settle(message)
+        raise EOFError("the site has lost its API process")
 
     def get(self, key: str) -> Future[Entry | None]:
         return self._call("get", key)
@@ -64,38 +80,48 @@ class RecordsProxy(Intercom):
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Future[int | None]:
-        return self._call("commit", expect, put, delete)
+        return self._call("commit", dict(expect), dict(put), delete)
 
-    def _call(self, method: str, *terms: object) -> Future[Any]:
-        ticket, stuck = next(self._tickets), Unavailable("this site's porter does not answer")
-        timer = asyncio.get_running_loop().call_later(PATIENCE_WALL_S, self._settle, ticket, stuck)
+    def _call(self, method: str, *arguments: object) -> Future[Any]:
+        call = _Call(next(self._ids), method, Raw(encode(arguments)))
+        timed_out = _Reply(call.id, Raw(), "this site's API process does not answer")
+        timer = asyncio.get_running_loop().call_later(TIMEOUT_WALL_S, self._settle, timed_out)
         outcome: Future[Any] = Future()
-        self._open[ticket] = outcome, timer
-        self._say(ticket, method, terms)
+        self._pending[call.id] = method, outcome, timer
+        self._channel.send(call)
         return outcome
 
-    def _settle(self, ticket: int, result: object) -> None:
-        if ticket in self._open:
-            outcome, timer = self._open.pop(ticket)
+    def _settle(self, reply: _Reply) -> None:
+        if reply.id in self._pending:
+            method, outcome, timer = self._pending.pop(reply.id)
             timer.cancel()
-            if isinstance(result, Unavailable):
-                outcome.fail(result)
+            if reply.error is None:
+                outcome.resolve(decoder(_SIGNATURES[method][1]).decode(reply.result))
             else:
-                outcome.resolve(result)
+                outcome.fail(Unavailable(reply.error))
 
 
-class RecordsServer(Intercom):
+class RecordsServer:
+    """The API process's end."""
+
+    def __init__(self, streams: Streams) -> None:
+        self._channel = Channel[_Call](streams, _Call)
+
     async def run(self, records: Records) -> None:
-        async for ticket, method, terms in self._heard():
-            outcome = getattr(records, method)(*terms)
-            outcome.when_done(partial(self._answer, ticket, outcome))
+        """Make the site's calls on `records`. Raises EOFError when the connection ends."""
+        while call := await self._channel.receive():
+            arguments = decoder(_SIGNATURES[call.method][0]).decode(call.arguments)
+            outcome = getattr(records, call.method)(*arguments)
+            outcome.when_done(partial(self._reply, call.id, outcome))
+        raise EOFError("the API process has lost its site")
 
     def log(self, event: str, **fields: object) -> None:
-        """An event file has one writer."""
-        self._say(event, fields)
+        """Have the site log an event, since an event file may have only one writer."""
+        self._channel.send(_Event(event, fields))
 
-    def _answer(self, ticket: int, outcome: Future[Any]) -> None:
+    def _reply(self, call_id: int, outcome: Future[Any]) -> None:
         try:
-            self._say(ticket, outcome.result())
-        except Unavailable as error:
-            self._say(ticket, Unavailable(str(error)))
+            result, error = outcome.result(), None
+        except Unavailable as failure:
+            result, error = None, str(failure)
+        self._channel.send(_Reply(call_id, Raw(encode(result)), error))

@@ -11,8 +11,9 @@ import socket
 from collections.abc import Callable, Mapping
 
 from overfly.aio.frames import frame, read_frame
+from overfly.aio.rpc import Streams
 from overfly.runtime.layout import Address
-from overfly.security.identity import Handler, Identity, Streams
+from overfly.security.identity import Handler, Identity
 
 BACKLOG_BYTES = 64 * 1024 * 1024
 """Notes are dropped while a peer has more than this waiting."""

@@ -1,0 +1,104 @@
+"""Typed messages between Overfly's processes: the one way in which they call each other.
+
+A message is a value that msgspec can encode, usually a tagged `Struct`. It travels as MessagePack in a
+length-prefixed frame. The receiver names the type that it expects and gets nothing else, so a message can never
+run code. `journal/rpc.md` says why this is not gRPC.
+"""
+
+import asyncio
+import socket
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import Any, Generic, Self, TypeVar
+
+from msgspec import Struct, msgpack
+
+from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
+
+T = TypeVar("T")
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+encode = msgpack.Encoder(
+    enc_hook=lambda value: str(value) if isinstance(value, Path) else value.item()
+).encode
+"""Encode a message. Besides msgspec's own types, it may hold paths and NumPy numbers."""
+
+
+class Message(Struct, frozen=True, tag=True, array_like=True):
+    """The base of messages that share a channel. Each is tagged with the name of its class."""
+
+
+@cache
+def decoder(kind: Any) -> "msgpack.Decoder[Any]":
+    """Return the decoder for a type, or for a union of `Message` types."""
+    return msgpack.Decoder(kind, dec_hook=lambda path_type, text: path_type(text))
+
+
+class Channel(Generic[T]):
+    """One end of a connection, for a process with an event loop. It receives messages of type `T`."""
+
+    def __init__(self, streams: Streams, receives: Any, limit_bytes: int = 2**32) -> None:
+        self.streams = self._reader, self._writer = streams
+        self._decode, self._limit_bytes = decoder(receives).decode, limit_bytes
+
+    @classmethod
+    async def open(cls, connection: socket.socket, receives: Any, limit_bytes: int = 2**32) -> Self:
+        """Make a channel of a connected Unix socket."""
+        return cls(await asyncio.open_unix_connection(sock=connection), receives, limit_bytes)
+
+    def send(self, message: object) -> None:
+        """Send a message without waiting. It is dropped if the connection has ended, which `receive` reports."""
+        self.send_encoded(encode(message))
+
+    def send_encoded(self, *messages: bytes) -> None:
+        """Send results of `encode` in one write, which wakes the peer only once."""
+        if not self._writer.is_closing():
+            self._writer.write(b"".join(map(frame, messages)))
+
+    async def send_and_drain(self, message: object) -> bool:
+        """Send a message, and wait while the peer is slow to read. Return whether the connection is still open."""
+        self.send(message)
+        with suppress(OSError):
+            if not self._writer.is_closing():
+                await self._writer.drain()
+                return True
+        return False
+
+    async def receive(self) -> T | None:
+        """Return the next message, or None once the connection has ended or a message is over the size limit.
+
+        Raises `msgspec.DecodeError` for a message of the wrong type.
+        """
+        data = await read_frame(self._reader, self._limit_bytes)
+        return None if data is None else self._decode(data)
+
+    def close(self) -> None:
+        """End the connection at once, and drop what has not been sent."""
+        self._writer.transport.abort()
+
+
+class BlockingChannel(Generic[T]):
+    """The same, for a process without an event loop. It never reads ahead, so `select` works on it."""
+
+    def __init__(self, connection: socket.socket, receives: Any) -> None:
+        self.connection, self._decode = connection, decoder(receives).decode
+
+    def send(self, message: object) -> None:
+        self.connection.sendall(frame(encode(message)))
+
+    def receive(self) -> T | None:
+        """Wait for the next message. Return None once the connection has ended."""
+        try:
+            message: T = self._decode(self._read(int.from_bytes(self._read(LENGTH_BYTES))))
+        except (EOFError, OSError):
+            return None
+        return message
+
+    def _read(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:  # A signal can cut a read short, even with MSG_WAITALL.
+            if not (part := self.connection.recv(size - len(data), socket.MSG_WAITALL)):
+                raise EOFError
+            data += part
+        return data

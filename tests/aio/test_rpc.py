@@ -1,0 +1,64 @@
+"""Typed channels over a real socket pair."""
+
+import asyncio
+import pickle
+import socket
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import uvloop
+
+from overfly.aio.rpc import BlockingChannel, Channel, Message
+
+
+class Save(Message, frozen=True):
+    path: Path
+    size_mb: float
+
+
+class Stop(Message, frozen=True):
+    pass
+
+
+def test_messages_arrive_in_order_with_their_types_until_the_connection_ends() -> None:
+    async def scenario() -> None:
+        near, far = socket.socketpair()
+        with far:
+            parent, child = await Channel[bytes].open(near, bytes), BlockingChannel[object](far, Save | Stop)
+            parent.send(Save(Path("/a"), np.float64(1.5)))
+            parent.send(Stop())
+            received = [await asyncio.to_thread(child.receive) for _ in range(2)]
+            assert received == [Save(Path("/a"), 1.5), Stop()]
+
+            large = bytes(range(256)) * 20_000
+            assert await asyncio.gather(asyncio.to_thread(child.send, large), parent.receive()) == [
+                None,
+                large,
+            ]
+
+            parent.close()
+            assert await asyncio.to_thread(child.receive) is None
+            assert not await parent.send_and_drain(Stop())
+
+    uvloop.run(scenario())
+
+
+def test_a_message_of_another_type_is_refused_and_one_over_the_limit_ends_the_channel() -> None:
+    async def scenario() -> None:
+        near, far = socket.socketpair()
+        with far:
+            parent, child = (
+                await Channel[Stop].open(near, Stop, limit_bytes=200),
+                BlockingChannel[None](far, None),
+            )
+            for wrong in (Save(Path("/a"), 1), pickle.dumps(Stop())):
+                child.send(wrong)
+                with pytest.raises(msgspec.ValidationError):
+                    await parent.receive()
+            child.send(bytes(201))
+            assert await parent.receive() is None
+            parent.close()
+
+    uvloop.run(scenario())

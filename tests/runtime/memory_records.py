@@ -23,7 +23,10 @@ class MemoryRecords:
         self.reads += 1
         return self._soon([self.entries.get(key) for key in keys])
 
-    def commit(self, expect: Mapping[str, int], put: Mapping[str, bytes]) -> Future[int | None]:
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
+    ) -> Future[int | None]:
+        assert not delete
         revisions = {key: entry.revision for key, entry in self.entries.items()}
         if any(revisions.get(key, 0) != revision for key, revision in expect.items()):
             return self._soon(None)

@@ -14,13 +14,14 @@ _libc = ctypes.CDLL(None)
 
 
 def die_with(parent: int) -> None:
+    """Have the kernel kill this process when its parent ends, and exit now if it has ended already."""
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent:
         os._exit(1)
 
 
 def adopt_orphans() -> None:
-    """Grandchildren whose parent dies become this process's children, for it to wait for."""
+    """Become the parent of any descendant whose own parent dies, so that this process can wait for it."""
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
 
 
@@ -30,7 +31,7 @@ def outlive_parent() -> None:
 
 
 def fork(title: str, main: Callable[[], None]) -> int:
-    """Run `main` in a child that shows in `top` under this title, and give its process id."""
+    """Run `main` in a child process that `top` shows under this title. Return the child's process id."""
     parent = os.getpid()
     if pid := os.fork():
         return pid

@@ -1,9 +1,9 @@
-"""Runs a function that cannot be trusted to end well in a process of its own, within limits of time and memory.
+"""Runs a function that may hang or crash in a process of its own, within limits of time and memory.
 
     caller --forks--> monitor --forks--> worker --may start--> other programs
 
-The worker runs the function. The monitor measures the worker and all that it has started, and ends them all before
-it ends itself. All stay in the caller's process group, so they are paused and killed with a satellite.
+The worker runs the function. The monitor measures the worker and everything that it has started, and kills them all
+before it exits. All stay in the caller's process group, so they are paused and killed with their satellite.
 
 This guards against mistakes and not against malice: the worker has the caller's user, files and network.
 """
@@ -30,14 +30,14 @@ from overfly.model.errors import OverflyError
 from overfly.processes.forks import adopt_orphans, fork, outlive_parent
 
 MAX_PROCESSES = 32
-"""The worker and the programs that it runs, at any one time."""
+"""The most processes at any one time, counting the worker and the programs that it runs."""
 
 _TICK_WALL_S = 0.1
 _LONGEST_TICK_WALL_S = 0.3
-"""A tick that lasts longer has been paused or held up, and the worker with it. The rest of it does not count."""
+"""A longer tick means that the monitor was paused or starved, and the worker too. The excess is not counted."""
 _NICENESS = 5
-_HELD_UP = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
-"""A thread in one of these states gets on as fast as the host lets it."""
+_ACTIVE = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
+"""A thread in one of these states is not sleeping: it runs, or waits for a processor or a disk."""
 _RETURNED, _RAISED, _MISBEHAVED = b"[returned]", b"[raised]", b"[misbehaved]"
 """The file that holds the outcome begins with one of these."""
 
@@ -67,16 +67,16 @@ class LimitedProcess:
             self._opened = opened.pop_all()
 
     def fileno(self) -> int:
-        """Readable once `result` would not wait."""
+        """Return a descriptor that becomes readable once `result` would not block."""
         return self._line.fileno()
 
     def cancel(self) -> None:
-        """Have it end soon. `result` must still be called."""
+        """Ask the process to end soon. `result` must still be called."""
         with contextlib.suppress(OSError):
             self._line.shutdown(socket.SHUT_WR)
 
     def result(self) -> bytes:
-        """Wait for what `work` returns. Raises the message of its OverflyError, or Misbehaved. Call it once."""
+        """Wait for `work` and return its bytes. Raises its `OverflyError`, or `Misbehaved`. Call this only once."""
         with self._opened:
             os.waitpid(self._pid, 0)
             if (data := _read(self._outcome, _RETURNED)) is not None:
@@ -88,7 +88,7 @@ class LimitedProcess:
 
 
 def _write(outcome: int, tag: bytes, data: bytes) -> None:
-    """The tag goes last, so a writer that is killed leaves no outcome, and never half of one."""
+    """Write the outcome. The tag goes in last, so a writer that is killed never leaves half an outcome."""
     os.ftruncate(outcome, 0)
     with open(outcome, "wb", closefd=False) as file:
         file.seek(len(tag))
@@ -112,12 +112,12 @@ def _read(outcome: int, tag: bytes) -> bytes | None:
 
 
 def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, outcome: int) -> None:
-    """It ends when the caller's end of the line closes, which also happens if the caller is killed."""
+    """Run and watch the worker. Stop early if the caller closes its socket, which also happens if it is killed."""
     outlive_parent()
     adopt_orphans()
     _detach(keep=(line.fileno(), outcome))
     for is_last_try in (False, True):
-        watch = _Watch(limits, line)
+        watch = _Monitor(limits, line)
         try:
             code = watch.until_end(_fork_worker(work, line, outcome))
         except Misbehaved as error:
@@ -127,7 +127,7 @@ def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, out
         _end_descendants()
         if _has(outcome, _RETURNED, _RAISED, _MISBEHAVED):
             return
-        # A host that is short of memory kills a worker that has done no wrong.
+        # A host that is short of memory may kill an innocent worker, so a killed one gets a second try.
         if code != -signal.SIGKILL or is_last_try:
             how = f"crashed ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
             _write(outcome, _MISBEHAVED, how.encode())
@@ -143,7 +143,7 @@ def _detach(keep: tuple[int, ...]) -> None:
     for number in signal.valid_signals():
         if callable(signal.getsignal(number)):
             signal.signal(number, signal.SIG_DFL)
-    # Replaced and not closed: an inherited object would otherwise use whichever file got its number next.
+    # Descriptors are replaced and not closed, or an inherited object would use whichever file got its number next.
     inherited = [int(path.name) for path in Path("/proc/self/fd").iterdir()]
     nothing = os.open(os.devnull, os.O_RDWR)
     for descriptor in set(inherited) - {1, 2, nothing, *keep}:
@@ -173,7 +173,7 @@ def _stop_if_cancelled(line: socket.socket, wait_wall_s: float = 0) -> None:
         raise Misbehaved("was cancelled")
 
 
-class _Watch:
+class _Monitor:
     """Holds one worker, and all that descends from it, to the limits."""
 
     def __init__(self, limits: Limits, line: socket.socket) -> None:
@@ -185,7 +185,7 @@ class _Watch:
         self._asleep_s = 0.0
 
     def until_end(self, worker: int) -> int:
-        """Give the worker's exit code, or raise Misbehaved."""
+        """Wait for the worker and return its exit code. Raises `Misbehaved` if it passes a limit."""
         ticked_s = time.monotonic()
         while True:
             signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
@@ -208,7 +208,7 @@ class _Watch:
                 if os.getpgid(process.pid) != os.getpgrp():
                     raise Misbehaved("moved a process out of its process group")
                 cpu_s += sum(process.cpu_times()[:4])
-                is_asleep &= all(psutil.Process(t.id).status() not in _HELD_UP for t in process.threads())
+                is_asleep &= all(psutil.Process(t.id).status() not in _ACTIVE for t in process.threads())
                 if process.pid == worker:
                     used_bytes += process.memory_info().rss - self._inherited_bytes
                 elif process.name() != "overfly plug-in":  # Until its exec, it shows the worker's memory.
@@ -224,7 +224,7 @@ class _Watch:
 
 
 def _end_descendants() -> None:
-    """Orphans become the monitor's children, so none is left once it has no child."""
+    """Kill every descendant. Orphans become the monitor's children, so none is left once it has no child."""
     with contextlib.suppress(ChildProcessError):
         while True:
             if not os.waitpid(-1, os.WNOHANG)[0]:
@@ -253,10 +253,8 @@ def _work(work: Callable[[], bytes], line: socket.socket, outcome: int) -> NoRet
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     os.nice(_NICENESS)
-    with contextlib.suppress(OSError):
-        Path("/proc/self/oom_score_adj").write_text(
-            "1000"
-        )  # If the host runs out, this goes before any node.
+    with contextlib.suppress(OSError):  # If the host runs out of memory, this is killed before any node.
+        Path("/proc/self/oom_score_adj").write_text("1000")
     sys.addaudithook(forbid_fork)
     try:
         data = work()

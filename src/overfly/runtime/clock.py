@@ -1,14 +1,14 @@
-"""Mission time, shared by every process of a host, and timers on it.
+"""The mission clock, which all processes of a host share, and timers on it.
 
-- The clock is a few numbers in a small mapped file. It stands at its start time until someone calls `run`,
-  and from then on follows the host's monotonic clock.
-- One process may slow it, stop it and let it go again. A change is announced ahead, so that time never
-  jumps and every sleeping process hears of it in time.
+- The clock is a few numbers in a small memory-mapped file. It stands at its start time until `run` is called, and
+  then follows the host's monotonic clock.
+- One process may slow it, stop it and restart it. Each change takes effect after a short notice, so that time never
+  jumps and every sleeping process sees the change in time.
 - Where hosts must agree, that process aligns it with the wall clock instead. It then follows a step forward.
-- Timers fire in order of time, then of asking. They are never early, and never spin: the loop's own timers
-  count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
-- A process that was stopped is sent SIGCONT, and has been frozen for at most the time since it last read the
-  clock. A whole machine that was frozen gets no signal, and can tell only by a long gap between two readings.
+- Timers fire in order of time, and then in the order in which they were set. They are never early and never spin: the
+  event loop's timers count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
+- A process that was stopped receives SIGCONT, and was frozen for at most the time since it last read the clock. A
+  whole machine that was frozen gets no signal, and can tell only from a long gap between two readings.
 """
 
 import asyncio
@@ -24,36 +24,41 @@ from pathlib import Path
 from typing import Self
 
 TICK_WALL_S = 0.001
-"""The finest wait that the event loop can keep."""
+"""The resolution of the event loop's timers."""
 NOTICE_WALL_S = 0.025
-"""How far ahead a change of pace is announced."""
+"""How long after it is announced a change of speed takes effect."""
 STALL_S, STALL_WALL_S = 2.0, 0.25
-"""A process that is held up for longer than both was not just slow."""
+"""A process that is held up for longer than both of these was frozen, and not just slow."""
 
 _HEAD = struct.Struct("ddB7x")
-"""The speed asked for, the start time, and which of the two courses is in force."""
+"""The full speed, the start time, and which of the two rate records is in force."""
 _IN_FORCE = 16
-_COURSE = struct.Struct("dddd")
-"""The monotonic and the mission time of the latest change of pace, and the pace before and after it."""
+_RATE = struct.Struct("dddd")
+"""A rate record: the monotonic and mission time of the latest change of speed, and the speed before and after it."""
 
 
 def hold_sigcont() -> None:
-    """Before there are threads. A handler may run on any of them, and so only after the clock has been read again."""
+    """Block SIGCONT, so that the clock can poll for it. Call this before any thread starts.
+
+    A handler would not do: it may run on any thread, and so only after the clock has been read again.
+    """
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
 
 
 def _standing(speed: float, start_s: float) -> bytes:
-    return _HEAD.pack(speed, start_s, 0) + 2 * _COURSE.pack(0, start_s, 0, 0)
+    return _HEAD.pack(speed, start_s, 0) + 2 * _RATE.pack(0, start_s, 0, 0)
 
 
 class MissionClock:
+    """Implements the `NodeClock` port."""
+
     def __init__(self, speed: float, start_s: float = 0.0, page: mmap.mmap | None = None) -> None:
-        """A standing clock. Without a `page` it is this process's alone: see `create` and `open`."""
+        """Make a stopped clock. Without a `page` it is private to this process: see `create` and `open`."""
         self._full_speed = speed
         self._page = page or bytearray(_standing(speed, start_s))
         self._latest_s = start_s
         self._frozen_s = 0.0
-        self._least_gap_s = self._longest_gap_s = math.inf
+        self._min_gap_s = self._max_gap_s = math.inf
         self._woken_s = -math.inf
         self._timers: list[tuple[float, int, float, Callable[[], None]]] = []
         self._order = itertools.count()
@@ -76,40 +81,40 @@ class MissionClock:
         return cls(speed, start_s, page)
 
     def run(self, speed: float | None = None) -> None:
-        """Go on at full speed, or at a lower one: at 0 the clock stands."""
+        """Run at full speed, or at a lower one. At speed 0 the clock stands still."""
         speed = self._full_speed if speed is None else min(speed, self._full_speed)
-        turn_wall_s, turn_s, before, after = self._course()
+        change_wall_s, change_s, before, after = self._rate()
         if speed == after:
             return
         wall_s = time.monotonic()
-        if wall_s >= turn_wall_s:
-            turn_s += (wall_s + NOTICE_WALL_S - turn_wall_s) * after
-            turn_wall_s, before = wall_s + NOTICE_WALL_S, after
-        self._set_course(turn_wall_s, turn_s, before, speed)
+        if wall_s >= change_wall_s:
+            change_s += (wall_s + NOTICE_WALL_S - change_wall_s) * after
+            change_wall_s, before = wall_s + NOTICE_WALL_S, after
+        self._set_rate(change_wall_s, change_s, before, speed)
 
     def align(self, reference: Callable[[], float]) -> None:
-        """Run at full speed in step with another clock: jump if that is ahead, stand until it catches up if not."""
+        """Run at full speed in step with another clock: jump if that one is ahead, and wait for it if it is behind."""
         before_wall_s, reference_s, wall_s = time.monotonic(), reference(), time.monotonic()
         if wall_s - before_wall_s > TICK_WALL_S:
-            return  # This process was put aside between the readings.
-        turn_wall_s, turn_s, _, after = self._course()
-        off_s = turn_s + (wall_s - turn_wall_s) * after - reference_s
+            return  # This process was descheduled between the readings.
+        change_wall_s, change_s, _, after = self._rate()
+        off_s = change_s + (wall_s - change_wall_s) * after - reference_s
         if not after or abs(off_s) > 2 * TICK_WALL_S * after:
             now_s = self.now()
-            self._set_course(wall_s + (now_s - reference_s) / self._full_speed, now_s, 0, self._full_speed)
+            self._set_rate(wall_s + (now_s - reference_s) / self._full_speed, now_s, 0, self._full_speed)
 
     @property
     def running(self) -> bool:
-        return self._course()[3] > 0
+        return self._rate()[3] > 0
 
     @property
     def speed(self) -> float:
         """The present speed, or the full one while the clock stands."""
-        return self._course()[3] or self._full_speed
+        return self._rate()[3] or self._full_speed
 
     def now(self) -> float:
         now_s = self._read()
-        if now_s - self._latest_s > self._least_gap_s:
+        if now_s - self._latest_s > self._min_gap_s:
             self._cross_gap(now_s)
         elif now_s > self._latest_s:
             self._latest_s = now_s
@@ -121,9 +126,9 @@ class MissionClock:
         return self._frozen_s
 
     def notice_freezes(self, beat_wall_s: float) -> None:
-        """For a process that has called `hold_sigcont`, and reads the clock at least this often."""
-        self._least_gap_s = TICK_WALL_S * self._full_speed
-        self._longest_gap_s = beat_wall_s * self._full_speed + max(STALL_S, STALL_WALL_S * self._full_speed)
+        """Start to count `frozen_s`. The process must have called `hold_sigcont`, and read the clock this often."""
+        self._min_gap_s = TICK_WALL_S * self._full_speed
+        self._max_gap_s = beat_wall_s * self._full_speed + max(STALL_S, STALL_WALL_S * self._full_speed)
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         if time_s < math.inf:
@@ -132,29 +137,29 @@ class MissionClock:
                 self._set_alarm()
 
     def watch(self, tolerance_s: float, on_late: Callable[[float], None]) -> None:
-        """Before a timer fires more than `tolerance_s` late, say when it should have. A stop does not count."""
+        """Call `on_late` with the due time before a timer fires over `tolerance_s` late, unless a stop caused it."""
         self._tolerance_s, self._on_late = tolerance_s, on_late
 
     def _read(self) -> float:
-        turn_wall_s, turn_s, before, after = self._course()
-        wall_s = time.monotonic() - turn_wall_s
-        return turn_s + wall_s * (after if wall_s > 0 else before)
+        change_wall_s, change_s, before, after = self._rate()
+        wall_s = time.monotonic() - change_wall_s
+        return change_s + wall_s * (after if wall_s > 0 else before)
 
     def _cross_gap(self, now_s: float) -> None:
         if stopped := signal.SIGCONT in signal.sigpending():
             signal.sigwait([signal.SIGCONT])
             now_s = self._woken_s = max(now_s, self._read())  # The stop may have come after that reading.
-        if stopped or now_s - self._latest_s > self._longest_gap_s:
+        if stopped or now_s - self._latest_s > self._max_gap_s:
             self._frozen_s += now_s - self._latest_s
         self._latest_s = now_s
 
-    def _course(self) -> tuple[float, float, float, float]:
-        return _COURSE.unpack_from(self._page, _HEAD.size + self._page[_IN_FORCE] * _COURSE.size)
+    def _rate(self) -> tuple[float, float, float, float]:
+        return _RATE.unpack_from(self._page, _HEAD.size + self._page[_IN_FORCE] * _RATE.size)
 
-    def _set_course(self, turn_wall_s: float, turn_s: float, before: float, after: float) -> None:
-        # Readers take no lock: they see the old course or the new one, and the two agree until the turn.
+    def _set_rate(self, change_wall_s: float, change_s: float, before: float, after: float) -> None:
+        # Readers take no lock. They see the old record or the new one, and the two agree until the change.
         spare = 1 - self._page[_IN_FORCE]
-        _COURSE.pack_into(self._page, _HEAD.size + spare * _COURSE.size, turn_wall_s, turn_s, before, after)
+        _RATE.pack_into(self._page, _HEAD.size + spare * _RATE.size, change_wall_s, change_s, before, after)
         self._page[_IN_FORCE] = spare
 
     def _set_alarm(self) -> None:
@@ -164,16 +169,16 @@ class MissionClock:
         self._alarm_s = self._timers[0][0]
         ahead_s = self._alarm_s - self.now()
         if ahead_s <= 0:
-            self._alarm = loop.call_soon(self._ring)
+            self._alarm = loop.call_soon(self._fire)
             return
-        # Until the notice runs out the pace is known. After that, it may be anything up to full speed.
-        turn_wall_s, _, before, after = self._course()
-        pace = max(before, after) if time.monotonic() < turn_wall_s else after
-        known_wall_s = min(NOTICE_WALL_S, ahead_s / pace) if pace else NOTICE_WALL_S
+        # The speed is known until the notice runs out. After that, it may be anything up to full speed.
+        change_wall_s, _, before, after = self._rate()
+        speed = max(before, after) if time.monotonic() < change_wall_s else after
+        known_wall_s = min(NOTICE_WALL_S, ahead_s / speed) if speed else NOTICE_WALL_S
         wall_s = max(known_wall_s, ahead_s / self._full_speed)
-        self._alarm = loop.call_later(max(1, math.ceil(wall_s / TICK_WALL_S)) * TICK_WALL_S, self._ring)
+        self._alarm = loop.call_later(max(1, math.ceil(wall_s / TICK_WALL_S)) * TICK_WALL_S, self._fire)
 
-    def _ring(self) -> None:
+    def _fire(self) -> None:
         # Timers set from here on wait for the loop's next turn, so that sockets are never starved.
         self._alarm, self._alarm_s = None, -math.inf
         now_s, newest = self.now(), next(self._order)

@@ -1,4 +1,4 @@
-"""Files that outlive a power cut, and small ones that outlive damage too."""
+"""Writes files so that they survive a power cut, and keeps spare copies of small ones against damage."""
 
 import hashlib
 import os
@@ -17,7 +17,7 @@ def sync_folder(folder: Path) -> None:
 
 
 def write_durably(path: Path, data: bytes) -> None:
-    """After a crash the file is whole: old or new. Only its owner can read it."""
+    """Replace a file atomically, so that a crash leaves the old or the new one. Only its owner can read it."""
     draft = path.with_name(path.name + ".new")
     with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(data)
@@ -28,15 +28,15 @@ def write_durably(path: Path, data: bytes) -> None:
 
 
 def write_with_spare(path: Path, data: bytes) -> None:
-    """Write the file as it is, for anyone to read, and beside it a spare with a checksum."""
+    """Write a file unchanged, so that other tools can read it, and beside it a spare copy with a checksum."""
     write_durably(path.with_name(path.name + _SPARE), _digest(data) + b"\n" + data)
     write_durably(path, data)
 
 
 def mend_from_spare(path: Path) -> bool:
-    """Make a file and its spare agree. Whether either was damaged, or a crash came between their two writes.
+    """Make a file and its spare agree. Return whether they differed, through damage or a crash between two writes.
 
-    The spare is right if it matches its checksum. If it does not, the damage is there, and the file is right.
+    The spare is right if it matches its checksum. Otherwise the spare is the damaged one, and the file is right.
     """
     data, spare = read_if_there(path), read_if_there(path.with_name(path.name + _SPARE))
     digest, _, spared = (spare or b"").partition(b"\n")

@@ -1,4 +1,4 @@
-"""The fork server's messages about its children, and their signals and priority. Linux only."""
+"""The messages between a supervisor and its fork server, and the signals and priority of nodes. Linux only."""
 
 import contextlib
 import os
@@ -8,7 +8,7 @@ from pathlib import Path
 from overfly.aio.rpc import Message
 
 CONTACT_CACHE = "_contact_cache"
-"""The one child of the fork server that is not a node."""
+"""The name of the process that maintains the contact-plan cache. It is the only child that is not a node."""
 
 _FAVOURED_NICENESS = -10
 
@@ -36,8 +36,8 @@ def signal_group(leader: int, number: signal.Signals) -> None:
 
 
 def raise_priority() -> None:
-    """Be given a processor ahead of others, with all later children, if this process is allowed to ask."""
+    """Raise the scheduling priority of this process and its later children, if the system allows it."""
     with contextlib.suppress(OSError):
         os.nice(_FAVOURED_NICENESS)
-        # Where Linux shares processors out by session, only the session's niceness counts.
+        # With Linux's autogroup scheduling, only the session's niceness counts.
         Path("/proc/self/autogroup").write_text(str(_FAVOURED_NICENESS))

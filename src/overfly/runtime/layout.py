@@ -3,7 +3,6 @@
 import ipaddress
 import random
 import socket
-from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -12,15 +11,14 @@ from msgspec import Struct
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.runtime.etcd.address import MemberAddress
+from overfly.security.identity import Address
 from overfly.security.trust import AUTHORITY
 from overfly.traffic.events import EventLog
 
 LOOPBACK = "127.0.0.1"
 ARCHIVE = "archive"
 _PORTS = range(10_000, 32_768)
-"""Below the ports that Linux hands to outgoing connections."""
-
-Address = tuple[str, int]
+"""These ports lie below those that Linux gives to outgoing connections."""
 
 
 class Layout(Struct, frozen=True):
@@ -30,7 +28,7 @@ class Layout(Struct, frozen=True):
     ports: dict[str, dict[str, int]]
 
     def addresses(self, service: str) -> dict[str, Address]:
-        """Of each node that offers `radio`, `terrestrial` or `api`."""
+        """Return the address of each node that offers a service, such as `radio`, `terrestrial` or `api`."""
         return {node: (self.hosts[node], own[service]) for node, own in self.ports.items() if service in own}
 
     def urls(self, *, tls: bool = False) -> dict[str, str]:
@@ -52,7 +50,7 @@ class Folders(Struct, frozen=True):
     events: Path
     logs: Path
     record: Path | None = None
-    """For a fleet that stays up: the folder that holds those two, the meters, and the archive of all three."""
+    """For a fleet that stays up, the folder that holds the events, logs and meters, and their archive."""
     sync_events: bool = False
 
     @property
@@ -75,7 +73,7 @@ class Folders(Struct, frozen=True):
 
     @property
     def credentials(self) -> Path:
-        """Where a fleet on one machine keeps them."""
+        """The folder of the nodes' credentials, for a fleet on one machine."""
         return self.work / "credentials"
 
     @property
@@ -100,7 +98,7 @@ class Folders(Struct, frozen=True):
 
 
 class Deployment(Struct, frozen=True):
-    """All that a node is started with."""
+    """Everything that a node is started with."""
 
     fleet: Fleet
     layout: Layout
@@ -109,10 +107,11 @@ class Deployment(Struct, frozen=True):
     etcd: Path
     planner_workers: int
     credentials: Path
-    """A folder as `issue_credentials` writes it."""
+    """The folder that `issue_credentials` wrote."""
     loopback_key: bytes | None = None
-    """For a fleet that is all on loopback. With one, the API is plain HTTP, and contacts are authenticated by this
-    key and not by TLS. Every other connection between nodes is mutual TLS in any case."""
+    """Set only if the whole fleet is on loopback. The API is then plain HTTP, and this key authenticates contacts in
+    place of TLS. Every other connection between nodes uses mutual TLS in any case.
+    """
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():
@@ -121,7 +120,7 @@ class Deployment(Struct, frozen=True):
 
     @property
     def tls(self) -> bool:
-        """Whether the API and contacts are in TLS."""
+        """Whether the API and the contacts use TLS."""
         return self.loopback_key is None
 
     def urls(self) -> dict[str, str]:
@@ -141,20 +140,21 @@ def _is_loopback(host: str) -> bool:
 
 
 def lay_out_locally(fleet: Fleet, held: ExitStack, earlier: Layout | None = None) -> Layout:
-    """Put the whole fleet on loopback, on ports that nobody else is given until `held` closes.
+    """Give every node ports on loopback, and reserve them until `held` closes.
 
-    A port is held by a socket that is bound and never listens. The node can listen on it as often as it
-    restarts, and another fleet's search passes it by. Nodes get their `earlier` ports if those are free.
+    A port is reserved by a socket that is bound and never listens. The node can still listen on it as often as it
+    restarts, while another fleet's search skips it. Nodes get their `earlier` ports if those are free.
     """
     first = random.SystemRandom().randrange(len(_PORTS))
     free = (port for port in (*_PORTS[first:], *_PORTS[:first]) if _hold(port, held, again=False))
     ports: dict[str, dict[str, int]] = {name: {} for name in fleet.names}
+    wanted = [(name, service) for name in fleet.names for service in services_of(fleet, name)]
     if earlier is not None:
-        for name, service in _services(fleet):
+        for name, service in wanted:
             port = earlier.ports[name][service]
             if _hold(port, held, again=True):
                 ports[name][service] = port
-    for name, service in _services(fleet):
+    for name, service in wanted:
         if service not in ports[name]:
             ports[name][service] = next(free, 0)
             if not ports[name][service]:
@@ -168,12 +168,8 @@ def services_of(fleet: Fleet, node: str) -> tuple[str, ...]:
     return ("radio", "terrestrial") if fleet.is_station(node) else ("radio",)
 
 
-def _services(fleet: Fleet) -> Iterator[tuple[str, str]]:
-    return ((name, service) for name in fleet.names for service in services_of(fleet, name))
-
-
 def _hold(port: int, held: ExitStack, *, again: bool) -> bool:
-    """With `again`, connections left over from the port's last use do not count against it."""
+    """Try to reserve a port. With `again`, connections left in TIME_WAIT from its last use do not prevent that."""
     holder = socket.socket()
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, again)
     try:

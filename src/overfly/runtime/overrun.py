@@ -1,12 +1,13 @@
-"""A host that cannot keep up with the clock. A node reports it, and the supervisor slows the clock for all.
+"""Detects a host that cannot keep up with the clock. A node reports it, and the supervisor slows the clock for all.
 
-- A node overruns when a timer fires later than the guards allow for. Time for which it was stopped by a
-  signal does not count: that is a fault, not a slow host.
-- A hiccup costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for
-  longer, and it goes back up, ever faster, as soon as they keep up.
-- A leader's work comes in bursts, and it has no look to miss. So a station's overrun is reported like any other,
-  but weighs on the clock only if it is longer than `ground_tolerance_s`.
-- A queue for the planners makes no timer late, so a site lags too while a job has waited `BACKLOG_S` in it.
+- A node overruns when a timer fires later than the guard times allow. Time for which it was stopped by a signal does
+  not count, since that is a fault and not a slow host.
+- A brief lag costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for longer.
+  It speeds up again, ever faster, as soon as they keep up.
+- A leader's work comes in bursts, and it has no access window to miss. So a station's overrun is reported like any
+  other, but slows the clock only if it is longer than `ground_tolerance_s`.
+- A queue for the planners makes no timer late, so a site also lags while a job has waited there for longer than the
+  policy's `slow_clock_backlog_s`.
 """
 
 import math
@@ -19,7 +20,7 @@ from overfly.model.fleet import Fleet, Settings
 from overfly.runtime.clock import MissionClock
 
 GUARDED_SPEED = 120
-"""The guards of a fleet file are meant for speeds up to this."""
+"""The guard times of a fleet file are meant for speeds up to this."""
 REPEAT_S = 600
 """A node names the same job in an overrun at most this often."""
 
@@ -28,25 +29,25 @@ ROUNDS = 10
 MANY_SHARE = 0.1
 MANY_ROUNDS = 4
 ONE_ROUNDS = 7
-"""Of the last `ROUNDS`, in how many that share of the nodes, or any one, must have lagged."""
+"""The clock slows if `MANY_SHARE` of the nodes lagged in `MANY_ROUNDS` of the last `ROUNDS`, or one in this many."""
 SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
 
 
 def tolerance_s(settings: Settings) -> float:
-    """Lag up to this is what a contact bears. It can spoil a capture only at the very end of a look."""
+    """Return the lag that a contact can absorb. It can spoil a capture only at the very end of an access window."""
     return max(1.0, settings.open_guard_s + settings.close_guard_s)
 
 
 def ground_tolerance_s(settings: Settings) -> float:
-    """More than the guard on orders, because a leader that lags also plans from further ahead."""
+    """Return the lag that a station can absorb. It exceeds the command guard, as a late leader plans further ahead."""
     return 2 * settings.command_guard_s
 
 
 def guarded_for(fleet: Fleet, speed: float) -> Fleet:
-    """The fleet as its nodes run it. A host's delays are wall time, so a faster clock needs longer guards.
+    """Return the fleet with guard times scaled to this speed, since a host's delays are in wall time.
 
-    They stop growing at the margin that the contact plan has left for them.
+    The guard times stop growing at the margin that the contact plan has left for them.
     """
     settings = fleet.settings
     most = fleet.margin_s / tolerance_s(settings)
@@ -59,6 +60,8 @@ def guarded_for(fleet: Fleet, speed: float) -> Fleet:
 
 
 class OverrunWatch:
+    """Watches one node's timers for lateness."""
+
     def __init__(
         self,
         clock: MissionClock,
@@ -69,22 +72,24 @@ class OverrunWatch:
         *,
         on_ground: bool = False,
     ) -> None:
-        """Lags are counted for the governor. Some are reported, with the jobs that they may have set back."""
+        """Start watching. `count` is called for each lag, and `report` for some, with the jobs that it may have
+        delayed.
+        """
         self._count = count
         self._uncounted_s = ground_tolerance_s(settings) if on_ground else 0.0
         self._clock = clock
         self._tolerance_s = tolerance_s(settings)
         self._jobs = jobs
         self._report = report
-        self._looked_s = self._reported_s = -math.inf
+        self._checked_s = self._reported_s = -math.inf
         self._named: set[str] = set()
         clock.watch(self._tolerance_s, self._late)
 
     def _late(self, due_s: float) -> None:
         now_s = self._clock.now()
-        if due_s <= self._looked_s:
+        if due_s <= self._checked_s:
             return
-        self._looked_s = now_s
+        self._checked_s = now_s
         if now_s - due_s > self._uncounted_s:
             self._count()
         jobs = set(self._jobs())
@@ -97,17 +102,17 @@ class OverrunWatch:
 
 
 class Governor:
-    """Chooses the speed, once every `ROUND_WALL_S`."""
+    """Chooses the clock's speed, once every `ROUND_WALL_S`."""
 
     def __init__(self, full_speed: float, nodes: int) -> None:
         self.speed = self._full_speed = full_speed
         self._lags: Sequence[float] = [0] * nodes
         self._rounds: deque[set[int]] = deque(maxlen=ROUNDS)
-        """Who lagged in each of the latest."""
+        """The nodes that lagged in each of the latest rounds."""
         self._step = 1.0
 
     def round(self, lags: Sequence[float]) -> float:
-        """Given how often each node has lagged so far."""
+        """Return the next speed, given how many times each node has lagged so far."""
         lagging = {node for node, count in enumerate(lags) if count > self._lags[node]}
         self._lags = lags
         self._rounds.append(lagging)

@@ -1,4 +1,4 @@
-"""What a host's supervisor can see of its nodes: a few numbers each, in a mapped file. No core reads them."""
+"""A few numbers that each node publishes for its host's supervisor, in a memory-mapped file. No core reads them."""
 
 import mmap
 from enum import IntEnum
@@ -9,21 +9,21 @@ from overfly.model.fleet import Fleet
 
 class Stat(IntEnum):
     READY = 0
-    """1 once the node listens and, at a control site, its etcd member answers."""
+    """1 once the node is listening and, at a control site, its etcd member answers."""
     SERVING = 1
     """1 while a control site knows of a leader."""
     LAGS = 2
-    """How often it has been found behind the clock."""
+    """How many times the node has fallen behind the clock."""
     WORKER_CRASHES = 3
     BEFORE_S = 4
-    """A mission time that it will not have reached when it next shows its stats."""
+    """A mission time that the node will not have reached when it next publishes its stats."""
     JOBS = 5
-    """How many it has something of."""
+    """How many jobs the node has work or data for."""
 
 
 class NodeStats:
     def __init__(self, path: Path, fleet: Fleet) -> None:
-        """Opens the file, or makes it with every number 0."""
+        """Open the file, or create it with every number 0."""
         self._index = fleet.index
         size = len(fleet.names) * len(Stat) * 8
         with path.open("a+b") as file:
@@ -37,5 +37,5 @@ class NodeStats:
         self._numbers[self._index[at[0]] * len(Stat) + at[1]] = value
 
     def of_all(self, stat: Stat) -> list[float]:
-        """In the order of the fleet's names."""
+        """Return one stat of every node, in the order of `Fleet.names`."""
         return list(self._numbers[stat :: len(Stat)])

@@ -1,1 +1,1 @@
-"""Who is who: certificates for nodes, tokens for people, and the log of what was turned away."""
+"""Authentication: certificates for nodes, tokens for people, and the log of rejected connections."""

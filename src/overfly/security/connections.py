@@ -13,58 +13,61 @@ _OUT_OF_FILES_PAUSE_WALL_S = 0.1
 
 
 class ConnectionLimit:
-    def __init__(self, most: int) -> None:
-        self._most = most
-        self._caller_of: dict[socket.socket, str] = {}
-        self._lines_of: dict[str, dict[socket.socket, None]] = {}
-        """Oldest first."""
+    """Counts open connections by caller, and closes one when there would be too many."""
 
-    def add(self, line: socket.socket, caller: str) -> None:
+    def __init__(self, limit: int) -> None:
+        self._limit = limit
+        self._caller_of: dict[socket.socket, str] = {}
+        self._connections_of: dict[str, dict[socket.socket, None]] = {}
+        """Each caller's connections, oldest first."""
+
+    def add(self, connection: socket.socket, caller: str) -> None:
         """Count the connection as that caller's newest. `caller` is an address, or the name on a token."""
-        self.discard(line)
-        if len(self._caller_of) >= self._most:
-            lines = max(self._lines_of.values(), key=len)
-            oldest = next(iter(lines))
+        self.discard(connection)
+        if len(self._caller_of) >= self._limit:
+            connections = max(self._connections_of.values(), key=len)
+            oldest = next(iter(connections))
             self.discard(oldest)
             # Whoever reads the socket then finds it ended, even in the middle of a handshake, and closes it.
             with suppress(OSError):
                 oldest.shutdown(socket.SHUT_RDWR)
-        self._caller_of[line] = caller
-        self._lines_of.setdefault(caller, {})[line] = None
+        self._caller_of[connection] = caller
+        self._connections_of.setdefault(caller, {})[connection] = None
 
-    def discard(self, line: socket.socket) -> None:
-        if (caller := self._caller_of.pop(line, None)) is not None:
-            del self._lines_of[caller][line]
-            if not self._lines_of[caller]:
-                del self._lines_of[caller]
+    def discard(self, connection: socket.socket) -> None:
+        if (caller := self._caller_of.pop(connection, None)) is not None:
+            del self._connections_of[caller][connection]
+            if not self._connections_of[caller]:
+                del self._connections_of[caller]
 
 
 async def accept_for_ever(
     listener: socket.socket,
-    strangers: ConnectionLimit,
+    unauthenticated: ConnectionLimit,
     serve: Callable[[socket.socket, str], Coroutine[None, None, None]],
 ) -> None:
-    """Run `serve` on each connection and its address. It is among `strangers` until `serve` ends or discards it.
+    """Accept connections, and run `serve` on each with its address.
 
-    asyncio's own server neither counts nor reports a connection whose TLS handshake does not succeed.
+    A connection counts until `serve` ends or discards it. asyncio's own server would not do: it
+    neither counts nor reports a connection whose TLS handshake fails.
     """
     loop = asyncio.get_running_loop()
     listener.setblocking(False)
     listener.listen(socket.SOMAXCONN)
 
-    async def attend(line: socket.socket, address: str) -> None:
-        strangers.add(line, address)
+    async def attend(connection: socket.socket, address: str) -> None:
+        unauthenticated.add(connection, address)
         try:
-            await serve(line, address)
+            await serve(connection, address)
         finally:
-            strangers.discard(line)
+            unauthenticated.discard(connection)
 
     with listener:
         async with asyncio.TaskGroup() as callers:
             while True:
                 try:
-                    line, address = await loop.sock_accept(listener)
+                    connection, address = await loop.sock_accept(listener)
                 except OSError:
                     await asyncio.sleep(_OUT_OF_FILES_PAUSE_WALL_S)
                 else:
-                    callers.create_task(attend(line, address[0]))
+                    callers.create_task(attend(connection, address[0]))

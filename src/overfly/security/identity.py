@@ -1,7 +1,7 @@
-"""One node's credentials, loaded: how it proves its name in TLS 1.3, and learns the name of its peer.
+"""A node's credentials, with which it proves its name in TLS 1.3 and learns the name of its peer.
 
-Every node's certificate comes from the one authority, so a handshake shows only that the peer is in the fleet.
-Each service then decides by the name in the certificate, and never by one that the peer merely states.
+Every node's certificate comes from the same authority, so a handshake shows only that the peer is in the fleet. Each
+service then decides by the name in the certificate, and never by a name that the peer merely states.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bu
 HANDSHAKE_WALL_S = 5.0
 _STREAM_BYTES = 2**20
 MAX_HANDSHAKES = 128
-"""At one port at a time."""
+"""The most handshakes that may be in progress on one port."""
 
 Address = tuple[str, int]
 Handler = Callable[[str, asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
@@ -36,7 +36,7 @@ class Identity:
         except (OSError, ValueError) as error:
             raise self._unusable(error) from None
 
-    # A satellite on loopback never needs these two, and they take memory.
+    # These two are made on demand: they take memory, and a satellite on loopback never needs them.
 
     @cached_property
     def calling(self) -> ssl.SSLContext:
@@ -47,13 +47,13 @@ class Identity:
         return self._context(ssl.PROTOCOL_TLS_SERVER)
 
     def for_clients(self) -> ssl.SSLContext:
-        """Clients have tokens in place of certificates."""
+        """Return the TLS context of the API, whose clients have tokens in place of certificates."""
         context = self._context(ssl.PROTOCOL_TLS_SERVER)
         context.verify_mode = ssl.CERT_NONE
         return context
 
     async def call(self, service: str, peer: str, address: Address) -> Streams:
-        """Raises OSError unless it is `peer` that answers."""
+        """Open a mutual TLS connection to a node. Raises OSError unless the node that answers is `peer`."""
         try:
             reader, writer = await asyncio.open_connection(
                 *address, ssl=self.calling, ssl_handshake_timeout=HANDSHAKE_WALL_S, limit=_STREAM_BYTES
@@ -70,16 +70,18 @@ class Identity:
     async def answer(
         self, service: str, listener: socket.socket, welcome: Collection[str], handle: Handler
     ) -> None:
-        """Until cancelled, hand each connection from a node in `welcome` to `handle`."""
-        strangers = ConnectionLimit(MAX_HANDSHAKES)
-        await accept_for_ever(listener, strangers, partial(self._admit, service, welcome, handle, strangers))
+        """Pass each connection from a node in `welcome` to `handle`, and reject all others, until cancelled."""
+        handshakes = ConnectionLimit(MAX_HANDSHAKES)
+        await accept_for_ever(
+            listener, handshakes, partial(self._admit, service, welcome, handle, handshakes)
+        )
 
     async def _admit(
         self,
         service: str,
         welcome: Collection[str],
         handle: Handler,
-        strangers: ConnectionLimit,
+        handshakes: ConnectionLimit,
         line: socket.socket,
         caller: str,
     ) -> None:
@@ -97,7 +99,7 @@ class Identity:
             line.close()
             self.reject(service, caller, f"TLS: {error or 'it hung up'}")
             return
-        strangers.discard(line)
+        handshakes.discard(line)
         try:
             if (name := peer_name(transport.get_extra_info("ssl_object"))) in welcome:
                 await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
@@ -127,7 +129,7 @@ class Identity:
 
 
 def peer_name(tls: ssl.SSLObject | None) -> str:
-    """After the handshake. Empty if the connection is gone already."""
+    """Return the node that a finished handshake has authenticated, or "" if the connection has ended already."""
     certificate = tls.getpeercert(binary_form=True) if tls else None
     node_id = certified_node_id(certificate) if certificate else None
     return unquote((node_id or "").removeprefix("dtn://").removesuffix("/"))

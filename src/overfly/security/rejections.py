@@ -1,11 +1,11 @@
-"""The log of what a node turned away. A stranger can knock without end, so it is not allowed to fill the disk."""
+"""Logs the connections and requests that a node rejects, at a bounded rate, so that no one can fill its disk."""
 
 import time
 from collections import Counter
 from collections.abc import Callable
 
 LINES_A_MINUTE = 60
-"""For each service. The rest are counted, and the next line says how many there were."""
+"""The limit for each service. Further rejections are counted, and the next line says how many there were."""
 
 
 class Rejections:

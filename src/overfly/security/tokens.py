@@ -1,9 +1,9 @@
-"""Bearer tokens, each with a name and a role.
+"""Bearer tokens (RFC 6750), each with a name and a role.
 
-- The records hold only a hash of each. A token is 192 random bits, so a fast hash is enough.
-- They are all under one key, so a site keeps up with one read a second however many clients it has.
-- A new token works everywhere at once: a site looks again before it turns anyone away. A revoked one stops
-  working within `FRESH_WALL_S`. A site that cannot read the records lets in only the founder.
+- The job records hold only a hash of each token. A token is 192 random bits, so a fast hash is enough.
+- All hashes are under one key, so a site keeps up with one read a second, however many clients it has.
+- A new token works everywhere at once, because a site reads the records again before it rejects a token. A revoked
+  one stops working within `FRESH_WALL_S`. A site that cannot read the records accepts only the fleet's first token.
 """
 
 import asyncio
@@ -36,12 +36,12 @@ def new_token() -> str:
 
 
 def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
-    """The records with which a restored fleet knows these tokens."""
+    """Return the records with which a restored fleet accepts these tokens."""
     return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
 class Tokens:
-    """Any call may fail with `Unavailable`."""
+    """One site's view of the fleet's tokens. Any call may raise `Unavailable`."""
 
     def __init__(self, records: Records, founders: str, wall: Callable[[], float] = time.monotonic) -> None:
         self._records, self._wall = records, wall
@@ -52,6 +52,7 @@ class Tokens:
         self._reading = asyncio.Lock()
 
     async def holder(self, token: bytes) -> Principal | None:
+        """Return whose token this is, or None if it is not valid."""
         if hmac.compare_digest(token, self._founders):
             return FIRST_OPERATOR
         if not token:
@@ -61,7 +62,7 @@ class Tokens:
         return self._table.get(digest)
 
     def derived_key(self, purpose: str) -> bytes:
-        """A key that is the same at every site and across restarts, and that no analyst can know."""
+        """Return a secret key that is the same at every site and across restarts, and that no analyst can know."""
         return hmac.digest(self._founders, purpose.encode(), "sha256")
 
     async def holders(self) -> list[Principal]:
@@ -69,12 +70,12 @@ class Tokens:
         return sorted(self._table.values(), key=lambda holder: holder.name)
 
     async def hashes(self) -> tuple[TokenHash, ...]:
-        """For a backup."""
+        """Return the hash and the holder of every token, for a backup."""
         await self._read()
         return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
 
     async def add(self, holder: Principal) -> str:
-        """The new token, which cannot be had again."""
+        """Create a token and return it. It cannot be read again later."""
         if not _NAME.fullmatch(holder.name):
             raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
         token = new_token()
@@ -105,7 +106,7 @@ class Tokens:
         return changed.popitem()[1]
 
     async def revoke(self, name: str) -> None:
-        """The jobs stay that name's, so revoking and adding replaces a lost token."""
+        """Revoke a token. Jobs belong to the name, so revoking and adding again replaces a lost token."""
 
         def revoked(table: _Table) -> _Table:
             others = {digest: holder for digest, holder in table.items() if holder.name != name}
@@ -124,7 +125,7 @@ class Tokens:
                 return
 
     async def _read(self, max_age_wall_s: float = 0.0) -> None:
-        """One read at a time serves all who waited for it, so a flood of strangers cannot flood etcd."""
+        """Refresh the table if it is too old. One read serves all who waited, so bad tokens cannot flood etcd."""
         asked_wall_s = self._wall()
         if self._read_wall_s > asked_wall_s - max_age_wall_s:
             return

@@ -1,11 +1,11 @@
-"""The fleet's authority, and the credentials that it gives each node.
+"""The fleet's certificate authority, and the credentials that it issues to each node.
 
-ca.pem      the authority's certificate. Every node and client needs it.
-ca.key      issues credentials. No node needs it.
-NODE.pem    names the node by its DTN node ID, as RFC 9174 asks. Only a control site's names its host as well,
-            so no other node can pass for the API.
-NODE.key    its private key, and then its key for control bundles: its own at a satellite, the one that those are
-            derived from at a control site, and none at a plain station.
+ca.pem      The authority's certificate. Every node and client needs it.
+ca.key      The key that issues credentials. No node needs it.
+NODE.pem    Names the node by its DTN node ID, as RFC 9174 asks. Only a control site's certificate names its
+            host as well, so no other node can pose as the API.
+NODE.key    The node's private key, and then its key for signing control bundles. A satellite has its own,
+            a control site has the key that those are derived from, and a plain station has none.
 """
 
 import base64
@@ -37,12 +37,12 @@ _USES = x509.ExtendedKeyUsage(
     [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH, _BUNDLE_SECURITY]
 )
 _CONTROL_BUNDLE_KEY = (
-    "-----BEGIN OVERFLY Control bundle KEY-----\n{}\n-----END OVERFLY Control bundle KEY-----\n"
+    "-----BEGIN OVERFLY CONTROL BUNDLE KEY-----\n{}\n-----END OVERFLY CONTROL BUNDLE KEY-----\n"
 )
 
 
 def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> None:
-    """For each node in `hosts`. An authority that is in the folder already is kept, so nodes can be added."""
+    """Write credentials for each node in `hosts`. An authority already in the folder is kept, so nodes can be added."""
     if strangers := sorted(hosts.keys() - fleet.index.keys()):
         raise InputError(f"{strangers[0]!r}: is not in the fleet, so it can have no credentials")
     if hosts.keys() & {"ca"}:
@@ -62,7 +62,7 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> N
 
 
 def certified_node_id(certificate: bytes) -> str | None:
-    """From a certificate in DER that TLS has verified."""
+    """Return the DTN node ID in a DER certificate that TLS has verified."""
     extensions = x509.load_der_x509_certificate(certificate).extensions
     for name in extensions.get_extension_for_class(x509.SubjectAlternativeName).value:
         if isinstance(name, x509.OtherName) and name.type_id == _BUNDLE_EID:
@@ -151,7 +151,7 @@ def _host_name(host: str) -> x509.GeneralName:
 
 
 def _ia5_string(text: str) -> bytes:
-    """In DER. `cryptography` leaves the content of an otherName to its caller."""
+    """Encode an IA5String in DER, since `cryptography` leaves the content of an otherName to its caller."""
     length = len(text).to_bytes((len(text).bit_length() + 7) // 8)
     return b"\x16" + (length if len(text) < 0x80 else bytes([0x80 | len(length)]) + length) + text.encode()
 

@@ -1,12 +1,12 @@
-"""A bundle is a folder with all that one party needs to take part, and no secret of any other.
+"""Host bundles: folders that each hold what one host needs to join a cluster, and no other host's secrets.
 
     cluster.toml  fleet.toml  credentials/ca.pem     in every bundle
-    token  endpoints.json  hosts/NAME/               in the operator's, which holds the hosts' bundles
+    token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
 
-Each issue of bundles has a new authority, whose key is not kept. So hosts with different files cannot talk to each
-other, and a retired node's key opens nothing.
+Each issue of bundles has a new certificate authority, whose key is not kept. So hosts with bundles from different
+issues cannot talk to each other, and a retired node's key is useless.
 """
 
 import shutil
@@ -53,7 +53,7 @@ class HostBundle(Struct, frozen=True):
 
     @property
     def token(self) -> str:
-        """The one that may do everything."""
+        """The fleet's first token, which may do everything."""
         try:
             return (self.folder / _TOKEN).read_text().strip()
         except OSError as error:
@@ -61,7 +61,7 @@ class HostBundle(Struct, frozen=True):
 
     @property
     def host(self) -> Host:
-        """The one whose keys it holds."""
+        """The host whose keys this bundle holds."""
         for host in self.cluster.hosts:
             if host.nodes and all((self.credentials / f"{node}.key").exists() for node in host.nodes):
                 return host
@@ -69,6 +69,7 @@ class HostBundle(Struct, frozen=True):
 
 
 def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
+    """Write the operator's bundle for a new cluster, with every host's bundle inside it."""
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty; name a new folder, or use `overfly cluster update`")
     return _issue(folder, fleet_path, cluster, new_token())

@@ -1,8 +1,8 @@
-"""The cluster file: which nodes run on which host, and what mission time it is.
+"""The cluster file, which says which nodes run on which host, and when mission time starts.
 
 - Every node of the fleet is on exactly one host.
-- A host's nodes take its ports in their order, from `first_port` up.
-- Mission time follows from the wall clock alone, so hosts agree on it without a word between them.
+- A host's nodes take its ports in the order listed, from `first_port` up.
+- Mission time follows from the wall clock alone, so hosts agree on it without exchanging messages.
 """
 
 import json
@@ -47,10 +47,11 @@ class _ClusterFile(Table, frozen=True):
 class Cluster(Struct, frozen=True):
     speed: float
     starts: datetime
-    """When mission time is 0."""
+    """The wall time at which mission time is 0."""
     hosts: tuple[Host, ...]
     restored: datetime | None = None
-    """When `overfly restore` last made it anew. A host does not start on a folder that was in use before that."""
+    """When `overfly restore` last rebuilt the cluster. A host will not start on a folder that was in use before then.
+    """
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""
@@ -86,6 +87,7 @@ def read_cluster(path: Path) -> Cluster:
 
 
 def cluster_text(cluster: Cluster) -> str:
+    """Return the text of a cluster file."""
     lines = [
         "# After a change here, run `overfly cluster update`. See docs/operations.md.",
         f"speed = {cluster.speed!r}",
@@ -102,6 +104,7 @@ def cluster_text(cluster: Cluster) -> str:
 
 
 def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
+    """Raise `InputError` unless host names and ports are valid and every node is on exactly one host."""
     for name, count in Counter(host.name for host in cluster.hosts).items():
         if count > 1 or not _NAME.fullmatch(name):
             raise InputError(f"{place}: host {name!r} needs a name of its own, of letters, digits and . _ -")

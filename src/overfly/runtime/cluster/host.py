@@ -1,15 +1,14 @@
-"""`overfly host`: one host's share of a fleet, for as long as the machine runs.
+"""`overfly host`: runs one host's share of a fleet, for as long as the machine is up.
 
-- A host never founds the records. An empty disk may be a new fleet's or a replaced machine's, and nothing on the
-  machine can tell which. So a first start is the recovery of `etcd/rules.py`: it waits for every control site,
-  and the records start empty only if all of theirs are.
-- Mission time is read from the wall clock. It never goes back: if the wall clock does, mission time stands.
+- A host never initialises the job records by itself. An empty disk may belong to a new fleet or to a replaced
+  machine, and nothing on the machine can tell which. So a first start is the recovery of `etcd/rules.py`: it waits
+  for every control site, and the records start empty only if every site's are empty.
+- Mission time is read from the wall clock. If the wall clock steps back, mission time stands until it catches up.
 - One host cannot slow the clock for all, so a node that falls behind only reports it.
-- Plans are in terms of one contact plan, so the fleet may change only while no job is under way.
+- Plans refer to one contact plan, so the fleet may change only while no job is under way.
 """
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -46,14 +45,14 @@ _FOLLOW_WALL_S = 0.1
 
 class HostOptions(Struct, frozen=True):
     nodes: Sequence[str]
-    """Empty for all of the host's."""
+    """The nodes to run. If this is empty, all of the host's nodes run."""
     faults_path: Path | None
     keep_mb: float
     sync_events: bool
 
 
 class Status(Struct, frozen=True):
-    """For whoever watches the machine, and for the host's next start."""
+    """The content of `status.json`, which is for monitoring and for the host's next start."""
 
     mission_s: float
     fleet_sha256: str
@@ -62,14 +61,14 @@ class Status(Struct, frozen=True):
     serving: list[str]
     """The control sites here that know of a leader."""
     busy: list[str]
-    """The nodes that still have something of a job, satellites that are down aside."""
+    """The nodes that still have work or data for a job. Satellites that are down are left out."""
     crashes: int
     restored: datetime | None = None
-    """As in the cluster file."""
+    """A copy of the cluster file's `restored`."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
-    """Until SIGINT or SIGTERM."""
+    """Run a host's nodes until SIGINT or SIGTERM."""
     bundle, data = HostBundle.open(bundle_folder), data.absolute()
     own = bundle.host
     for node in set(options.nodes) - set(own.nodes):
@@ -84,8 +83,8 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         deployment = _deploy(bundle, folders, names)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
-        duties = _Duties(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
-        until_signalled(duties.run(injector, options.keep_mb, on_ready))
+        running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
+        until_signalled(running.run(injector, options.keep_mb, on_ready))
 
 
 def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None:
@@ -101,7 +100,10 @@ def host_folders(data: Path, *, sync_events: bool = False) -> Folders:
 
 
 async def follow_wall_clock(clock: MissionClock, cluster: Cluster) -> None:
-    """For ever. Slewing moves the monotonic clock too, so only a step of the wall clock changes anything."""
+    """Keep mission time in step with the wall clock, for ever.
+
+    Slewing moves the monotonic clock too, so only a step of the wall clock needs a correction.
+    """
     while True:
         clock.align(lambda: cluster.mission_s(time.time()))
         await asyncio.sleep(_FOLLOW_WALL_S)
@@ -115,7 +117,7 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
 
 
 def _left_at_s(path: Path, bundle: HostBundle) -> float:
-    """The mission time of the last status, if the host may carry on from it."""
+    """Return the mission time at which the host last stopped. Raises `InputError` if it may not carry on."""
     mend_from_spare(path)
     if not path.exists():
         return 0.0
@@ -136,7 +138,7 @@ def _left_at_s(path: Path, bundle: HostBundle) -> float:
     return status.mission_s
 
 
-class _Duties:
+class _HostRun:
     def __init__(self, bundle: HostBundle, supervisor: Supervisor, data: Path, events: EventLog) -> None:
         self._bundle, self._supervisor, self._data, self._events = bundle, supervisor, data, events
         self._fleet_sha256 = fleet_digest(bundle.fleet)
@@ -145,7 +147,7 @@ class _Duties:
     async def run(self, injector: Injector, keep_mb: float, on_ready: Callable[[Status], None]) -> None:
         supervisor = self._supervisor
         following = asyncio.create_task(follow_wall_clock(supervisor.clock, self._bundle.cluster))
-        with contextlib.ExitStack() as stack:
+        with ExitStack() as stack:
             stack.callback(following.cancel)
             stack.callback(self._usage.stop_sampling)
             await injector.resume()
@@ -173,7 +175,7 @@ class _Duties:
         return Status(now_s, self._fleet_sha256, len(names), down, serving, busy, crashes, restored)
 
     async def _log_usage(self) -> None:
-        """Each line has the processor time since the one before, so they add up across restarts."""
+        """Log the processor time used since the previous such event, so that the events add up across restarts."""
         supervisor, name, before_s = self._supervisor, self._bundle.host.name, 0.0
         while True:
             cpu_s = max(before_s, await asyncio.to_thread(live_cpu_s))

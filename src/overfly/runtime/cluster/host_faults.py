@@ -1,4 +1,4 @@
-"""What was done to whole machines from outside, put in the contract's terms.
+"""Reads a file of faults that struck whole hosts, and turns them into faults of nodes.
 
 A line names a host, and two Unix times: `from`, when the fault is known to hold, and `until`, just before it
 is lifted.

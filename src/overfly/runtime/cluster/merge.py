@@ -1,9 +1,9 @@
-"""`overfly merge`: the clients' part of a record and the hosts' parts, as one record for `overfly check`.
+"""`overfly merge`: joins the clients' and the hosts' parts of a record into one record for `overfly check`.
 
-- No event is changed or left out, but for a last line that was torn. A host may come in several parts, such as
-  those of a machine and of its replacement.
-- Faults that were made from outside may overlap those of the fault file, which a fault file cannot express. The
-  record then has no faults.jsonl, so the check takes all faults from their events and holds none to a schedule.
+- No event is changed or left out, except an incomplete last line. One host may have several parts, such as those of a
+  machine and of its replacement.
+- Host faults may overlap those of the fault file, which a fault file cannot express. The record then has no
+  faults.jsonl, so the check takes all faults from their events and does not compare them with a schedule.
 """
 
 import shutil

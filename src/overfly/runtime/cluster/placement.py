@@ -1,9 +1,9 @@
-"""Which host a node goes to.
+"""Decides which host each node runs on.
 
-- No two control sites share a host, since the promises count on their failing apart.
-- A node that has a host stays there: its disk is there.
-- Any other node goes to the host of its kind with the fewest nodes. Satellites are dealt out in turn, so one
-  host never has a whole orbital plane.
+- No two control sites share a host, since the fleet's guarantees assume that they fail independently.
+- A node that already has a host stays there, because its disk is there.
+- Any other node goes to the host of its kind that has the fewest nodes. Satellites are dealt out in turn, so one host
+  never has a whole orbital plane.
 """
 
 from collections.abc import Sequence
@@ -16,7 +16,7 @@ from overfly.runtime.cluster.file import Host
 
 
 def place(fleet: Fleet, hosts: Sequence[Host], ground: Sequence[Host] = ()) -> tuple[Host, ...]:
-    """Satellites go to `hosts`. Stations go to `ground` if there is any, and control sites to the first."""
+    """Put satellites on `hosts`, and stations on `ground` if it is given. Control sites take the first free hosts."""
     nodes = {host.name: [n for n in host.nodes if n in fleet.index] for host in (*ground, *hosts)}
     placed = {node for own in nodes.values() for node in own}
     for_stations = [host.name for host in ground or hosts]
@@ -37,7 +37,7 @@ def place(fleet: Fleet, hosts: Sequence[Host], ground: Sequence[Host] = ()) -> t
 
 
 def place_again(fleet: Fleet, hosts: Sequence[Host]) -> tuple[Host, ...]:
-    """For a fleet that has changed. A host that has only stations gets no satellite."""
+    """Place the new nodes of a fleet that has changed. A host that has only stations gets no satellite."""
     ground = [host for host in hosts if _is_ground(fleet, host)]
     others = [host for host in hosts if host not in ground]
     return place(fleet, others, ground) if others else place(fleet, hosts)

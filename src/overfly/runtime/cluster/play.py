@@ -1,6 +1,6 @@
-"""`overfly play`: a workload against a cluster that is running, leaving the clients' part of a record.
+"""`overfly play`: plays a workload against a running cluster, and writes the clients' part of a record.
 
-A line is submitted at its mission time, or at once if that has passed. Clients cannot see into the satellites'
+Each job is submitted at its mission time, or at once if that has passed. Clients cannot see into the satellites'
 stores, so once every job has ended they wait `linger_s` for those to empty, and the check tells whether they did.
 """
 
@@ -30,7 +30,7 @@ def play(
     linger_s: float,
     on_status: Callable[[RunStatus], None],
 ) -> Tally:
-    """Raises KeyboardInterrupt if a signal stops it."""
+    """Play a workload to its end. Raises KeyboardInterrupt if a signal stops it."""
     bundle, workload = HostBundle.open(bundle_folder), read_workload(workload_path)
     limit_s = run_limit_s(workload, bundle.fleet)
     raise_file_limit()

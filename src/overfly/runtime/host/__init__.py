@@ -1,1 +1,1 @@
-"""One machine's share of a fleet: starting, watching and striking its nodes."""
+"""One host's share of a fleet: starts its nodes, supervises them, and injects their faults."""

@@ -1,4 +1,4 @@
-"""Keeps a host's contact plan made far enough ahead that no node ever waits for it, and drops the past."""
+"""Maintains a host's contact-plan cache: computes the plan so far ahead that no node waits, and drops the past."""
 
 import os
 import time
@@ -7,15 +7,15 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
 
 AHEAD_S = 6 * 3600
-"""What searches from this far ahead will need is made, which reaches a day further."""
+"""The cache covers any search that starts this far ahead. Such a search can reach a day further."""
 FIRST_AHEAD_S = 3600
-"""What is made before any node starts."""
+"""The same, for the part that is computed before any node starts."""
 KEEP_S = 6 * 3600
 STRIDE_S = 3600
 
 
 def maintain_contact_cache(contacts: ContactPlan, clock: MissionClock) -> None:
-    """For ever."""
+    """Extend and trim the cache for ever, at low priority."""
     os.nice(5)
     while True:
         now_s = clock.now()

@@ -1,9 +1,9 @@
-"""The fork server: imports and warms everything once, and forks each node of a host from that.
+"""The fork server: imports and warms up everything once, and then forks each of a host's nodes.
 
-- It is a process of its own with no threads, so forking is safe, and nodes share its memory.
-- Each child leads its own process group. A child is `Exited` only when its whole group is, so its folder is
-  then safe to erase.
-- When the supervisor's line closes it ends every child, and if it is killed itself the kernel does.
+- It is a separate process with no threads, so forking is safe, and nodes share its memory.
+- Each child leads its own process group. It is reported as `Exited` only when the whole group has ended, so its
+  folder is then safe to erase.
+- When the supervisor disconnects, the fork server kills every child. If it is killed itself, the kernel does.
 """
 
 import contextlib
@@ -53,6 +53,7 @@ class ForkServer:
         kernels.warm_up(meanwhile=lambda: self._contacts.prepare(now_s, now_s + FIRST_AHEAD_S))
 
     def serve(self) -> None:
+        """Start children on request and report their exits, until the supervisor disconnects."""
         try:
             while True:
                 ready, _, _ = select.select([self._supervisor.connection, self._wakeup], [], [])
@@ -78,12 +79,12 @@ class ForkServer:
             with theirs:
                 pid = fork(name, partial(self._run_child, name, founding, theirs))
             self._children[pid] = name
-            ours.recv(1)  # Until the child has a group to be signalled by.
+            ours.recv(1)  # Wait until the child has its own process group, which signals are sent to.
         self._supervisor.send(Started(name, pid))
 
     def _run_child(self, name: str, founding: bool, theirs: socket.socket) -> None:
-        # A session, not just a group: where Linux shares processors out by session, a fleet in one would
-        # together weigh no more than any other busy program.
+        # Start a session, and not just a process group. Linux's autogroup scheduling shares processors between
+        # sessions, so a fleet in one session would get no more than any other busy program.
         os.setsid()
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)

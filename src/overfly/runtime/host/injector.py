@@ -1,11 +1,11 @@
-"""Plays a fault file on the nodes of one host, with real kills, stops, erased folders and flipped bytes.
+"""Injects the faults of a fault file into one host's nodes, with real kills, stops, erased folders and flipped bytes.
 
 - `begin` is logged once a fault holds, and `end` just before it is lifted.
 - A miss or a corruption begins at its time, and ends when it strikes, if it ever does.
-- A rollback needs the disk as it was. That is copied at the time, as a crash then would have left it. A station
-  is stopped for that, and the clock with it. A satellite would take a stop for a pause, so its disk is read while
-  it runs, unless that fails.
-- Every host of a fleet is given the whole file. It plays the faults of its own nodes, and every isolation.
+- A rollback needs an earlier state of the disk, so the disk is copied at that time, as a crash would have left it. A
+  station is stopped for the copy, and so is the clock. A satellite would take a stop for a pause fault, so its disk
+  is copied while it runs, unless that fails.
+- Every host of a fleet is given the whole file. It injects the faults of its own nodes, and every isolation.
 """
 
 import asyncio
@@ -45,11 +45,10 @@ class Injector:
         self._rolled_back: set[str] = set()
         self._paused: set[str] = set()
         self._isolated: list[tuple[str, ...]] = []
-        self._strikes: list[tuple[Callable[[], bool], Callable[[], None]]] = []
         self._chance = random.Random(0)
 
     async def resume(self) -> None:
-        """For a host that starts late, or again: drop the faults that are over, and keep down who should be."""
+        """Catch up after a late start or a restart: drop the faults that are over, and keep down the nodes that are."""
         phases = {
             (event["at"], event["kind"], event["node"]): event["phase"]
             for event in read_event_file(self._events.path, ("fault",))
@@ -69,14 +68,16 @@ class Injector:
                     await self._supervisor.kill(node)
 
     async def play(self) -> None:
-        """Until cancelled."""
+        """Inject each fault at its time."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch_strikes())
             for number, fault in self._faults.items():
                 tasks.create_task(self._play(fault, self._folders.snapshots / str(number)))
 
     def may_hold_pieces(self, node: str) -> bool:
-        """Those gone for good aside. What a node that was rolled back holds is known once it has started."""
+        """Return whether a node's disk may hold pieces. A node that is down for good counts as empty.
+
+        What a rolled-back node holds is known only once it has started again.
+        """
         if node in self._gone_for_good:
             return False
         unknown = node in self._rolled_back or self._at_disk[node].locked()
@@ -121,7 +122,7 @@ class Injector:
                 self._rolled_back.add(node)
                 if snapshot.exists():
                     snapshot.rename(folder)
-        await self._last(fault)
+        await self._await_end(fault)
         async with self._at_disk[node]:
             await self._supervisor.revive(node)
         self._rolled_back.discard(node)
@@ -130,7 +131,7 @@ class Injector:
         self._paused.add(node)
         self._supervisor.signal(node, signal.SIGSTOP)
         self._log(fault, "begin")
-        await self._last(fault)
+        await self._await_end(fault)
         async with self._at_disk[node]:
             self._paused.discard(node)
             self._supervisor.signal(node, signal.SIGCONT)
@@ -138,19 +139,19 @@ class Injector:
     async def _black_out(self, fault: Fault, node: str) -> None:
         self._link_faults.set_blackout(node, True)
         self._log(fault, "begin")
-        await self._last(fault)
+        await self._await_end(fault)
         self._link_faults.set_blackout(node, False)
 
     async def _isolate(self, fault: Fault) -> None:
         self._isolated.append(fault.nodes)
         self._link_faults.set_isolated(*self._isolated)
         self._log(fault, "begin")
-        await self._last(fault)
+        await self._await_end(fault)
         self._isolated.remove(fault.nodes)
         self._link_faults.set_isolated(*self._isolated)
 
-    async def _last(self, fault: Fault) -> None:
-        """Return when it is time to lift the fault, if ever."""
+    async def _await_end(self, fault: Fault) -> None:
+        """Wait until it is time to lift the fault, which may be never."""
         if fault.for_s is None:
             self._gone_for_good.update([fault.node] if fault.node else [])
             await asyncio.Event().wait()
@@ -159,22 +160,11 @@ class Injector:
             self._log(fault, "end")
 
     async def _strike(self, fault: Fault, strikes: Callable[[], bool]) -> None:
-        struck = asyncio.Event()
-
-        def end() -> None:
-            self._log(fault, "end")
-            struck.set()
-
-        self._strikes.append((strikes, end))
-        await struck.wait()
-
-    async def _watch_strikes(self) -> None:
-        while True:
+        """Poll `strikes` until the fault has struck, and then log its end."""
+        await asyncio.sleep(_STRIKE_POLL_WALL_S)
+        while not strikes():
             await asyncio.sleep(_STRIKE_POLL_WALL_S)
-            for strikes, end in list(self._strikes):
-                if strikes():
-                    self._strikes.remove((strikes, end))
-                    end()
+        self._log(fault, "end")
 
     def _corrupt(self, node: str) -> bool:
         if self._at_disk[node].locked():
@@ -213,7 +203,10 @@ class Injector:
 
 
 def _still_runs(pid: int | None, *, children: bool) -> bool:
-    """A thread stops only once it is out of its write. Finding children, such as etcd, is slow."""
+    """Return whether any thread has yet to stop, as it does only after its current write.
+
+    Looking for children, such as etcd, is slow, so it is optional.
+    """
     if pid is None:
         return False
     try:

@@ -11,7 +11,7 @@ _WARM_UPS = (planner.warm_up, imager.warm_up, routes.warm_up)
 
 
 def warm_up(meanwhile: Callable[[], None] = lambda: None) -> None:
-    """Compiling takes a minute in one process, so children fill the cache side by side first."""
+    """Load the kernels. Compiling takes a minute in one process, so children first fill the cache in parallel."""
     children = [multiprocessing.get_context("fork").Process(target=work, daemon=True) for work in _WARM_UPS]
     for child in children:
         child.start()

@@ -1,11 +1,11 @@
-"""Keeps the events, logs and meters of a fleet that stays up within a set size, and reads them back.
+"""Rotates the events, logs and meters of a fleet that stays up, so that they keep within a size, and reads them.
 
-    RECORD/KIND/NAME                  what is being written, where KIND is events, logs or meters
-    RECORD/archive/KIND/NAME@TIME.gz  what it held up to then
+    RECORD/KIND/NAME                  the current file, where KIND is events, logs or meters
+    RECORD/archive/KIND/NAME@TIME.gz  what it held up to that time
 
 - An event log is moved to the archive by its writer, so no event is lost. Logs and meters are copied and then
   emptied, which may lose a line that is written just then.
-- When the archive is over its size, its oldest files go. `overfly check` needs a record from which none has gone.
+- When the archive is too large, its oldest files are deleted. `overfly check` needs a record with none deleted.
 """
 
 import asyncio
@@ -36,6 +36,7 @@ async def rotate_for_ever(folders: Folders, keep_mb: float = KEEP_MB) -> None:
 
 
 def rotate(record: Path, keep_mb: float) -> None:
+    """Archive the files that have grown large, and delete the oldest archived ones beyond `keep_mb`."""
     archive = record / ARCHIVE
     for kind in ("logs", "meters"):
         for path in (record / kind).glob("*"):
@@ -53,8 +54,8 @@ def rotate(record: Path, keep_mb: float) -> None:
 
 
 def files_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
-    """Every file of that kind, with the name that it was written under. Those of one name come oldest first."""
-    # A kill can leave a file both packed and plain.
+    """Yield every file of a kind, with the name that it was written under. Files of one name come oldest first."""
+    # A kill can leave a file both compressed and uncompressed.
     archived = {path.name.removesuffix(".gz"): path for path in (record / ARCHIVE / kind).glob("*@*")}
     for path in sorted(archived.values(), key=_stamp):
         yield path.name.rpartition("@")[0], path
@@ -63,12 +64,13 @@ def files_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
 
 
 def whole_lines(path: Path) -> bytes:
+    """Return a file's content without a last line that is incomplete."""
     data = read_plain(path)
     return data[: data.rfind(b"\n") + 1]
 
 
 def read_meters(records: Iterable[Path]) -> Counter[tuple[str, str, float]]:
-    """What both ends of each contact sent besides job data, in bytes."""
+    """Return the bytes that both ends of each contact sent besides job data, by the two nodes and the start."""
     control_bytes: Counter[tuple[str, str, float]] = Counter()
     for record in records:
         for _, path in files_of(record, "meters"):

@@ -1,9 +1,9 @@
-"""Starts and keeps the nodes of one host, and that host's clock.
+"""Starts and supervises the nodes of one host, and controls that host's clock.
 
-- A node that dies unbidden is started again, more slowly each time that it does not last.
-- A fleet that has run before starts without a node that cannot. That node is reported, and tried again for ever.
-- The clock stands until every node is ready, and is slowed while the host cannot keep up.
-- Nothing that the supervisor started is left when it closes, or when its process is killed.
+- A node that crashes is restarted, with exponential backoff while it keeps crashing.
+- A fleet that has run before starts without any node that cannot start. That node is reported, and retried for ever.
+- The clock stands still until every node is ready, and is slowed while the host cannot keep up.
+- No process that the supervisor started outlives it, even if the supervisor is killed.
 """
 
 import asyncio
@@ -30,12 +30,12 @@ READY_WALL_S = 180
 FIRST_RESTART_WALL_S = 0.05
 LAST_RESTART_WALL_S = 10.0
 STARTS_AWAITED = 4
-"""A node that has ended this often before it was ready is not waited for any longer."""
+"""The fleet stops waiting for a node that has exited this many times before it was ready."""
 
 _FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
 _NO_HUGE_PAGES = {"NUMPY_MADVISE_HUGEPAGE": "0"}
-"""A process that touches a fresh huge page may wait for the kernel to compact memory."""
+"""Huge pages are off, because a process that touches a fresh one may wait for the kernel to compact memory."""
 
 
 class _Child:
@@ -70,7 +70,10 @@ class Supervisor:
 
     @contextlib.asynccontextmanager
     async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
-        """Inside, every node is ready and the clock still stands. Tasks of the group end with the fleet."""
+        """Start every node, and enter once all are ready, with the clock still stopped.
+
+        Tasks that are added to the yielded group are cancelled when the fleet stops.
+        """
         self._founding = founding
         connection = self._open_fork_server()
         self._channel = await Channel[Started | Exited].open(connection, Started | Exited)
@@ -78,7 +81,7 @@ class Supervisor:
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 self._tasks.create_task(self._follow_fork_server())
-                # Sites first: etcd takes longest.
+                # Sites start first, because etcd takes longest.
                 for name in reversed(self._children):
                     await self._fork(name, founding)
                 await self._await_ready()
@@ -97,7 +100,7 @@ class Supervisor:
 
     @contextlib.asynccontextmanager
     async def clock_held(self) -> AsyncIterator[None]:
-        """Only a whole fleet's clock can be held: other hosts would not wait."""
+        """Stop the clock for a while, but only if the whole fleet is on this host: other hosts would not wait."""
         if len(self.names) < len(self.deployment.fleet.names):
             yield
             return
@@ -113,11 +116,11 @@ class Supervisor:
 
     @property
     def crashes(self) -> int:
-        """Processes that died unbidden."""
+        """How many processes have died without being killed by a fault."""
         return self._crashes + int(sum(self.stats.of_all(Stat.WORKER_CRASHES)))
 
     def cannot_start(self, name: str) -> bool:
-        """Whether the fleet has given up waiting for it to be ready."""
+        """Return whether the fleet has given up waiting for a node to be ready."""
         return self._children[name].false_starts >= STARTS_AWAITED
 
     def alarm(self, kind: str, about: list[str], reason: str) -> None:
@@ -128,7 +131,7 @@ class Supervisor:
             OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).note("failure", fields)
 
     def pid(self, name: str) -> int | None:
-        """Of the node and of its process group, while it lives."""
+        """Return the id of a node's process and process group, or None while it is down."""
         return self._children[name].pid
 
     def signal(self, name: str, number: signal.Signals) -> None:
@@ -136,15 +139,15 @@ class Supervisor:
             signal_group(pid, number)
 
     async def kill(self, name: str) -> None:
-        """On return the node does nothing more, and it stays down until it is revived."""
+        """Kill a node. It does nothing more after this returns, and stays down until `revive`."""
         self._children[name].wanted = False
         if self.pid(name) is None:
-            async with self._forking:  # It may be being born just now.
+            async with self._forking:  # It may be starting just now.
                 pass
         self.signal(name, signal.SIGKILL)
 
     async def gone(self, name: str) -> None:
-        """Wait until the last process of a killed node has let go of its disk."""
+        """Wait until the last process of a killed node has exited, so that its disk is no longer in use."""
         if self.pid(name) is not None:
             await self._children[name].gone.wait()
 
@@ -249,4 +252,4 @@ class Supervisor:
 
 
 class _Over(Exception):
-    """Ends the tasks of a group whose body is done."""
+    """Raised to cancel the remaining tasks of a task group whose body has finished."""

@@ -1,4 +1,4 @@
-"""What the launcher and every process under it cost."""
+"""Measures the processor time and memory of the launcher and all its descendants."""
 
 import contextlib
 import resource
@@ -8,7 +8,7 @@ import time
 import psutil
 
 _BUSY_SHARE = 0.05
-"""Of one core. Reading a process's share of memory walks its page tables: seconds for a large fleet."""
+"""The share of one core that sampling may use. It walks page tables, which takes seconds for a large fleet."""
 _SHORTEST_REST_WALL_S = 2.0
 
 
@@ -25,7 +25,7 @@ class Usage:
 
     @property
     def cpu_s(self) -> float:
-        """A process counts once it has ended."""
+        """The processor time so far. A child process is counted only once it has ended."""
         return _cpu_s() - self._began_cpu_s
 
     def start_sampling(self) -> None:
@@ -44,7 +44,7 @@ class Usage:
 
 
 def live_cpu_s() -> float:
-    """Of this process and all under it, running or ended."""
+    """Return the processor time of this process and all its descendants, running or ended."""
     launcher, total_s = psutil.Process(), 0.0
     for process in (launcher, *launcher.children(recursive=True)):
         with contextlib.suppress(psutil.Error):
@@ -53,7 +53,7 @@ def live_cpu_s() -> float:
 
 
 def _pss_mb(process: psutil.Process) -> float:
-    """Memory that several processes share is split between them."""
+    """Return a process's proportional set size, in which shared memory is split between those who share it."""
     with contextlib.suppress(psutil.Error):
         return process.memory_full_info().pss / 1e6
     return 0.0

@@ -1,5 +1,7 @@
-"""The analysts of a run, on real HTTP. They have a thread and a loop to themselves, so that however busy they
-are, faults come on time."""
+"""Runs a workload's analysts over real HTTP.
+
+They have their own thread and event loop, so that faults are injected on time however busy the analysts are.
+"""
 
 import asyncio
 import contextlib
@@ -26,7 +28,7 @@ from overfly.traffic.scenario import Tally
 from overfly.traffic.workload import Submission
 
 TIMEOUT_WALL_S = 2.0
-"""After this much silence a client tries another site: the one that it asked may be frozen."""
+"""A client that gets no answer for this long tries another site, since the one that it asked may be frozen."""
 
 _REPORT_WALL_S = 0.1
 
@@ -93,7 +95,7 @@ class Clients:
         self._abandoned = threading.Event()
 
     async def play(self) -> None:
-        """Returns after the last round."""
+        """Play the workload. Return once the last round of status reads, which `begin_last_round` starts, is over."""
         try:
             await asyncio.to_thread(lambda: uvloop.run(self._play()))
         finally:

@@ -1,4 +1,4 @@
-"""What `run` and `up` share: a whole fleet on this machine, until it is done or a signal says stop."""
+"""What `overfly run` and `overfly up` share: preparing this machine for a fleet, and running until a signal."""
 
 import asyncio
 import fcntl
@@ -36,7 +36,10 @@ def deploy_locally(
     tls: bool = False,
     stand_ins: bool = False,
 ) -> Deployment:
-    """With the layout and the token of an earlier start, if there was one. Ports are ours while `held` is."""
+    """Prepare a fleet on loopback, with the layout and token of an earlier start if there was one.
+
+    Its ports stay reserved until `held` closes.
+    """
     etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet)
     layout = lay_out_locally(fleet, held, layout)
     key = None if tls else secrets.token_bytes(32)
@@ -44,7 +47,7 @@ def deploy_locally(
 
 
 def prepare_machine(fleet: Fleet, *, stand_ins: bool = False) -> Path:
-    """Make sure that this machine can run the fleet's nodes, and give its etcd."""
+    """Check that this machine can run the fleet's nodes, and return the path of its etcd."""
     if sys.platform != "linux":
         raise OverflyError("Real processes need Linux. `overfly simulate` runs anywhere.")
     check_ops(fleet, stand_ins=stand_ins)
@@ -53,12 +56,15 @@ def prepare_machine(fleet: Fleet, *, stand_ins: bool = False) -> Path:
 
 
 def raise_file_limit() -> None:
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 1 << 16), most_files))
+    _, max_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_files, 1 << 16), max_files))
 
 
 def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
-    """Satellites are left half of the cores. Without any, one is left to the site and one to its etcd."""
+    """Return how many planner workers a site gets on this machine.
+
+    Half of the cores are left to satellites. On a host without any, one core is left to the site and one to its etcd.
+    """
     cores = len(os.sched_getaffinity(0))
     return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
 
@@ -75,9 +81,9 @@ def renew_credentials(deployment: Deployment) -> None:
 
 
 def claim(folder: Path, folders: Folders, held: ExitStack) -> None:
-    """Keep any other fleet out of the folder while `held` is open, and other users out of what is written there.
+    """Lock the folder against other fleets until `held` closes, and keep other users out of what is written there.
 
-    Nodes inherit the mask, and so do their etcd members.
+    Nodes inherit the umask, and so do their etcd members.
     """
     held.callback(os.umask, os.umask(0o077))
     try:
@@ -102,7 +108,7 @@ def claim(folder: Path, folders: Folders, held: ExitStack) -> None:
 
 
 def until_signalled(work: Coroutine[Any, Any, None]) -> bool:
-    """Run it on a new loop, and cancel it on SIGINT, SIGTERM or SIGHUP. Whether it ran to its end."""
+    """Run a coroutine on a new loop, and cancel it on SIGINT, SIGTERM or SIGHUP. Return whether it finished."""
 
     async def main() -> bool:
         task = asyncio.create_task(work)

@@ -1,9 +1,8 @@
-"""`overfly run`: a workload and its faults, played on real processes, leaving a record.
+"""`overfly run`: plays a workload and its faults on real processes, and leaves a record.
 
-A run ends once every admitted job has and the satellites' stores are empty, or 12 mission hours after the
-last job's start. The stores are looked at from outside, on their disks. Those lie in a folder beside the
-record, which goes when the run is over. The nodes' logs stay, if they have anything to say. Until then
-the folder also has an endpoints.json, for whoever wants to look on.
+A run ends once every admitted job has ended and the satellites' stores are empty, or 12 mission hours after the last
+job's start. The stores are inspected from outside, on the nodes' disks. Those are in a folder beside the record,
+together with an endpoints.json for other clients. That folder is deleted after the run, and so are empty logs.
 """
 
 import asyncio
@@ -37,7 +36,7 @@ _PULSE_WALL_S = 0.25
 def run(
     scenario: Scenario, speed: float, on_status: Callable[[RunStatus], None], *, tls: bool = False
 ) -> Summary:
-    """Raises KeyboardInterrupt if a signal stops it."""
+    """Play a scenario to its end and return its summary. Raises KeyboardInterrupt if a signal stops it."""
     with ExitStack() as held:
         return _Run(scenario, speed, on_status, held, tls).play()
 
@@ -117,7 +116,7 @@ class _Run:
         self._end_s = clock.now()
 
     async def _await_end(self) -> None:
-        # Twice in a row, because a piece could slip from a store not yet looked at to one that has been.
+        # The stores must be empty twice in a row, because a piece could move to a store that was already checked.
         empty = 0
         while empty < 2 and self._supervisor.clock.now() < self._limit_s:
             await asyncio.sleep(_PULSE_WALL_S)

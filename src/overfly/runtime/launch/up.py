@@ -1,9 +1,9 @@
-"""`overfly up`: a fleet that stays up, and carries on where it stopped when started on the same folder.
+"""`overfly up`: runs a fleet that stays up, and that resumes where it stopped when started on the same folder.
 
-- Mission time never goes back. The folder always holds a time a little ahead of the clock, and the next start
-  is from there.
-- The fleet is founded once. If a first start is cut short nothing was promised yet, and the next founds anew.
-- The few files that a start needs have spares, so damage to any one of them does not keep the fleet down.
+- Mission time never goes back. The folder always holds a time a little ahead of the clock, and the next start resumes
+  from there.
+- The fleet is initialised once. If a first start is cut short, nothing was promised yet, so the next starts afresh.
+- The few files that a start needs have spare copies, so damage to any one of them does not keep the fleet down.
 """
 
 import asyncio
@@ -36,11 +36,11 @@ _RESUME = "resume_s"
 _RENEW_WALL_S = 0.5
 _LEAD_WALL_S = 1.5
 _LONGEST_UNWATCHED_S = 365 * 86400
-"""Nodes that seem to have run on for longer without their launcher are showing garbage."""
+"""Stats which say that nodes ran on for longer than this without their launcher must be damaged."""
 
 
 class _State(Struct, frozen=True):
-    """Written once the fleet is founded."""
+    """What a restart must keep the same. It is written once the fleet has started for the first time."""
 
     fleet_sha256: str
     layout: Layout
@@ -50,7 +50,7 @@ class _State(Struct, frozen=True):
 def up(
     fleet_path: Path, data: Path, speed: float, on_ready: Callable[[Endpoints], None], *, tls: bool = False
 ) -> None:
-    """Until SIGINT or SIGTERM."""
+    """Run a fleet until SIGINT or SIGTERM."""
     fleet = load_fleet(fleet_path)
     data = data.absolute()
     folders = _folders(data)
@@ -59,7 +59,8 @@ def up(
         check_format(data, folders)
         authority = [folders.credentials / name for name in (AUTHORITY, AUTHORITY_KEY) if tls]
         mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
-        mend_from_spare(data / _RESUME)  # This one is written so often that a kill can leave the two apart.
+        # A kill often leaves this file and its spare apart, so that is no alarm.
+        mend_from_spare(data / _RESUME)
         state = _earlier_state(data, fleet, fleet_path)
         (data / ENDPOINTS).unlink(missing_ok=True)
         held.callback((data / ENDPOINTS).unlink, missing_ok=True)
@@ -82,7 +83,7 @@ def up(
 
 
 def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
-    """Make an empty folder that of a fleet that stopped at this mission time, with a new token and no disks yet."""
+    """Set up an empty folder as if a fleet had stopped there at this mission time, with a new token and no disks."""
     fleet = load_fleet(fleet_path)
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
@@ -136,7 +137,7 @@ def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
 
 def _earlier_state(data: Path, fleet: Fleet, fleet_path: Path) -> _State | None:
     if not (data / _STATE).exists():
-        # If time has passed here, founding the fleet anew would erase its jobs.
+        # If mission time has passed here, starting afresh would erase the fleet's jobs.
         if read_if_there(data / _RESUME) not in (None, b"0", b"0.0"):
             raise InputError(
                 f"{data / _STATE}: is missing, and so is its spare; restore it, or name a new folder"
@@ -166,7 +167,7 @@ def _clear(data: Path, folders: Folders) -> None:
 
 def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
     # The nodes run on while their launcher is stopped, so they may have seen a later time than it wrote.
-    # Every node that was up shows a time ahead of the clock. The median is one of those, whatever bytes are wrong.
+    # Every node that was up published a time ahead of the clock. The median ignores any that are damaged.
     shown_s = [time_s for time_s in NodeStats(folders.stats, fleet).of_all(Stat.BEFORE_S) if time_s > 0]
     seen_s = statistics.median_low(shown_s) if len(shown_s) > 2 else 0.0
     try:

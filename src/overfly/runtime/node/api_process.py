@@ -1,9 +1,10 @@
-"""A control site's porter: the child process that keeps its etcd member and takes its clients' requests.
+"""A control site's API process: the child that runs the site's etcd member and takes its clients' requests.
 
-Ground control holds the site's loop for tens of milliseconds at a time, and neither Raft nor a status read should
-wait for that. The porter is in the site's process group and reads the same link_faults, so every fault strikes both.
+Ground control blocks the site's event loop for tens of milliseconds at a time, and neither Raft nor a status read
+should wait for that. The API process is in the site's process group and reads the same link faults, so every fault
+strikes both.
 
-Importing this module loads gRPC, which does not survive a fork: import it only in the porter.
+Importing this module loads gRPC, which does not survive a fork. Import it only in the API process.
 """
 
 import asyncio
@@ -32,14 +33,14 @@ from overfly.security.tokens import Tokens
 async def run_api_process(
     deployment: Deployment,
     name: str,
-    line: socket.socket,
+    connection: socket.socket,
     listener: socket.socket,
     relay: Path,
     founding: bool,
 ) -> None:
-    """`line` leads to the site, `listener` listens for clients, and `relay` is where the site takes requests."""
+    """Serve for ever. `connection` leads to the site, `listener` takes clients, and requests go to `relay`."""
     crash_on_loop_errors(_crash)
-    site = RecordsServer(await asyncio.open_unix_connection(sock=line))
+    site = RecordsServer(await asyncio.open_unix_connection(sock=connection))
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
     member = Member(
@@ -63,6 +64,6 @@ async def run_api_process(
 
 
 def _crash(error: BaseException) -> NoReturn:
-    """The site then crashes too, and both start again."""
+    """End this process. The site then crashes too, and the supervisor restarts both."""
     traceback.print_exception(error)
     os._exit(1)

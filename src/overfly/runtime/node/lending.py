@@ -1,11 +1,11 @@
-"""Planner workers that the other control sites lend to a leader whose own are not enough.
+"""Lets a leader whose planner workers are all busy borrow more from the other control sites.
 
-- A loan is one connection between the two sites, and one new worker at its far end. The lender only passes bytes
-  on, so the worker is told what any other is: all that is booked, and then every change, in order.
-- So a replica cannot have a gap. Whatever would leave one ends the connection, and the worker with it.
-- The leader checks and books every proposal itself, and asks another worker if one is lost. A lender that is
-  dead, frozen, slow or cut off can cost only time.
-- Nothing is borrowed from a site on the same host, which has the same cores.
+- A loan is one connection between the two sites, with one new worker at its far end. The lender only forwards bytes,
+  so the worker is sent what any other is: all reservations, and then every change, in order.
+- A replica therefore cannot miss a change. Whatever would lose one ends the connection, and the worker with it.
+- The leader checks and commits every proposed plan itself, and asks another worker if one is lost. So a lender that
+  is dead, frozen, slow or cut off can cost only time.
+- Nothing is borrowed from a site on the same host, since that site shares the same cores.
 """
 
 import asyncio
@@ -20,18 +20,18 @@ from overfly.runtime.layout import Deployment
 from overfly.runtime.node.planners import PlannerPool, Report, Worker, kill, start_worker
 
 IDLE_WALL_S = 30.0
-"""A worker that has not been asked for this long is given back, since each change must be sent to it."""
+"""A borrowed worker that gets no request for this long is given back, since every change must be sent to it."""
 
 _SAMPLE_WALL_S = 0.1
 _SAMPLES = 10
 _BUSY_SHARE = 0.5
-"""More workers are borrowed after a round of glances in which all were busy for this share."""
+"""More workers are borrowed after a round of samples, if all workers were busy in at least this share of them."""
 _ANSWER_WALL_S = 2.0
 _CHUNK_BYTES = 2**18
 
 
 def lenders(deployment: Deployment, site: str) -> list[str]:
-    """One control site on each other host."""
+    """Return the sites that `site` may borrow from: one control site on each other host."""
     hosts = deployment.layout.hosts
     return list(
         {hosts[other]: other for other in deployment.fleet.sites if hosts[other] != hosts[site]}.values()
@@ -39,6 +39,8 @@ def lenders(deployment: Deployment, site: str) -> list[str]:
 
 
 class Borrower:
+    """Adds borrowed workers to a pool while it is busy, and gives them back when they are idle."""
+
     def __init__(
         self,
         pool: PlannerPool,
@@ -50,7 +52,7 @@ class Borrower:
         self._loans: Counter[str] = Counter()
 
     async def run(self, sites: Sequence[str], max_workers: int) -> None:
-        """Under strain, borrow one more worker from each site in every round, up to `most` in all."""
+        """Borrow one more worker from each site after every busy round, up to `max_workers` in all."""
         async with asyncio.TaskGroup() as loans:
             while sites and max_workers > 0:
                 if await self._busy_share() >= _BUSY_SHARE:
@@ -77,7 +79,7 @@ class Borrower:
         self._loans[site] -= 1
 
     async def _ask(self, site: str) -> Channel[Report] | None:
-        """None if the site has no worker to spare, or does not say."""
+        """Ask a site for a worker. Return None if it has none to spare, or does not answer."""
         try:
             channel = Channel[Report](await self._call(site), Report)
         except OSError:
@@ -95,6 +97,8 @@ class Borrower:
 
 
 class Lender:
+    """Starts workers for other control sites, and forwards their traffic."""
+
     def __init__(
         self,
         fork_server: socket.socket,
@@ -106,7 +110,7 @@ class Lender:
         self._fork_server, self._sites, self._max_workers = fork_server, sites, max_workers
         self._is_cut_from, self._reject = is_cut_from, reject
         self._loans: Counter[str] = Counter()
-        """By borrower, so that a leader that has vanished does not keep its successor waiting."""
+        """Loans are counted for each borrower, so those of a vanished leader do not keep its successor waiting."""
 
     async def lend(self, site: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if site not in self._sites:
@@ -122,7 +126,10 @@ class Lender:
         self._loans[site] -= 1
 
     async def _relay(self, site: str, source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-        """One way. When it ends, so does the other. A loan that is alive is never silent for as long as this waits."""
+        """Forward bytes one way, and then close `sink`, which ends the other way too.
+
+        A live loan is never silent for as long as this waits, since the borrower gives back an idle worker sooner.
+        """
         with contextlib.suppress(OSError):
             while chunk := await asyncio.wait_for(source.read(_CHUNK_BYTES), 2 * IDLE_WALL_S):
                 if sink.is_closing() or self._is_cut_from(site):

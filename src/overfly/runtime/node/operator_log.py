@@ -1,6 +1,6 @@
-"""The operator's log: the few events worth a person's notice, from all of a host's nodes, as JSON Lines.
+"""The operator's log: the few events that a person should see, from all of a host's nodes, as JSON Lines.
 
-Each line is one append to a file that is opened for it, so nodes need no lock and any tool may move the file.
+The file is opened anew to append each line, so nodes need no lock and any tool may rotate it.
 """
 
 import os
@@ -14,7 +14,7 @@ from overfly.traffic.events import encode_event
 
 OPERATOR_LOG = "overfly.log"
 MAX_BYTES = 64_000_000
-"""Then it replaces the one older file, whose name ends in `.1`."""
+"""Past this size the log is renamed to end in `.1`, which replaces the previous such file."""
 
 _INFO = ("started", "elected", "admitted", "replanned", "delivered", "cancelled")
 _LEVELS = {
@@ -25,7 +25,7 @@ _LEVELS = {
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
-_GRAVE = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
+_ERROR_KINDS = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
 
 
 class OperatorLog:
@@ -35,18 +35,19 @@ class OperatorLog:
         self._now = now
 
     def note(self, event: str, fields: Mapping[str, Any]) -> None:
+        """Append an event to the log, if it is of a kind that an operator should see."""
         if (level := _LEVELS.get(event)) is None:
             return
         if fields.get("kind") == "missed_contact" and not fields["jobs"]:
-            return  # every neighbour of a node that is down says this, at every contact
+            return  # Every neighbour of a node that is down reports this at every contact.
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
-            "level": "error" if fields.get("kind") in _GRAVE else level,
+            "level": "error" if fields.get("kind") in _ERROR_KINDS else level,
             "t": round(self._now(), 3),
             "node": self._node,
             "event": event,
         }
-        # No node should stop for want of this log. The events have all that it does.
+        # A node must not stop because this log cannot be written. Its event file has the same event.
         with suppress(OSError), self._path.open("ab", buffering=0) as file:
             file.write(encode_event(head | dict(fields)) + b"\n")
             if file.tell() > MAX_BYTES and os.path.samestat(os.fstat(file.fileno()), self._path.stat()):

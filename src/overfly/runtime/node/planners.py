@@ -1,11 +1,12 @@
 """A control site's planner workers: processes that each hold a replica of the ledger.
 
-- Changes and requests go down one stream per worker, so a plan sees every change made before it started.
-- A worker is given one request at a time. The rest wait here: repairs, then urgent jobs, then the others.
-- Workers are forked, warm, by a fork_server that the site forks before it has threads. One that dies or hangs is
-  replaced, and the new one is told all that is booked. An idle worker only sleeps on its socket.
-- A new job on which the planner raises is refused. Told to ask again, its client would do so for ever.
-- A worker may be another site's: see `lending.py`. The site's own are asked first.
+- Changes and requests go down one channel for each worker, so a plan sees every change made before it started.
+- A worker is given one request at a time. The rest wait here: repairs first, then urgent jobs, then the others.
+- Workers come from a fork server, which the site forks before it has threads and which has the planner loaded. A
+  worker that dies or hangs is replaced, and the new one is sent all reservations.
+- A new job on which the planner raises an exception is refused. If told to try again, its client would do so for
+  ever.
+- A worker may be borrowed from another site: see `lending.py`. The site's own workers are asked first.
 """
 
 import asyncio
@@ -33,7 +34,7 @@ from overfly.processes.forks import fork
 HUNG_WALL_S = 60.0
 
 _BATCH = 16
-"""Changes wait for the next request, or until there are this many: waking a worker costs the site time."""
+"""Changes wait for the next request, or until there are this many, because waking a worker costs the site time."""
 
 
 class _Reset(Message, frozen=True):
@@ -70,6 +71,8 @@ Report = Ready | _Result | _Raised
 
 
 class _Task(NamedTuple):
+    """A request that waits for a worker. Tasks are served by rank, and then in order of arrival."""
+
     rank: int
     serial: int
     request: PlanRequest
@@ -77,7 +80,7 @@ class _Task(NamedTuple):
 
 
 def start_fork_server(planner: Planner) -> socket.socket:
-    """Each socket sent to the fork_server gets a worker."""
+    """Fork a process that starts a worker for each socket that it is sent. Return the socket to send them on."""
     ours, theirs = socket.socketpair()
 
     def serve() -> None:
@@ -94,6 +97,7 @@ def start_fork_server(planner: Planner) -> socket.socket:
 
 
 def _work(planner: Planner, connection: socket.socket) -> None:
+    """Run a worker: keep its replica of the ledger up to date, and plan on request, until the site disconnects."""
     # Linux tends to wake a worker on the site's own processor, which it would then take from the site.
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
@@ -162,6 +166,8 @@ class Worker:
 
 
 class PlannerPool:
+    """Implements the `Planners` port on worker processes."""
+
     def __init__(
         self, fork_server: socket.socket, log: Callable[..., None], on_crash: Callable[[], None]
     ) -> None:
@@ -176,7 +182,7 @@ class PlannerPool:
         self._latest: PlanRequest | None = None
 
     async def run(self, workers: int) -> None:
-        """Keep this many workers, for ever."""
+        """Keep this many of the site's own workers running, until cancelled."""
         self.workers += workers
         await asyncio.gather(*(self._keep_worker() for _ in range(workers)))
 
@@ -204,9 +210,10 @@ class PlannerPool:
         return outcome
 
     async def use_borrowed(self, worker: Worker) -> None:
-        """Use a borrowed worker until its stream ends. What it was asked then goes to another.
+        """Use a borrowed worker until its channel ends, and then give its unfinished task to another worker.
 
-        It counts only once it has planned the latest job for nothing: a cold worker's first plan would be stale.
+        The worker first plans the latest job as a warm-up, since a cold worker's first plan would be stale on
+        arrival.
         """
         self._add(worker)
         if self._latest is not None:
@@ -228,7 +235,7 @@ class PlannerPool:
             worker.send(encoded)
 
     def _dispatch(self) -> None:
-        # Always from the first worker on: the fewer that work, the warmer their caches.
+        # Always start from the first worker: the fewer that work, the warmer their caches.
         for worker in self._workers:
             if self._queue and worker.task is None:
                 worker.ask(heapq.heappop(self._queue))
@@ -261,7 +268,7 @@ class PlannerPool:
         worker.channel.close()
 
     async def _serve(self, worker: Worker) -> bool:
-        """Until its stream ends. Whether the planner raised, in which case its last message is an empty one."""
+        """Handle a worker's results until its channel ends. Return whether its planner raised an exception."""
         self._dispatch()
         where = {"lender": worker.lender} if worker.lender else {}
         while isinstance(result := await worker.channel.receive(), _Result):
@@ -271,7 +278,7 @@ class PlannerPool:
             )
             answer = result.plan or result.refusal
             assert answer is not None
-            # The answer first: what it books then reaches the replicas before the next request does.
+            # Resolve first, so that the new reservations reach the replicas before the next request does.
             outcome.resolve(answer)
             self._dispatch()
         self._remove(worker)

@@ -32,7 +32,7 @@ class ForkedPlugIns:
         loop = asyncio.get_running_loop()
         try:
             self._running[output] = process = self._imager.start_plug_in(call)
-        except OSError:  # The host is out of memory or processes, which is no fault of the plug-in's.
+        except OSError:  # The host is out of memory or processes, which is not the plug-in's fault.
             loop.call_later(RETRY_WALL_S, self._start, call, output)
         else:
             loop.add_reader(process.fileno(), self._collect, output)

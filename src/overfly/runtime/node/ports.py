@@ -1,4 +1,4 @@
-"""The ports of `model/ports.py`, as a real process supplies them."""
+"""The ports of `model/ports.py`, implemented on a real clock, disk, radio and network."""
 
 import asyncio
 import os
@@ -34,6 +34,8 @@ def store_deadline_s(clock: Clock, closes_s: float) -> float:
 
 
 class ProcessHost:
+    """The ports that every node has."""
+
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         fleet, folders = deployment.fleet, deployment.folders
         self.name = name
@@ -42,7 +44,7 @@ class ProcessHost:
         self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
         self._events = folders.open_events(name)
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
-        """Each is told of every event."""
+        """Each of these is called with every event that the node logs."""
         if folders.record is not None:
             self.listeners.append(OperatorLog(folders.record / OPERATOR_LOG, name, self.clock.now).note)
         self.reject = Rejections(self.log)
@@ -88,12 +90,12 @@ class ProcessHost:
         self.radio.transmit(peer, bundle)
 
     def _stop_for_damage(self, finding: str) -> NoReturn:
-        """The next start salvages the disk, and raises the alarm."""
+        """End the process. Its next start salvages the disk and reports the damage."""
         print(f"{self.name} restarts, since its disk is damaged: {finding}.", file=sys.stderr, flush=True)
         os._exit(1)
 
     def crash(self, error: BaseException) -> NoReturn:
-        """After a bug, what is in memory cannot be trusted. A restart from the disk can."""
+        """Log a bug and end the process. Its memory can no longer be trusted, but a restart from its disk can."""
         try:
             print(f"{self.name} crashed at {self.now():.1f} s:", file=sys.stderr)
             traceback.print_exception(error)
@@ -116,17 +118,19 @@ class StationProcessHost(ProcessHost):
             name, deployment.layout.addresses("terrestrial"), self.link_faults.cut, self.identity
         )
 
-    def tell(self, station: str, note: bytes) -> None:
-        self.network.tell(station, note)
+    def tell(self, station: str, message: bytes) -> None:
+        self.network.tell(station, message)
 
 
 class SiteProcessHost(StationProcessHost):
     records: Records
     planners: Planners
-    """Both are set before the core is made. They log through this host, so they cannot come before it."""
+    """The records and planners are set before the core is made. They log through this host, so it must exist first."""
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
+    """Call `crash` for any exception that reaches the event loop, except a lost connection."""
+
     def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
         if error is None or isinstance(error, ConnectionError):

@@ -1,7 +1,7 @@
-"""One node's process: a core on its host, until the process is killed.
+"""One node's process, which runs a core on real ports until it is killed.
 
-A node has no orderly way to stop. All that it has promised is on its disk at every moment, so being killed is
-how it ends, and what restarts are tested with.
+A node has no orderly shutdown. Everything that it has promised is on its disk at every moment, so it always ends by
+being killed, and every restart is a crash recovery (Candea and Fox, "Crash-Only Software", 2003).
 """
 
 import asyncio
@@ -45,13 +45,15 @@ from overfly.satellite.core import SatelliteCore
 from overfly.security.tokens import Tokens
 
 BEAT_WALL_S = 0.5
-"""How often a node shows its stats, and syncs writes that the core was in no hurry about."""
+"""How often a node publishes its stats, and syncs the writes that its core has not synced itself."""
 SCRUB_WALL_S = 4.0
 SATELLITE_SCRUB_WALL_S = 20.0
-"""How often a node checks a part of its disk. Satellites are many, and keep nothing for long."""
+"""How often a node checks a part of its disk. Satellites do so less often: they are many, and keep nothing long."""
 
 
 class NodeProcess:
+    """Builds the ports and the core of a satellite, station or control site, and runs them."""
+
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         self._deployment = deployment
         self._fleet = deployment.fleet
@@ -60,10 +62,11 @@ class NodeProcess:
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
     def run(self, planner: Planner, *, founding: bool) -> None:
-        """`founding` is true on the very first start of a fleet, and never again."""
+        """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
         if self._name in self._fleet.sites:
-            raise_priority()  # Every job waits for a site, which would weigh no more than one satellite.
+            # Every job waits for a site, which would otherwise get no more processor time than a satellite.
+            raise_priority()
             fork_server = start_fork_server(planner)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding)))
         elif self._fleet.is_station(self._name):
@@ -80,7 +83,7 @@ class NodeProcess:
         await _or_crash(host, self._live(host, StationCore(host, self._fleet, self._contacts)))
 
     def _fork_api_process(self, founding: bool) -> tuple[socket.socket, socket.socket]:
-        """Gives the line to it, and the listener to which it relays requests."""
+        """Fork the API process. Return the connection to it, and the listener to which it relays requests."""
         deployment, name = self._deployment, self._name
         path = make_socket_folder() / "relay"
         relay = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
@@ -101,20 +104,20 @@ class NodeProcess:
     ) -> None:
         deployment, name = self._deployment, self._name
         host = SiteProcessHost(deployment, name, self._contacts)
-        host.records = records_proxy = RecordsProxy(await asyncio.open_unix_connection(sock=api_process))
+        host.records = proxy = RecordsProxy(await asyncio.open_unix_connection(sock=api_process))
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         is_cut_from = partial(host.link_faults.cut, name)
         lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
         host.network.on_stream = lender.lend
         await _or_crash(
             host,
-            records_proxy.run(host.log),
+            proxy.run(host.log),
             pool.run(deployment.planner_workers),
             self._control(host, pool, relay),
         )
 
     async def _control(self, host: SiteProcessHost, pool: PlannerPool, relay: socket.socket) -> None:
-        # When the whole fleet starts, the clock waits for etcd. A site that returns is a station at once.
+        # When the whole fleet starts, the clock waits for etcd. A site that restarts serves as a station at once.
         while not host.clock.running:
             try:
                 await awaited(host.records.get("ready"))
@@ -165,7 +168,7 @@ class NodeProcess:
         name, stats = self._name, self._stats
         stats[name, Stat.READY] = 1
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
-        # Each node in its own turn, since a scrub syncs and many nodes may share one device.
+        # Nodes take turns, since a scrub syncs and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
             await asyncio.sleep(BEAT_WALL_S)
             host.disk.sync()
@@ -176,6 +179,7 @@ class NodeProcess:
             stats[name, Stat.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
 
     async def _watch_backlog(self, site: SiteCore) -> None:
+        """Count a lag while jobs wait too long for a planner, so that the supervisor slows the clock."""
         while True:
             await asyncio.sleep(ROUND_WALL_S)
             if site.planning_backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
@@ -185,9 +189,9 @@ class NodeProcess:
         self._stats[self._name, stat] += 1
 
 
-async def _or_crash(host: ProcessHost, *duties: Coroutine[Any, Any, None]) -> None:
+async def _or_crash(host: ProcessHost, *work: Coroutine[Any, Any, None]) -> None:
     crash_on_loop_errors(host.crash)
     try:
-        await asyncio.gather(*duties)
+        await asyncio.gather(*work)
     except Exception as error:
         host.crash(error)

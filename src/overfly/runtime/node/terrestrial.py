@@ -1,9 +1,9 @@
-"""The network between stations: notes over TCP, one connection each way, made when there is something to say.
+"""The terrestrial network: messages between stations over TCP, with one connection each way, opened on demand.
 
-- `tell` never blocks. A note is lost if its peer is down, is cut off, or has too much waiting for it.
-- A connection is mutual TLS, and its sender is whom the certificate names.
-- Both ends drop it as soon as they find the two cut apart.
-- A connection may instead become a *hotline*: a stream of its own, both ways, for a borrowed planner.
+- Sending never blocks. A message is lost if its peer is down, is cut off, or has too large a backlog.
+- A connection uses mutual TLS, and the sender is the node that the certificate names.
+- Both ends drop a connection as soon as they find that a fault has cut them apart.
+- A connection may instead become a two-way stream, which is how a site borrows a planner worker.
 """
 
 import asyncio
@@ -12,22 +12,21 @@ from collections.abc import Callable, Mapping
 
 from overfly.aio.frames import frame, read_frame
 from overfly.aio.rpc import Streams
-from overfly.runtime.layout import Address
-from overfly.security.identity import Handler, Identity
+from overfly.security.identity import Address, Handler, Identity
 
 BACKLOG_BYTES = 64 * 1024 * 1024
-"""Notes are dropped while a peer has more than this waiting."""
+"""Messages to a peer are dropped while more than this is waiting for it."""
 
 _CONNECT_WALL_S = 2.0
-_UNHEARD_WALL_MS = 3000
-"""TCP tries ever more rarely during a partition, so a connection that outlived one would stay silent long after."""
+_USER_TIMEOUT_WALL_MS = 3000
+"""The TCP user timeout (RFC 5482). TCP backs off in a partition, so a connection would stay silent long after one."""
 _RETRY_WALL_S = 0.02
 _SERVICE = "terrestrial"
-_STREAM = b"hotline"
+_STREAM = b"stream"
 
 
-class _Line:
-    """The way to one peer: a connection, or the notes that wait for one."""
+class _Peer:
+    """The connection to one peer, or the messages that are waiting for one."""
 
     def __init__(self) -> None:
         self.writer: asyncio.StreamWriter | None = None
@@ -47,67 +46,68 @@ class Terrestrial:
         self._name = name
         self._addresses = addresses
         self._cut = cut
-        self._lines = {station: _Line() for station in addresses}
+        self._peers = {station: _Peer() for station in addresses}
         self.on_stream: Handler | None = None
 
     def start(self, hear: Callable[[bytes], None]) -> None:
-        """Listens at once, and is first heard from on the loop's next turn."""
+        """Listen at once. `hear` is called with each message, from the event loop's next turn on."""
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
         self._server = asyncio.create_task(
             self._identity.answer(_SERVICE, listener, self._addresses, self._listen)
         )
 
-    def tell(self, station: str, note: bytes) -> None:
-        line = self._lines[station]
+    def tell(self, station: str, message: bytes) -> None:
+        peer = self._peers[station]
         if station == self._name:
-            asyncio.get_running_loop().call_soon(self._hear, note)
+            asyncio.get_running_loop().call_soon(self._hear, message)
         elif self._cut(self._name, station):
-            line.waiting.clear()
-            if line.writer is not None:
-                line.writer.transport.abort()
-        elif line.writer is not None and not line.writer.is_closing():
-            if line.writer.transport.get_write_buffer_size() <= BACKLOG_BYTES:
-                line.writer.write(frame(note))
-        elif len(line.waiting) <= BACKLOG_BYTES:
-            line.waiting += frame(note)
-            if line.task is None:
-                line.task = asyncio.create_task(self._keep(line, station))
+            peer.waiting.clear()
+            if peer.writer is not None:
+                peer.writer.transport.abort()
+        elif peer.writer is not None and not peer.writer.is_closing():
+            if peer.writer.transport.get_write_buffer_size() <= BACKLOG_BYTES:
+                peer.writer.write(frame(message))
+        elif len(peer.waiting) <= BACKLOG_BYTES:
+            peer.waiting += frame(message)
+            if peer.task is None:
+                peer.task = asyncio.create_task(self._keep(peer, station))
 
     async def open_stream(self, station: str) -> Streams:
-        """Raises OSError if the station cannot be reached."""
+        """Open a two-way stream to a station's `on_stream`. Raises OSError if the station cannot be reached."""
         reader, writer = await self._call(station)
         if not writer.is_closing():
             writer.write(frame(_STREAM))
         return reader, writer
 
-    async def _keep(self, line: _Line, station: str) -> None:
-        while line.waiting:
+    async def _keep(self, peer: _Peer, station: str) -> None:
+        """Connect to a station, and connect again for as long as messages are waiting for it."""
+        while peer.waiting:
             try:
-                reader, line.writer = await self._call(station)
+                reader, peer.writer = await self._call(station)
             except OSError:
-                line.waiting.clear()
+                peer.waiting.clear()
                 await asyncio.sleep(_RETRY_WALL_S)
                 continue
-            if not line.writer.is_closing():
-                connection = line.writer.get_extra_info("socket")
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNHEARD_WALL_MS)
-                line.writer.write(bytes(line.waiting))
-            line.waiting.clear()
-            await read_frame(reader, 0)  # The peer never speaks, so this returns when the connection ends.
-            line.writer.transport.abort()
-            line.writer = None
-        line.task = None
+            if not peer.writer.is_closing():
+                connection = peer.writer.get_extra_info("socket")
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_WALL_MS)
+                peer.writer.write(bytes(peer.waiting))
+            peer.waiting.clear()
+            await read_frame(reader, 0)  # The peer never sends, so this waits for the connection to end.
+            peer.writer.transport.abort()
+            peer.writer = None
+        peer.task = None
 
     async def _call(self, station: str) -> Streams:
         async with asyncio.timeout(_CONNECT_WALL_S):
             return await self._identity.call(_SERVICE, station, self._addresses[station])
 
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        while (note := await read_frame(reader)) is not None and not self._cut(sender, self._name):
-            if note == _STREAM:
+        while (message := await read_frame(reader)) is not None and not self._cut(sender, self._name):
+            if message == _STREAM:
                 if self.on_stream is not None:
                     await self.on_stream(sender, reader, writer)
                 return
             # Through the loop, so that a failure in the core ends the node and not just this task.
-            asyncio.get_running_loop().call_soon(self._hear, note)
+            asyncio.get_running_loop().call_soon(self._hear, message)

@@ -1,1 +1,1 @@
-"""Contacts on real sockets: a paced TCPCL session for each, and the medium that faults act on."""
+"""Contacts on real sockets: a paced TCPCL session for each, and the faults that can be injected into them."""

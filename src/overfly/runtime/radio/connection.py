@@ -1,7 +1,7 @@
-"""A TCPCL session on a socket. It knows nothing of contacts: its owner says when bytes may pass.
+"""A TCPCL session (RFC 9174) on a socket. It knows nothing of contacts: its owner says when bytes may be sent.
 
-A greeting reaches the owner only if the peer has proved the name in it: by its certificate in TLS, or on loopback
-by a proof in the greeting itself.
+The owner sees the peer's SESS_INIT only if the peer has proved the name in it: by its certificate in TLS, or on
+loopback by an HMAC in the SESS_INIT itself.
 """
 
 import asyncio
@@ -27,17 +27,17 @@ class Owner(Protocol):
     def on_event(self, connection: "Connection", event: Greeted | Received | Acknowledged) -> None: ...
 
     def on_room(self) -> None:
-        """The socket was full, and no longer is."""
+        """Resume sending, since the socket's buffer is no longer full."""
 
     def on_lost(self, connection: "Connection", error: WireError | None) -> None:
-        """The peer or the network ended it. Never called after `cut` or `hang_up`."""
+        """Handle a session that the peer or the network ended. This is never called after `cut` or `hang_up`."""
 
 
 class Connection(asyncio.Protocol):
-    """Both asyncio and uvloop turn Nagle's algorithm off on every TCP transport."""
+    """Runs one session on a TCP transport. Both asyncio and uvloop turn Nagle's algorithm off for it."""
 
     def __init__(self, name: str, transfer_mru: int, owner: Owner, trust: Identity | Proofs, to: str | None):
-        """`to` is the node that this end calls, or None if it answers."""
+        """Prepare a session. `to` is the node that this end calls, or None if this end answers."""
         self.caller = "?"
         self._trust = trust
         self._tls: Tls | None = None
@@ -61,7 +61,7 @@ class Connection(asyncio.Protocol):
             self._transport.write(data)
 
     def hang_up(self, reason: Reason) -> None:
-        """End the session with a word to the peer, if one can get through."""
+        """End the session, with a SESS_TERM if one can get through."""
         self.session.terminate(reason)
         self.flush()
         if self._transport is not None and not self.full:
@@ -70,7 +70,7 @@ class Connection(asyncio.Protocol):
         self.cut()
 
     def cut(self) -> None:
-        """Drop the carrier. A reset sends nothing that is still queued, and leaves no port in TIME_WAIT."""
+        """Reset the connection, which sends nothing that is still queued and leaves no port in TIME_WAIT."""
         transport, self._transport, self._over = self._transport, None, True
         if transport is not None and not transport.is_closing():
             with suppress(OSError):

@@ -1,4 +1,4 @@
-"""What the links of one radio share: its node, its sense of time, and its ways of telling others."""
+"""What the links of one radio share: the node, the timeouts, and the ways to report a problem."""
 
 import asyncio
 from collections.abc import Callable
@@ -22,10 +22,10 @@ SKEW_S = 2.0
 
 
 class Timeouts:
-    """How long to wait for a peer, and whether it was this process that was away.
+    """How long to wait for a peer, allowing for times when this process itself was stalled.
 
-    Each span is so many mission seconds, or at speed so much wall time: computers do not speed up with the
-    clock. The radio checks in every `round_s`, so a much longer gap means that it was stalled or frozen.
+    Each timeout is a number of mission seconds or, at high speed, a fixed wall time, since computers do not speed up
+    with the clock. The radio checks in every `round_s`, so a much longer gap means that it was stalled or frozen.
     """
 
     def __init__(self, clock: Clock) -> None:
@@ -40,7 +40,7 @@ class Timeouts:
         self.dial_ahead_s = max(1.0, 0.025 * speed)
         self.up_within_s = max(15.0, 0.12 * speed)
         self.ack_within_s = max(20.0, 0.25 * speed)
-        self.second_look_s = 5 * TICK_WALL_S * speed
+        self.recheck_s = 5 * TICK_WALL_S * speed
         self.burst_s = TICK_WALL_S * speed
 
     def check_in(self) -> float:
@@ -53,11 +53,14 @@ class Timeouts:
         return now_s
 
     def waited_s(self, since_s: float) -> float:
-        """The time since then, or since the last stall: only that much can be held against a peer."""
+        """Return the time since `since_s` or since the last stall, whichever is later. Only that counts against a
+        peer.
+        """
         now_s = self.check_in()
         return now_s - max(since_s, self._awake_s)
 
     def just_woke(self) -> bool:
+        """Return whether this process came out of a stall within the last round."""
         now_s = self.check_in()
         return self._stalled and now_s - self._awake_s < self.round_s
 
@@ -74,28 +77,28 @@ class RadioContext:
     log: Callable[..., None]
     identity: Identity
     proofs: Proofs | None
-    """With these, contacts do without TLS."""
+    """Set if contacts are authenticated by HMAC instead of TLS."""
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
-        """For a call to that node, or with None for one that comes in."""
+        """Return a new session for a call to the node `to`, or for an incoming call if that is None."""
         settings = self.fleet.settings
         # Rasters have a smallest size and products a header, so real pieces may be well over their scale.
         transfer_mru = int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
         return Connection(self.name, transfer_mru, owner, self.proofs or self.identity, to)
 
-    def turn_away(self, connection: Connection, peer: str | None, error: WireError) -> None:
-        """Whatever may be a stranger's doing goes to the log of rejections, which is bounded."""
+    def reject(self, connection: Connection, peer: str | None, error: WireError) -> None:
+        """Log a protocol error. Anything that an outsider could have caused goes to the bounded log of rejections."""
         if peer is None or isinstance(error, Untrusted):
             self.identity.reject("contact", connection.caller, str(error))
         else:
-            self.complain(peer, str(error))
+            self.log_bad_bundle(peer, str(error))
 
-    def complain(self, peer: str, detail: str) -> None:
+    def log_bad_bundle(self, peer: str, detail: str) -> None:
         self.log("failure", kind="bad_bundle", about=[peer], jobs=[], detail=detail)
 
 
 def tell(callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
-    """Call the core. A transport would take its OSError for a lost connection, and hide the bug."""
+    """Call the core, and report any exception as a bug. A transport would take an OSError for a lost connection."""
     try:
         callback(*args, **kwargs)
     except Exception as error:

@@ -1,12 +1,12 @@
-"""One contact, at one of its ends.
+"""One end of one contact.
 
-    WAITING --session open, window open--> UP --lost, dark, missed or silent--> CUT --told--> OVER
+    WAITING --session open, window open--> UP --lost, blacked out, missed or silent--> CUT --core told--> OVER
     WAITING or UP --the window ends--> OVER
 
-- Only UP carries bundles. The window and the link_faults are looked at before every write and every hand-over.
+- Only a link that is UP carries bundles. The window and the link faults are checked before every write and delivery.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
-- CUT is told to the core on a later turn, because the cut may come from inside `transmit`.
-- The pacer is told of a pause before it is next used, so that the frozen time carries nothing.
+- The core hears of a CUT on a later turn of the event loop, because the cut may happen inside `transmit`.
+- The pacer is told of a pause before it is next used, so that no data is sent for the time that the node was frozen.
 """
 
 import asyncio
@@ -47,7 +47,7 @@ class Link:
         self._frozen_s = radio.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()
-        """The pacer's control bundles and signals, in its order. They are encoded early to learn their size."""
+        """The pacer's control bundles and custody signals, in its order. They are encoded early to learn their size."""
         self._due: deque[Bundle] = deque()
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
@@ -56,10 +56,11 @@ class Link:
 
     @property
     def control_bytes(self) -> int:
-        """All that this end has sent besides job data."""
+        """The bytes that this end has sent besides job data."""
         return max(0, self._control_bytes + (self._connection.sent_bytes if self._connection else 0))
 
     def dial(self) -> None:
+        """Call the peer, if this is the end that calls and the window is near or open."""
         wanted = self.dials and self.phase is Phase.WAITING and self._connection is None
         ahead_s = self._timeouts.dial_ahead_s
         # A call at the very end of a window could be taken for one at the start of the next.
@@ -80,29 +81,25 @@ class Link:
         self._come_up()
 
     def open(self) -> None:
-        """The window has begun."""
+        """Start carrying bundles once the session is open too, since the window has begun."""
         self._opened = True
         self._come_up()
 
     def watch(self) -> None:
-        """Once a round: notice a blackout or a silent peer, and dial again."""
+        """Check for a blackout or a silent peer, and dial again if need be. The radio calls this once a round."""
         if self._connection is not None and self._dark():
             self._lose(broken=True)
         self.dial()
-        if (patience_s := self._patience_s()) < self._timeouts.round_s:
-            # The answer may be lying in a socket: let the loop read before blaming the peer.
-            self._clock.at(self._clock.now() + max(0, patience_s) + self._timeouts.second_look_s, self._blame)
+        if (left_s := self._time_left_s()) < self._timeouts.round_s:
+            # The answer may be waiting in a socket, so let the loop read before timing out.
+            self._clock.at(self._clock.now() + max(0, left_s) + self._timeouts.recheck_s, self._time_out)
 
     def transmit(self, bundle: Bundle) -> None:
         self._allow_for_pause()
         now_s, peer = self._clock.now(), self.contact.peer
         if isinstance(bundle, DataBundle):
             self._pacer.offer_data_bundle(bundle, now_s)
-            if (
-                self.phase is Phase.UP
-                and self.may_write()
-                and self._radio.link_faults.strike(self._radio.name, peer)
-            ):
+            if self.phase is Phase.UP and self.may_write() and self._is_missed():
                 self._lose(broken=True)
         else:
             self._encoded.append(self._radio.codec.encode(bundle, peer, now_s))
@@ -121,7 +118,7 @@ class Link:
             tell(self._radio.core.link_down, self.contact, unsent + self._pacer.unsent(), broken=self._broken)
 
     def close(self) -> None:
-        """The node is shutting down: the peer is told, the core is not."""
+        """End the contact because the node is shutting down. The peer is told, and the core is not."""
         self.phase = Phase.OVER
         if self._connection is not None:
             self._connection.hang_up(Reason.UNKNOWN)
@@ -139,7 +136,7 @@ class Link:
                 del self._in_flight[event.transfer]
         elif isinstance(event, Received):
             connection.flush()  # Acknowledge first: the core may wait for its disk.
-            self._hand_over(event.bundle)
+            self._deliver(event.bundle)
         elif event.node_id == node_id(self.contact.peer):
             self._come_up()
         else:
@@ -150,8 +147,8 @@ class Link:
 
     def on_lost(self, connection: Connection, error: WireError | None) -> None:
         if error is not None:
-            self._radio.turn_away(connection, self.contact.peer, error)
-        # A peer that hung up while this process was frozen was right to.
+            self._radio.reject(connection, self.contact.peer, error)
+        # It is no fault of the peer's if it hung up while this process was frozen.
         excused = self._clock.now() >= self.contact.end_s or self._timeouts.just_woke()
         self._lose(broken=error is not None or not excused)
 
@@ -171,21 +168,19 @@ class Link:
             self.phase, self._reported = Phase.UP, False
             tell(self._radio.core.link_up, self.contact)
             while self._early:
-                self._hand_over(self._early.pop(0))
+                self._deliver(self._early.pop(0))
 
-    def _hand_over(self, data: bytes) -> None:
+    def _deliver(self, data: bytes) -> None:
         if self.phase is Phase.WAITING:
             self._early.append(data)  # The peer's timer for the window's start fired before ours.
         elif self.phase is Phase.UP and self._clock.now() <= self.contact.end_s + SKEW_S and not self._dark():
             try:
                 bundle = self._radio.codec.decode(data)
             except WireError as error:
-                self._radio.complain(self.contact.peer, str(error))
+                self._radio.log_bad_bundle(self.contact.peer, str(error))
             else:
                 # A sender on another host cannot see that this end is to miss a contact.
-                if isinstance(bundle, DataBundle) and self._radio.link_faults.strike(
-                    self._radio.name, self.contact.peer
-                ):
+                if isinstance(bundle, DataBundle) and self._is_missed():
                     self._lose(broken=True)
                 else:
                     tell(self._radio.core.receive, self.contact.peer, bundle)
@@ -218,7 +213,7 @@ class Link:
             connection.flush()
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
-            self._clock.at(next_s, self._ring)
+            self._clock.at(next_s, self._on_alarm)
 
     def _allow_for_pause(self) -> None:
         """Delay what is queued by any time that this node was frozen, and log the jobs that this sets back."""
@@ -228,21 +223,22 @@ class Link:
             if jobs := {b.piece.output.job for b in self._pacer.unsent() if isinstance(b, DataBundle)}:
                 self._radio.log("failure", kind="paused_sender", about=[self._radio.name], jobs=sorted(jobs))
 
-    def _ring(self) -> None:
+    def _on_alarm(self) -> None:
         if self._clock.now() >= self._alarm_s:
             self._alarm_s = math.inf
             self._send()
 
-    def _patience_s(self) -> float:
-        """How much longer the peer may stay silent."""
+    def _time_left_s(self) -> float:
+        """Return how much longer the peer may stay silent."""
         if self.phase is Phase.UP and self._in_flight:
             return self._timeouts.ack_within_s - self._timeouts.waited_s(self._silent_since_s)
         if self.phase is Phase.WAITING and not self._reported:
             return self._timeouts.up_within_s - self._timeouts.waited_s(self.contact.start_s)
         return math.inf
 
-    def _blame(self) -> None:
-        if self._patience_s() > 0 or self._clock.now() >= self.contact.end_s:
+    def _time_out(self) -> None:
+        """Report the link as broken if the peer is still silent past its timeout."""
+        if self._time_left_s() > 0 or self._clock.now() >= self.contact.end_s:
             return
         if self.phase is Phase.UP:
             self._lose(broken=True)
@@ -265,6 +261,9 @@ class Link:
             self._dialling.cancel()
             self._dialling = None
         self._early.clear()
+
+    def _is_missed(self) -> bool:
+        return self._radio.link_faults.strike(self._radio.name, self.contact.peer)
 
     def _dark(self) -> bool:
         return self._radio.link_faults.dark(self._radio.name, self.contact.peer)

@@ -1,7 +1,7 @@
-"""The state of the medium between nodes: flags in a mapped file, one set per node.
+"""The injected faults of links between nodes: a set of flags for each node, in a memory-mapped file.
 
-The injector sets them. Only the radio and the terrestrial network read them, so a core learns of a fault
-the way it would in orbit: by what fails to arrive.
+The injector sets them. Only the radio and the terrestrial network read them, so a core learns of a fault as it would
+in orbit: from what fails to arrive.
 """
 
 import fcntl
@@ -20,7 +20,7 @@ _ARMED, _STRUCK = 1, 2
 
 class LinkFaults:
     def __init__(self, path: Path, fleet: Fleet) -> None:
-        """Opens the file, or makes it with every flag clear."""
+        """Open the file, or create it with every flag clear."""
         self._path = path
         self._index = fleet.index
         self._stations = [station.name for station in fleet.stations]
@@ -34,18 +34,19 @@ class LinkFaults:
         self._flags[self._slot(node, _BLACKOUT)] = on
 
     def dark(self, a: str, b: str) -> bool:
-        """Whether a contact between the two carries nothing just now."""
+        """Return whether either node is blacked out, so that a contact between them carries nothing."""
         return bool(self._flags[self._slot(a, _BLACKOUT)] or self._flags[self._slot(b, _BLACKOUT)])
 
     def arm_miss(self, node: str) -> None:
+        """Make the node miss the next contact on which job data is offered."""
         self._flags[self._slot(node, _MISS)] = _ARMED
 
     def strike(self, a: str, b: str) -> bool:
-        """Job data is on offer between the two: spend the miss of each end that is armed, if any is."""
+        """Return whether a contact that is about to carry job data is missed. This uses up each end's armed miss."""
         return self._spend(self._slot(a, _MISS)) | self._spend(self._slot(b, _MISS))
 
     def struck(self, node: str) -> bool:
-        """Whether the miss that was last armed has struck."""
+        """Return whether the miss that was last armed has happened."""
         return self._flags[self._slot(node, _MISS)] == _STRUCK
 
     def set_isolated(self, *groups: Collection[str]) -> None:
@@ -55,7 +56,7 @@ class LinkFaults:
             self._flags[self._slot(name, _SIDE)] = sides.get(name, 0)
 
     def cut(self, a: str, b: str) -> bool:
-        """Whether the terrestrial network is cut between two stations."""
+        """Return whether the terrestrial network is cut between two stations."""
         return self._flags[self._slot(a, _SIDE)] != self._flags[self._slot(b, _SIDE)]
 
     def _slot(self, node: str, flag: int) -> int:

@@ -1,11 +1,11 @@
-"""How the two ends of a contact prove to each other that they are of the fleet, when all of it is on loopback.
+"""Authenticates the two ends of a contact to each other without TLS, when the whole fleet is on loopback.
 
-A TLS handshake for each contact would cost a large fleet two cores at speed (`journal/security.md`). On loopback
-no stranger can read or change a connection, so it is enough that each end's SESS_INIT carries an HMAC under a key
-that only the fleet's processes have.
+A TLS handshake for each contact would cost a large fleet two cores at speed (`journal/security.md`). On loopback no
+outsider can read or change a connection, so it is enough that each end's SESS_INIT carries an HMAC under a key that
+only the fleet's processes have.
 
-A stranger can still listen on the port of a node that is down, and so collect the proofs of those who call it. A
-proof therefore has the time of its call on the machine's monotonic clock, and a radio takes none from before it
+An outsider can still listen on the port of a node that is down, and collect the proofs of those who call it. To stop
+a replay, a proof has the time of its call on the machine's monotonic clock, and a radio accepts none from before it
 began to listen. The answer is an HMAC of the call's proof, so it is of no use for another call.
 """
 
@@ -20,7 +20,7 @@ _TAG_BYTES = 16
 
 
 class Proofs:
-    """Make it once the radio listens. Nodes are named by their node IDs."""
+    """Makes and checks one node's proofs. Create it once the radio listens. Nodes are named by their node IDs."""
 
     def __init__(self, key: bytes, node_id: str) -> None:
         self._key, self._node_id = key, node_id
@@ -28,12 +28,12 @@ class Proofs:
         self._last_call_ns: dict[str, int] = {}
 
     def call(self, peer: str) -> bytes:
-        """The proof for a call to `peer`."""
+        """Return the proof for a call to `peer`."""
         stamp = _STAMP.pack(time.monotonic_ns())
         return stamp + self._tag("call", self._node_id, peer, stamp)
 
     def answer(self, peer: str, call: bytes) -> bytes:
-        """The proof that answers a call from `peer`. Raises `Untrusted` unless the call is genuine and new."""
+        """Return the proof that answers a call from `peer`. Raises `Untrusted` unless the call is genuine and new."""
         stamp, tag = call[: _STAMP.size], call[_STAMP.size :]
         if not hmac.compare_digest(tag, self._tag("call", peer, self._node_id, stamp)):
             raise Untrusted(f"SESS_INIT: {peer[:80]!r} calls without a valid proof")
@@ -44,7 +44,7 @@ class Proofs:
         return self._tag("answer", self._node_id, peer, call)
 
     def check_answer(self, peer: str, call: bytes, answer: bytes) -> None:
-        """Raises `Untrusted` unless `peer` gave this answer to this call."""
+        """Raise `Untrusted` unless `peer` gave this answer to this call."""
         if not hmac.compare_digest(answer, self._tag("answer", peer, self._node_id, call)):
             raise Untrusted(f"SESS_INIT: {peer[:80]!r} answers without a valid proof")
 

@@ -1,7 +1,7 @@
-"""A node's only way to reach its neighbours: one paced TCPCL session for each contact in the standing plan.
+"""A node's radio, its only way to reach its neighbours: one paced TCPCL session for each contact in the plan.
 
-The radio points for every contact, for as long as it runs. It admits a caller only if the two have a contact
-now. What happens within one contact is in `link`.
+The radio opens every contact of the contact plan, for as long as it runs. It admits a caller only if the two have a
+contact now. `link.py` has what happens within one contact.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from overfly.runtime.radio.proofs import Proofs
 from overfly.security.identity import Identity
 
 MAX_CALLERS = 128
-"""Of those that have yet to say who they are. A new one takes the place of the oldest."""
+"""The most connections that have yet to name their node. A new one takes the place of the oldest."""
 
 _READ_AHEAD_S = 300
 
@@ -53,20 +53,20 @@ class Radio:
         identity: Identity,
         loopback_key: bytes | None,
     ) -> None:
-        """Contacts are in TLS, unless there is a `loopback_key` for their proofs."""
+        """Prepare a radio. Its contacts use TLS, unless there is a `loopback_key` to authenticate them with."""
         self._identity, self._loopback_key = identity, loopback_key
         self._fleet, self._name, self._contacts, self._clock = fleet, name, contacts, clock
         self._link_faults, self._addresses, self._log, self._meter_path = link_faults, addresses, log, meter
         self._links: list[Link] = []
-        """Those that have not ended, in order of start."""
+        """The links that have not ended, in order of start."""
         self._current: dict[str, Link] = {}
-        """By peer, the link whose window is open."""
+        """For each peer, the link whose window is open."""
         self._callers: dict[Connection, float] = {}
-        """Those that have yet to say who they are, and when they called."""
+        """The connections that have yet to name their node, and when each arrived."""
         self._server: asyncio.Server | None = None
 
     async def start(self, core: Node) -> None:
-        """Listen, and point for contacts, those under way too. The core hears nothing until this returns."""
+        """Listen, and open contacts, including those already under way. The core is not called until this returns."""
         fleet, name, clock = self._fleet, self._name, self._clock
         host, port = self._addresses[name]
         try:
@@ -79,7 +79,7 @@ class Radio:
             fleet, name, core, clock, timeouts, self._link_faults, codec, self._log, self._identity, proofs
         )
         self._read_to_s = clock.now()
-        self._server = await asyncio.get_running_loop().create_server(self._pick_up, sock=listener)
+        self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)
         self._meter = self._meter_path.open("a", buffering=1, newline="")
         self._read_plan(under_way=True)
         self._clock.at(self._clock.now(), self._round)
@@ -116,16 +116,15 @@ class Radio:
             if link.contact.start_s > now_s:
                 break
             link.watch()
-        for connection in [
-            connection
-            for connection, at_s in self._callers.items()
-            if timeouts.waited_s(at_s) > timeouts.ack_within_s
-        ]:
-            connection.cut()
-            del self._callers[connection]
+        for connection, called_s in list(self._callers.items()):
+            if timeouts.waited_s(called_s) > timeouts.ack_within_s:
+                connection.cut()
+                del self._callers[connection]
 
     def _read_plan(self, *, under_way: bool = False) -> None:
-        """From where it left off, so that contacts slept through still end in their `link_down`."""
+        """Schedule the next contacts. It resumes where it left off, so a contact slept through still gets
+        `link_down`.
+        """
         clock, timeouts = self._clock, self._context.timeouts
         from_s, self._read_to_s = self._read_to_s, clock.now() + 3 * timeouts.round_s + _READ_AHEAD_S
         for contact in self._contacts.of(self._name, from_s, self._read_to_s):
@@ -160,7 +159,7 @@ class Radio:
 
     # Until a caller has said who it is, the radio itself owns the connection.
 
-    def _pick_up(self) -> Connection:
+    def _accept(self) -> Connection:
         if len(self._callers) >= MAX_CALLERS:
             oldest = next(iter(self._callers))
             del self._callers[oldest]
@@ -177,7 +176,7 @@ class Radio:
         del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
         if peer not in self._fleet.index or event.node_id != node_id(peer):
-            self._context.turn_away(
+            self._context.reject(
                 connection, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")
             )
             connection.hang_up(Reason.CONTACT_FAILURE)
@@ -189,9 +188,9 @@ class Radio:
             connection.hang_up(Reason.BUSY)
 
     def on_room(self) -> None:
-        """A greeting never fills a socket."""
+        """Do nothing, since a SESS_INIT never fills a socket."""
 
     def on_lost(self, connection: Connection, error: WireError | None) -> None:
         del self._callers[connection]
         if error is not None:
-            self._context.turn_away(connection, None, error)
+            self._context.reject(connection, None, error)

@@ -17,7 +17,9 @@ class Tls:
         self._tls = context.wrap_bio(self._in, self._out, server_side=not active)
 
     def unwrap(self, data: bytes) -> bytes:
-        """What the peer said. Raises `Untrusted` for a bad certificate, or a changed or repeated record."""
+        """Return the plaintext that has arrived. Raises `Untrusted` for a bad certificate, or a changed or replayed
+        record.
+        """
         self._in.write(data)
         plain = []
         try:
@@ -33,7 +35,9 @@ class Tls:
         return b"".join(plain)
 
     def wrap(self, plain: bytes) -> bytes:
-        """What to send, with any of the handshake. Nothing is said before that is over, or after a failure."""
+        """Return the bytes to send, including any handshake. Plaintext is dropped during the handshake and after a
+        failure.
+        """
         if plain and self.peer is not None:
             try:
                 self._tls.write(plain)

@@ -19,7 +19,7 @@ async def reach(clock: MissionClock, time_s: float) -> None:
 
 
 def test_it_stands_until_another_holder_of_the_file_lets_it_go(tmp_path: Path) -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         launcher = MissionClock.create(tmp_path / "clock", 300, start_s=500)
         node, fired = MissionClock.open(tmp_path / "clock"), []
         node.at(501, lambda: fired.append(node.now()))
@@ -30,11 +30,11 @@ def test_it_stands_until_another_holder_of_the_file_lets_it_go(tmp_path: Path) -
         await reach(node, 502)
         assert 501 <= fired[0] <= launcher.now()
 
-    uvloop.run(story())
+    uvloop.run(scenario())
 
 
 def test_timers_fire_in_order_and_never_early() -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         clock = MissionClock(300)
         fired: list[tuple[float, int, float]] = []
 
@@ -49,11 +49,11 @@ def test_timers_fire_in_order_and_never_early() -> None:
         assert fired == sorted(fired)
         assert all(now_s >= time_s for time_s, _, now_s in fired)
 
-    uvloop.run(story())
+    uvloop.run(scenario())
 
 
 def test_a_callback_that_raises_is_reported_and_stops_no_other() -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         errors: list[object] = []
         asyncio.get_running_loop().set_exception_handler(
             lambda _, context: errors.append(context["exception"])
@@ -63,11 +63,11 @@ def test_a_callback_that_raises_is_reported_and_stops_no_other() -> None:
         await reach(clock, 0)
         assert [type(error) for error in errors] == [IndexError]
 
-    uvloop.run(story())
+    uvloop.run(scenario())
 
 
 def test_slowing_and_stopping_move_time_on_without_a_jump_back(tmp_path: Path) -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         launcher = MissionClock.create(tmp_path / "clock", 1000, start_s=0)
         readings = []
         for speed in (1000, 10, 0, 5000, 0):
@@ -82,7 +82,7 @@ def test_slowing_and_stopping_move_time_on_without_a_jump_back(tmp_path: Path) -
         launcher.run(100)
         await reach(launcher, readings[-1] + 1)
 
-    uvloop.run(story())
+    uvloop.run(scenario())
 
 
 SLEEPER = """

@@ -58,7 +58,7 @@ def test_the_clock_is_back_from_a_crawl_sooner_than_it_got_there() -> None:
 
 
 def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         clock, jobs, named, lags = MissionClock(100), ["a"], [], []
         OverrunWatch(
             clock, Settings(), lambda: jobs, lambda _, keys: named.append(keys), lambda: lags.append(1)
@@ -84,13 +84,13 @@ def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
 
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
     try:
-        uvloop.run(story())
+        uvloop.run(scenario())
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock() -> None:
-    async def story(command_guard_s: float) -> tuple[bool, bool]:
+    async def scenario(command_guard_s: float) -> tuple[bool, bool]:
         clock, named, lags = MissionClock(100), [], []
         settings, report = Settings(command_guard_s=command_guard_s), lambda _, keys: named.append(keys)
         OverrunWatch(clock, settings, lambda: ["a"], report, lambda: lags.append(1), on_ground=True)
@@ -100,5 +100,5 @@ def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock
         await awaited(woken)
         return bool(named), bool(lags)
 
-    assert uvloop.run(story(command_guard_s=3600)) == (True, False)
-    assert uvloop.run(story(command_guard_s=4)) == (True, True)
+    assert uvloop.run(scenario(command_guard_s=3600)) == (True, False)
+    assert uvloop.run(scenario(command_guard_s=4)) == (True, True)

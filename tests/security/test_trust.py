@@ -47,7 +47,7 @@ async def test_a_contact_is_in_tls_after_its_headers(bench: Bench) -> None:
     a.radio.transmit(B, data_bundle())
     b.radio.transmit(A, CustodySignal((1,)))
     await bench.run_to(110)
-    assert a.story == b.story == [(10, "up"), (102, "down")]
+    assert a.transcript == b.transcript == [(10, "up"), (102, "down")]
     assert [bundle for _, bundle in a.received + b.received] == [CustodySignal((1,)), data_bundle()]
     for name in (A, B):
         sent = b"".join(data for sender, data in bench.tap.passed if sender == name)
@@ -57,7 +57,7 @@ async def test_a_contact_is_in_tls_after_its_headers(bench: Bench) -> None:
 
 async def never_up(bench: Bench, a: Listener, b: Listener) -> None:
     await bench.run_to(40)
-    assert "up" not in [what for _, what in a.story + b.story]
+    assert "up" not in [what for _, what in a.transcript + b.transcript]
 
 
 @on_bench((10, 100))
@@ -89,7 +89,7 @@ async def test_a_member_cannot_answer_as_another(bench: Bench) -> None:
     keys = issued(bench.folder / "keys")
     a, _ = await bench.node(A, None, keys), await bench.node(B, None, posing(keys, C, B))
     await bench.run_to(40)
-    assert "up" not in [what for _, what in a.story]
+    assert "up" not in [what for _, what in a.transcript]
     assert rejections(a) == {f"SESS_INIT: {C} calls itself 'dtn://{B}/'"}
 
 
@@ -116,7 +116,7 @@ async def test_a_forged_custody_signal_is_rejected(bench: Bench) -> None:
     a, signal = await overhear_a_signal(bench)
     bench.tap.towards[A].write(signal[:-20] + bytes([signal[-20] ^ 3]) + signal[-19:])
     await bench.run_to(13)
-    assert len(a.received) == 1 and a.story[-1][1] == "broken"
+    assert len(a.received) == 1 and a.transcript[-1][1] == "broken"
     assert rejections(a) == {"TLS: DECRYPTION_FAILED_OR_BAD_RECORD_MAC"}
 
 
@@ -147,7 +147,7 @@ async def test_on_loopback_a_stranger_cannot_call_in_a_peers_name(bench: Bench) 
     writer.write(stranger.data_to_send())
     await bench.run_to(20)
     writer.close()
-    assert b.story == []
+    assert b.transcript == []
     assert rejections(b) == {f"SESS_INIT: 'dtn://{A}/' calls without a valid proof"}
 
 
@@ -196,7 +196,7 @@ async def test_silent_callers_at_a_radio_are_few_and_keep_no_peer_out(bench: Ben
     silent = [await asyncio.open_connection(*bench.addresses[B]) for _ in range(300)]
     a = await bench.node(A)
     await bench.run_to(11)
-    assert a.story == b.story == [(10, "up")]
+    assert a.transcript == b.transcript == [(10, "up")]
     assert sum(not writer.is_closing() for _, writer in silent) <= 128
     for _, writer in silent:
         writer.close()

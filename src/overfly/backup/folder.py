@@ -29,7 +29,7 @@ from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.job import Delivery
 from overfly.model.outage import PlannedOutage
-from overfly.runtime.node.disk import sync_folder, write_durably
+from overfly.runtime.durable import sync_folder, write_durably
 
 FORMAT = 1
 MANIFEST = "manifest.json"

@@ -26,7 +26,7 @@ from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, JobRecord
-from overfly.runtime.node.disk import write_durably
+from overfly.runtime.durable import write_durably
 
 MAX_ROUNDS = 5
 """The most snapshots that are taken, since a busy fleet always has a new product.

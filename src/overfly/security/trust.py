@@ -71,7 +71,8 @@ def certified_node_id(certificate: bytes) -> str | None:
 
 
 def read_control_bundle_key(key_file: Path) -> bytes | None:
-    found = re.search(_CONTROL_BUNDLE_KEY.format("(.+)"), key_file.read_text())
+    """Return the signing key in a key file, if it has one. Earlier versions gave its PEM block another label."""
+    found = re.search(r"-----BEGIN OVERFLY .+ KEY-----\n(.+)\n-----END ", key_file.read_text())
     return base64.b64decode(found[1]) if found else None
 
 

@@ -4,31 +4,31 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.runtime.etcd import rules
-from overfly.runtime.etcd.rules import Card, Phase, Position, Seat
+from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position
 
 
-def seats(labels: str) -> tuple[Seat, ...]:
-    """`a1` is a's first seat; a learner ends in `?`."""
-    return tuple(Seat(label[:2], label[0], 0, label.endswith("?")) for label in labels.split())
+def members(labels: str) -> tuple[MemberEntry, ...]:
+    """`a1` is a's first member; a learner ends in `?`."""
+    return tuple(MemberEntry(label[:2], label[0], 0, label.endswith("?")) for label in labels.split())
 
 
-def idle(term: int = 0, entry: int = 0, label: str = "x2", generation: int = 0, of: int = 0) -> Card:
+def idle(term: int = 0, entry: int = 0, label: str = "x2", generation: int = 0, of: int = 0) -> MemberStatus:
     """With a log `of` that generation, or with none."""
-    return Card(Phase.IDLE, label, Position(of, term, entry) if term else Position(), generation)
+    return MemberStatus(Phase.IDLE, label, Position(of, term, entry) if term else Position(), generation)
 
 
-def voter(label: str, *, quorate: bool = False) -> Card:
-    return Card(Phase.VOTING, label, quorate=quorate, seats=seats("a1 b1 c1"))
+def voter(label: str, *, quorate: bool = False) -> MemberStatus:
+    return MemberStatus(Phase.VOTING, label, quorate=quorate, members=members("a1 b1 c1"))
 
 
 @pytest.mark.parametrize(
-    ("cards", "moves"),
+    ("statuses", "moves"),
     [
         ({"a": idle(9, 9), "b": voter("b1", quorate=True)}, {"a": "join"}),
         ({"a": idle(9, 9), "b": idle(1, 1)}, {}),
         ({"a": idle(9, 9), "b": idle(1, 1), "c": voter("c1")}, {}),
-        ({"a": idle(9, 9), "b": idle(1, 1), "c": Card(Phase.CLAIMING, "c2")}, {}),
-        ({"a": idle(9, 9), "b": idle(1, 1), "c": Card(Phase.LOOKING, "c2")}, {}),
+        ({"a": idle(9, 9), "b": idle(1, 1), "c": MemberStatus(Phase.CLAIMING, "c2")}, {}),
+        ({"a": idle(9, 9), "b": idle(1, 1), "c": MemberStatus(Phase.LOOKING, "c2")}, {}),
         ({"a": idle(2, 50), "b": idle(2, 51), "c": idle()}, {"b": "recover"}),
         ({"a": idle(3, 10), "b": idle(2, 51), "c": idle()}, {"a": "recover"}),
         ({"a": idle(900, 900), "b": idle(), "c": idle(1, 5, of=2)}, {"c": "recover"}),
@@ -40,11 +40,11 @@ def voter(label: str, *, quorate: bool = False) -> Card:
     ],
 )
 def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(
-    cards: rules.Cards, moves: dict[str, str]
+    statuses: rules.Statuses, moves: dict[str, str]
 ) -> None:
-    for site, card in cards.items():
-        if card.phase is Phase.IDLE:
-            assert rules.next_move(site, cards, 3) == moves.get(site, "wait")
+    for site, status in statuses.items():
+        if status.phase is Phase.IDLE:
+            assert rules.next_move(site, statuses, 3) == moves.get(site, "wait")
 
 
 def test_a_generation_is_higher_than_any_noted_or_logged() -> None:
@@ -58,15 +58,15 @@ def test_a_generation_is_higher_than_any_noted_or_logged() -> None:
         ({"b": idle(label="b2")}, True),
         ({}, False),
         ({"b": idle(label="b3")}, False),
-        ({"b": Card(Phase.CLAIMING, "b2")}, False),
+        ({"b": MemberStatus(Phase.CLAIMING, "b2")}, False),
     ],
 )
-def test_a_claim_holds_only_if_the_others_stayed_idle(again: rules.Cards, holds: bool) -> None:
+def test_a_claim_holds_only_if_the_others_stayed_idle(again: rules.Statuses, holds: bool) -> None:
     assert rules.claim_holds("a", {"a": idle(), "b": idle(label="b2")}, again) == holds
 
 
 @pytest.mark.parametrize(
-    ("cards", "outlook"),
+    ("statuses", "outlook"),
     [
         ({"a": voter("a1", quorate=True), "b": idle(), "c": idle()}, "fine"),
         ({"a": voter("a1"), "b": idle()}, "fine"),
@@ -74,12 +74,12 @@ def test_a_claim_holds_only_if_the_others_stayed_idle(again: rules.Cards, holds:
         ({"a": voter("a1"), "b": voter("b1"), "c": idle()}, "doubtful"),
         ({"a": voter("a1"), "b": voter("b1", quorate=True)}, "doubtful"),
         ({"a": voter("a0"), "b": voter("b1", quorate=True)}, "hopeless"),
-        ({"a": Card(Phase.VOTING, "a2"), "b": idle(), "c": idle()}, "doubtful"),
-        ({"a": Card(Phase.JOINING, "a2"), "b": idle(), "c": idle()}, "hopeless"),
+        ({"a": MemberStatus(Phase.VOTING, "a2"), "b": idle(), "c": idle()}, "doubtful"),
+        ({"a": MemberStatus(Phase.JOINING, "a2"), "b": idle(), "c": idle()}, "hopeless"),
     ],
 )
-def test_a_member_stands_down_only_when_that_can_help(cards: rules.Cards, outlook: str) -> None:
-    assert rules.outlook("a", cards, 3) == outlook
+def test_a_member_stands_down_only_when_that_can_help(statuses: rules.Statuses, outlook: str) -> None:
+    assert rules.outlook("a", statuses, 3) == outlook
 
 
 @pytest.mark.parametrize(
@@ -100,12 +100,12 @@ def test_a_member_stands_down_only_when_that_can_help(cards: rules.Cards, outloo
 def test_the_membership_never_falls_below_four_of_five(
     membership: str, returned: dict[str, Phase], change: str | None
 ) -> None:
-    cards = {site: replace(voter(f"{site}1"), quorate=True) for site in "cde"}
-    cards |= {label[0]: Card(phase, label) for label, phase in returned.items()}
-    chosen = rules.next_change(seats(membership), cards, 5)
-    assert (chosen and f"{chosen.verb} {chosen.seat.label}") == change
+    statuses = {site: replace(voter(f"{site}1"), quorate=True) for site in "cde"}
+    statuses |= {label[0]: MemberStatus(phase, label) for label, phase in returned.items()}
+    chosen = rules.next_change(members(membership), statuses, 5)
+    assert (chosen and f"{chosen.verb} {chosen.member.label}") == change
 
 
 @pytest.mark.parametrize("sites", range(1, 8))
 def test_the_least_quorum_is_a_majority_of_the_sites(sites: int) -> None:
-    assert rules.least_voters(sites) <= sites < 2 * (rules.least_voters(sites) // 2 + 1)
+    assert rules.min_voters(sites) <= sites < 2 * (rules.min_voters(sites) // 2 + 1)

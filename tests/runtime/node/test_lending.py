@@ -18,7 +18,7 @@ from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.credentials import identity_of
 from tests.fleets import small
-from tests.runtime.node.test_planners import Telltale, request
+from tests.runtime.node.test_planners import EchoPlanner, request
 
 SPARE = 2
 
@@ -53,20 +53,20 @@ async def until(condition: Callable[[], bool]) -> None:
         await asyncio.sleep(0.01)
 
 
-def with_sites(story: Callable[[Sites], Awaitable[None]]) -> None:
+def with_sites(scenario: Callable[[Sites], Awaitable[None]]) -> None:
     async def main() -> None:
         sites = Sites(fork_server, held)
         borrowing = asyncio.create_task(sites.borrower.run(["svalbard"], SPARE + 1))
-        await asyncio.wait_for(story(sites), 60)
+        await asyncio.wait_for(scenario(sites), 60)
         borrowing.cancel()
 
-    planner: Any = Telltale()
+    planner: Any = EchoPlanner()
     with start_fork_server(planner) as fork_server, ExitStack() as held:
         uvloop.run(main())
 
 
 def test_a_change_that_a_lender_missed_is_in_the_replica_that_answers() -> None:
-    async def story(sites: Sites) -> None:
+    async def scenario(sites: Sites) -> None:
         sites.pool.apply([Reservations("a", b"a")])
         assert await sites.replicas() == {Refusal("a")}
         sites.cut = True
@@ -77,13 +77,13 @@ def test_a_change_that_a_lender_missed_is_in_the_replica_that_answers() -> None:
         sites.cut = False
         assert await awaited(asked) == Refusal("b")
 
-    with_sites(story)
+    with_sites(scenario)
 
 
 def test_workers_go_back_when_their_lender_is_silent_or_they_are_idle(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    async def story(sites: Sites) -> None:
+    async def scenario(sites: Sites) -> None:
         await sites.replicas()
         sites.heard = False
         await until(lambda: sites.pool.workers == 0)
@@ -93,13 +93,13 @@ def test_workers_go_back_when_their_lender_is_silent_or_they_are_idle(
         monkeypatch.setattr(lending, "IDLE_WALL_S", 0.5)
         await until(lambda: sites.events.count("planner_returned") > returned)
 
-    with_sites(story)
+    with_sites(scenario)
 
 
 def test_only_a_control_site_may_borrow() -> None:
-    async def story(sites: Sites) -> None:
+    async def scenario(sites: Sites) -> None:
         sites.welcome.clear()
         await until(lambda: bool(sites.events))
         assert sites.events == ["rejected"]
 
-    with_sites(story)
+    with_sites(scenario)

@@ -18,12 +18,12 @@ from overfly.runtime.node.planners import PlannerPool, start_fork_server
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
 
 
-class Telltale(dict[str, bytes]):
+class EchoPlanner(dict[str, bytes]):
     def apply(self, change: list[Reservations]) -> None:
         self.update((new.owner, new.packed) for new in change)
 
     @property
-    def ledger(self) -> "Telltale":
+    def ledger(self) -> "EchoPlanner":
         return self
 
     def plan(self, request: PlanRequest) -> Refusal:
@@ -37,20 +37,20 @@ def request(key: str, priority: Any = "routine", progress: Progress | None = Non
     return PlanRequest(Job(key, (), priority), 0, 0, 1, progress=progress)
 
 
-def with_pool(workers: int, story: Callable[[PlannerPool], Awaitable[None]]) -> None:
+def with_pool(workers: int, scenario: Callable[[PlannerPool], Awaitable[None]]) -> None:
     async def main() -> None:
         pool = PlannerPool(fork_server, lambda *_, **__: None, lambda: None)
         running = asyncio.create_task(pool.run(workers))
-        await asyncio.wait_for(story(pool), 60)
+        await asyncio.wait_for(scenario(pool), 60)
         running.cancel()
 
-    planner: Any = Telltale()
+    planner: Any = EchoPlanner()
     with start_fork_server(planner) as fork_server:
         uvloop.run(main())
 
 
 def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
-    async def story(pool: PlannerPool) -> None:
+    async def scenario(pool: PlannerPool) -> None:
         async def replicas() -> set[Plan | Refusal]:
             return {await awaited(answer) for answer in [pool.plan(request("k")) for _ in range(9)]}
 
@@ -68,11 +68,11 @@ def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
         assert "planner failed" in str(await awaited(pool.plan(request("poison"))))
         assert await replicas() == {Refusal("a b")}
 
-    with_pool(3, story)
+    with_pool(3, scenario)
 
 
 def test_repairs_go_first_and_then_urgent_jobs() -> None:
-    async def story(pool: PlannerPool) -> None:
+    async def scenario(pool: PlannerPool) -> None:
         answered: list[str] = []
         requests = [
             request("1"),
@@ -86,4 +86,4 @@ def test_repairs_go_first_and_then_urgent_jobs() -> None:
         await awaited(answers[1])
         assert answered == ["repair", "urgent", "1", "2"]
 
-    with_pool(1, story)
+    with_pool(1, scenario)

@@ -19,7 +19,8 @@ REBUILT = ("disk.sqlite-shm", "commits")
 """A disk opens without these two."""
 PREAMBLE = """
 import os, pathlib, sys
-from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk, write_durably
+from overfly.runtime.durable import write_durably
+from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk
 folder = pathlib.Path(sys.argv[1]) / "node"
 def promise(): os.write(1, b"promise")
 """

@@ -13,7 +13,7 @@ from tests.runtime.memory_records import MemoryRecords
 
 
 def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def story() -> None:
+    async def scenario() -> None:
         near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
         site, server, records, events = RecordsProxy(near), RecordsServer(far), MemoryRecords(), []
         listening = asyncio.create_task(site.run(lambda event, **fields: events.append((event, fields))))
@@ -38,4 +38,4 @@ def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch
                 await task
         near[1].close()
 
-    uvloop.run(story())
+    uvloop.run(scenario())

@@ -10,7 +10,7 @@ from tests.fleets import small
 
 
 def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
-    async def story(held: ExitStack) -> None:
+    async def scenario(held: ExitStack) -> None:
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
         cut, heard = False, asyncio.Queue[bytes]()
         oregon, svalbard = (
@@ -19,9 +19,9 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
         )
         oregon.start(heard.put_nowait)
 
-        async def first_heard_of_many(note: bytes) -> bytes:
+        async def first_heard_of_many(message: bytes) -> bytes:
             while heard.empty():
-                oregon.tell("svalbard", note)
+                oregon.tell("svalbard", message)
                 await asyncio.sleep(0.01)
             oregon.tell("svalbard", b"last")
             first = await heard.get()
@@ -36,10 +36,10 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
 
         svalbard.start(heard.put_nowait)
         await first_heard_of_many(b"up")
-        notes = [b"", bytes(3_000_000), *(b"%d" % i for i in range(500))]
-        for note in notes:
-            oregon.tell("svalbard", note)
-        assert [await heard.get() for _ in notes] == notes
+        messages = [b"", bytes(3_000_000), *(b"%d" % i for i in range(500))]
+        for message in messages:
+            oregon.tell("svalbard", message)
+        assert [await heard.get() for _ in messages] == messages
 
         cut = True
         oregon.tell("svalbard", b"into the cut")
@@ -47,4 +47,4 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
         assert await first_heard_of_many(b"healed") == b"healed"
 
     with ExitStack() as held:
-        uvloop.run(asyncio.wait_for(story(held), 60))
+        uvloop.run(asyncio.wait_for(scenario(held), 60))

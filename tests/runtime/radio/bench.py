@@ -57,7 +57,7 @@ class Listener:
 
     def __init__(self, clock: HandClock) -> None:
         self.radio: Radio
-        self.story: list[tuple[float, str]] = []
+        self.transcript: list[tuple[float, str]] = []
         self.received: list[tuple[float, Bundle]] = []
         self.unsent: list[ControlBundle | DataBundle] = []
         self.failures: list[dict[str, object]] = []
@@ -65,12 +65,12 @@ class Listener:
         self._clock = clock
 
     def link_up(self, contact: Contact) -> None:
-        self.story.append((round(self._clock.now()), "up"))
+        self.transcript.append((round(self._clock.now()), "up"))
 
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:
-        self.story.append((round(self._clock.now()), "broken" if broken else "down"))
+        self.transcript.append((round(self._clock.now()), "broken" if broken else "down"))
         self.unsent += unsent
 
     def receive(self, peer: str, bundle: Bundle) -> None:
@@ -183,11 +183,11 @@ def on_bench(
 ) -> Callable[[Callable[[Bench], Awaitable[None]]], Callable[[Path], None]]:
     """Makes a test of a coroutine, with contacts in those spans. It fails if the loop sees an error."""
 
-    def decorate(story: Callable[[Bench], Awaitable[None]]) -> Callable[[Path], None]:
+    def decorate(transcript: Callable[[Bench], Awaitable[None]]) -> Callable[[Path], None]:
         async def play(bench: Bench) -> None:
             asyncio.get_running_loop().set_exception_handler(lambda _, context: bench.errors.append(context))
             try:
-                await asyncio.wait_for(story(bench), 120)
+                await asyncio.wait_for(transcript(bench), 120)
                 assert bench.errors == []
             finally:
                 bench.close()

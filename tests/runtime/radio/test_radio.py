@@ -23,8 +23,8 @@ async def test_every_contact_comes_up_and_goes_down_once(bench: Bench) -> None:
     a, b = await bench.node(A), await bench.node(B)
     await bench.run_to(1100)
     assert (
-        a.story
-        == b.story
+        a.transcript
+        == b.transcript
         == [(10, "up"), (100, "down"), (100, "up"), (132, "down"), (900, "up"), (1022, "down")]
     )
 
@@ -104,7 +104,7 @@ async def test_what_arrives_long_after_the_window_is_not_handed_over(bench: Benc
     bench.clock.now_s = 102.5
     await bench.run_to(110)
     assert control_bundle().body in bench.tap.passed[-1][1]
-    assert (b.received, a.unsent, a.story[-1][1]) == ([], [control_bundle()], "down")
+    assert (b.received, a.unsent, a.transcript[-1][1]) == ([], [control_bundle()], "down")
 
 
 @on_bench((10, 100))
@@ -113,8 +113,8 @@ async def test_a_peer_that_starts_late_is_reported_and_then_comes_up(bench: Benc
     await bench.run_to(42)
     b = await bench.node(B)
     await bench.run_to(110)
-    assert a.story == [(25, "broken"), (45, "up"), (102, "down")]
-    assert b.story == [(45, "up"), (102, "down")]
+    assert a.transcript == [(25, "broken"), (45, "up"), (102, "down")]
+    assert b.transcript == [(45, "up"), (102, "down")]
 
 
 @on_bench((10, 100))
@@ -126,8 +126,8 @@ async def test_a_lost_session_stays_lost(bench: Bench) -> None:
     await bench.run_to(40)
     again = await bench.node(A)
     await bench.run_to(110)
-    assert (b.story, b.unsent) == ([(10, "up"), (30, "broken")], [data_bundle()])
-    assert again.story == [(55, "broken")]
+    assert (b.transcript, b.unsent) == ([(10, "up"), (30, "broken")], [data_bundle()])
+    assert again.transcript == [(55, "broken")]
 
 
 @on_bench((10, 100))
@@ -137,7 +137,7 @@ async def test_a_silent_peer_is_noticed_by_its_missing_acks(bench: Bench) -> Non
     bench.tap.flowing.clear()
     a.radio.transmit(B, control_bundle())
     await bench.run_to(110)
-    assert (a.story, a.unsent) == ([(10, "up"), (50, "broken")], [control_bundle()])
+    assert (a.transcript, a.unsent) == ([(10, "up"), (50, "broken")], [control_bundle()])
 
 
 @on_bench((10, 200))
@@ -150,7 +150,7 @@ async def test_a_stalled_process_reads_its_sockets_before_blaming_anyone(bench: 
     await bench.run_to(101)
     bench.tap.flowing.set()
     await bench.run_to(210)
-    assert (a.story, a.unsent) == ([(10, "up"), (202, "down")], [])
+    assert (a.transcript, a.unsent) == ([(10, "up"), (202, "down")], [])
 
 
 @on_bench((10, 200))
@@ -160,7 +160,7 @@ async def test_a_peer_that_hung_up_on_a_frozen_process_is_not_blamed(bench: Benc
     bench.clock.now_s = 100
     b.radio.close()
     await bench.run_to(210)
-    assert a.story == [(10, "up"), (100, "down")]
+    assert a.transcript == [(10, "up"), (100, "down")]
 
 
 @on_bench((10, 100), (200, 300), (2000, 2100))
@@ -169,7 +169,7 @@ async def test_contacts_slept_through_end_without_blame(bench: Bench) -> None:
     await bench.run_to(30)
     bench.clock.now_s = 3000
     await bench.run_to(3000)
-    assert a.story == [(10, "up"), (3000, "down"), (3000, "down"), (3000, "down")]
+    assert a.transcript == [(10, "up"), (3000, "down"), (3000, "down"), (3000, "down")]
 
 
 @on_bench((10, 100), (200, 300))
@@ -183,7 +183,11 @@ async def test_a_blackout_carries_nothing_from_the_moment_it_is_set(bench: Bench
     assert (len(bench.tap.passed), b.received, a.unsent) == (passed, [], [data_bundle(size_mb=1)])
     bench.link_faults.set_blackout(B, False)
     await bench.run_to(310)
-    assert a.story == b.story == [(10, "up"), (31, "broken"), (215, "broken"), (245, "up"), (302, "down")]
+    assert (
+        a.transcript
+        == b.transcript
+        == [(10, "up"), (31, "broken"), (215, "broken"), (245, "up"), (302, "down")]
+    )
 
 
 @on_bench((10, 100))
@@ -194,7 +198,7 @@ async def test_a_blackout_swallows_what_is_on_its_way(bench: Bench) -> None:
     bench.link_faults.set_blackout(A, True)
     await bench.run_to(110)
     assert control_bundle().body in bench.tap.passed[-1][1]
-    assert (b.received, a.unsent, b.story[-1][1]) == ([], [control_bundle()], "broken")
+    assert (b.received, a.unsent, b.transcript[-1][1]) == ([], [control_bundle()], "broken")
 
 
 @on_bench((10, 100))
@@ -203,7 +207,7 @@ async def test_a_blackout_cuts_an_idle_link(bench: Bench) -> None:
     await bench.run_to(31)
     bench.link_faults.set_blackout(A, True)
     await bench.run_to(110)
-    assert a.story == b.story == [(10, "up"), (35, "broken")]
+    assert a.transcript == b.transcript == [(10, "up"), (35, "broken")]
 
 
 @on_bench((10, 100), (200, 300))
@@ -217,11 +221,11 @@ async def test_a_miss_waits_for_job_data_and_spoils_one_contact(bench: Bench) ->
     a.radio.transmit(B, data_bundle(1))
     a.radio.transmit(B, control_bundle(b"too late"))
     assert bench.link_faults.struck(B)
-    assert a.story == [(10, "up")], "the core must not be called from inside its own call"
+    assert a.transcript == [(10, "up")], "the core must not be called from inside its own call"
     await bench.run_to(210)
     a.radio.transmit(B, data_bundle(2))
     await bench.run_to(310)
-    assert a.story == b.story == [(10, "up"), (30, "broken"), (200, "up"), (302, "down")]
+    assert a.transcript == b.transcript == [(10, "up"), (30, "broken"), (200, "up"), (302, "down")]
     assert a.unsent == [control_bundle(b"too late"), data_bundle(1)]
     assert b.received == [(20, control_bundle()), (220, data_bundle(2))]
 
@@ -236,7 +240,7 @@ async def test_a_miss_strikes_data_from_another_host(bench: Bench) -> None:
     a.radio.transmit(B, data_bundle(1))
     await bench.run_to(110)
     assert bench.link_faults.struck(B) and b.received == []
-    assert [word for _, word in a.story] == ["up", "broken"]
+    assert [word for _, word in a.transcript] == ["up", "broken"]
 
 
 @on_bench((10, 100))
@@ -251,7 +255,7 @@ async def test_a_bad_bundle_is_dropped_and_bad_framing_ends_the_session(bench: B
     writer.write(b"\xee")
     await bench.run_to(20)
     writer.close()
-    assert (b.received, b.story) == ([(12, control_bundle())], [(12, "up"), (12, "broken")])
+    assert (b.received, b.transcript) == ([(12, control_bundle())], [(12, "up"), (12, "broken")])
     common = {"event": "failure", "kind": "bad_bundle", "about": [A], "jobs": []}
     assert b.failures == [
         common | {"detail": f"block 2 at byte {good.index(b'report') - 7}: bad CRC or encoding"},
@@ -270,7 +274,7 @@ async def test_only_a_peer_with_a_contact_now_is_admitted(bench: Bench) -> None:
         writer.write(call)
         assert await reader.read() == answer
         writer.close()
-    assert b.story == []
+    assert b.transcript == []
     assert [failure["event"] for failure in b.failures] == ["rejected", "rejected"]
 
 

@@ -1,4 +1,4 @@
-"""Where the other control sites reach a site's member."""
+"""The address at which the other control sites reach a site's etcd member and its status exchange."""
 
 from msgspec import Struct
 

@@ -15,7 +15,7 @@ from overfly.model.errors import OverflyError
 
 PACKAGE = "etcd-server"
 TESTED = {(3, 4): 23, (3, 5): 16}
-"""The release series whose log `wal.py` is tested with, each from the patch release that was tested."""
+"""The release series whose log format `wal.py` is tested with, and the earliest tested patch release of each."""
 ADVICE = (
     "Install etcd 3.4 (3.4.23 or later) or 3.5 (3.5.16 or later) "
     f"(Debian, Ubuntu: `sudo apt-get install {PACKAGE}`; elsewhere: "
@@ -24,6 +24,7 @@ ADVICE = (
 
 
 def find_etcd() -> Path:
+    """Return the path of an etcd that Overfly is tested with. Raises `OverflyError`, with advice, if there is none."""
     if setting := os.environ.get("OVERFLY_ETCD"):
         chosen = Path(shutil.which(setting) or setting).absolute()
         if flaw := _flaw(chosen):
@@ -41,6 +42,7 @@ def find_etcd() -> Path:
 
 
 def _flaw(binary: Path) -> str | None:
+    """Return why a program cannot be used as etcd, or None if it can."""
     try:
         said = subprocess.run([binary, "--version"], capture_output=True, text=True, timeout=60).stdout
     except (OSError, subprocess.TimeoutExpired) as error:

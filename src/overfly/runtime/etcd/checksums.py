@@ -1,4 +1,4 @@
-"""Puts a SHA-256 in front of whatever is stored or sent, and checks it on the way back."""
+"""Puts a SHA-256 checksum in front of whatever is stored or sent, and verifies it on reading."""
 
 import hashlib
 

@@ -1,6 +1,6 @@
-"""Calls to the local etcd. Any failure is `Unavailable`.
+"""A gRPC client of the site's own etcd. Every failure is raised as `Unavailable`.
 
-Importing this module loads gRPC, which does not survive a fork: import it only in a site's porter.
+Importing this module loads gRPC, which does not survive a fork. Import it only in a site's API process.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from aetcd import rpc
 
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd.labels import CLIENT, LOG_KEY, label_of, peer_url, site_tag, socket_name
-from overfly.runtime.etcd.rules import Change, Seat
+from overfly.runtime.etcd.rules import Change, MemberEntry
 
 _OPTIONS = (
     ("grpc.enable_http_proxy", 0),
@@ -32,7 +32,7 @@ _UPKEEP_TIMEOUT_S = 1.0
 
 
 class Leaderless(Unavailable):
-    """etcd turned the call away without acting on it."""
+    """etcd refused the call without acting on it, because it has no leader."""
 
 
 class Client:
@@ -52,12 +52,12 @@ class Client:
         await _call(self._kv.Put, rpc.PutRequest(key=LOG_KEY, value=commit), timeout_s)
 
     async def last_revision(self, timeout_s: float) -> int:
-        """Linearizable. It asks for a key that does not exist, so etcd answers from memory."""
+        """Return etcd's revision, linearizably. It reads a key that does not exist, so etcd answers from memory."""
         reply = await _call(self._kv.Range, rpc.RangeRequest(key=b"\0"), timeout_s)
         return int(reply.header.revision)
 
     async def commit_at(self, revision: int) -> bytes:
-        """From this member's own database, which even a learner may be asked for."""
+        """Return a commit from this member's own database. Even a learner can answer this."""
         request = rpc.RangeRequest(key=LOG_KEY, revision=revision, serializable=True)
         reply = await _call(self._kv.Range, request, _UPKEEP_TIMEOUT_S)
         return bytes(reply.kvs[0].value) if reply.kvs else b""
@@ -77,35 +77,38 @@ class Client:
         """Have every member drop the commits before this one from its database."""
         await _call(self._kv.Compact, rpc.CompactionRequest(revision=revision), _UPKEEP_TIMEOUT_S)
 
-    async def hand_lead_to(self, seat: Seat) -> None:
-        request = rpc.MoveLeaderRequest(targetID=seat.member_id)
+    async def move_leader(self, member: MemberEntry) -> None:
+        request = rpc.MoveLeaderRequest(targetID=member.member_id)
         await _call(self._maintenance.MoveLeader, request, _UPKEEP_TIMEOUT_S)
 
     async def standing(self, timeout_s: float = _UPKEEP_TIMEOUT_S) -> tuple[bool, bool]:
-        """Whether it is a learner, and whether it leads. etcd answers only once it has caught up."""
+        """Return whether the member is a learner, and whether it leads. etcd answers only once it has caught up."""
         reply = await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
         return reply.isLearner, reply.leader == reply.header.member_id
 
-    async def seats(self) -> tuple[Seat, ...]:
-        """The membership, no older than this call: the read makes the member catch up first."""
+    async def members(self) -> tuple[MemberEntry, ...]:
+        """Return the membership as of this call or later. A linearizable read makes the member catch up first."""
         await self.last_revision(_UPKEEP_TIMEOUT_S)
-        return await self.known_seats()
+        return await self.known_members()
 
-    async def known_seats(self) -> tuple[Seat, ...]:
-        """The membership as far as this member has caught up."""
+    async def known_members(self) -> tuple[MemberEntry, ...]:
+        """Return the membership as far as this member has caught up."""
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest(), _UPKEEP_TIMEOUT_S)
         labels = ((label_of(member.peerURLs[0]), member) for member in reply.members)
         return tuple(
-            Seat(label, self._sites.get(label.partition("-")[0], ""), member.ID, member.isLearner)
+            MemberEntry(label, self._sites.get(label.partition("-")[0], ""), member.ID, member.isLearner)
             for label, member in labels
         )
 
     async def change(self, change: Change) -> None:
-        seat, cluster = change.seat, self._cluster
+        member, cluster = change.member, self._cluster
         method, request = {
-            "add": (cluster.MemberAdd, rpc.MemberAddRequest(peerURLs=[peer_url(seat.label)], isLearner=True)),
-            "promote": (cluster.MemberPromote, rpc.MemberPromoteRequest(ID=seat.member_id)),
-            "remove": (cluster.MemberRemove, rpc.MemberRemoveRequest(ID=seat.member_id)),
+            "add": (
+                cluster.MemberAdd,
+                rpc.MemberAddRequest(peerURLs=[peer_url(member.label)], isLearner=True),
+            ),
+            "promote": (cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member.member_id)),
+            "remove": (cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.member_id)),
         }[change.verb]
         await _call(method, request, _UPKEEP_TIMEOUT_S)
 

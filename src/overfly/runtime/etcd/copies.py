@@ -1,11 +1,10 @@
-"""A site's copies of the records on disk: one folder for each seat. These calls block.
+"""A site's copies of the job records on disk, in one folder for each etcd member that it has run. These calls block.
 
 A copy is a *checkpoint* of all the records, and the commits that follow it in etcd's write-ahead log. Both have
-checksums. The rest of the folder is etcd's scratch space: it is never read back, and no etcd opens an old seat's
-folder. A copy appears and disappears by a rename, so a kill never leaves half of one.
+checksums. The rest of the folder is etcd's scratch space: it is never read back, and no etcd opens an earlier
+member's folder. A copy appears and disappears by a rename, so a kill never leaves half of one.
 """
 
-import os
 import shutil
 import time
 from collections.abc import Callable, Mapping
@@ -15,6 +14,7 @@ from pathlib import Path
 from msgspec import msgpack
 
 from overfly.model.ports import Entry
+from overfly.runtime.durable import sync_folder, write_durably
 from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
 from overfly.runtime.etcd.rules import Position
 from overfly.runtime.etcd.state import Progress, Snapshot, State
@@ -24,7 +24,7 @@ RECORDS_FOLDER = "etcd"
 """The folder for the copies, within a site's own."""
 _CHECKPOINT = "checkpoint"
 _JOINING = "joining"
-"""An empty file that tells a checkpoint which is yet to come from one that has gone missing."""
+"""An empty file which says that the checkpoint has not been written yet, as opposed to having gone missing."""
 
 
 class Copy:
@@ -77,9 +77,7 @@ class Copy:
             for place, commit in read_entries(self._log, start):
                 if commit is not None and checksum_of(commit) == checksum:
                     return place
-                time.sleep(
-                    0
-                )  # Hands the interpreter to the event loop, which would otherwise wait 5 ms for it.
+                time.sleep(0)  # Yields to the event loop, which would otherwise wait 5 ms for the GIL.
         except OSError as error:
             raise Damaged(f"etcd's log cannot be read ({error.strerror})") from None
         raise Damaged("the latest commits are missing from etcd's log")
@@ -87,7 +85,10 @@ class Copy:
     def write_checkpoint(self, snapshot: Snapshot, place: Bookmark) -> None:
         """Replace the checkpoint, and delete the log files that end before `place`."""
         bookmark = msgpack.encode(place)
-        _write(self._checkpoint, b"".join((len(bookmark).to_bytes(2), bookmark, snapshot.encode())))
+        write_durably(
+            self._checkpoint,
+            with_checksum(b"".join((len(bookmark).to_bytes(2), bookmark, snapshot.encode()))),
+        )
         (self.folder / _JOINING).unlink(missing_ok=True)
         for path in self._log.glob("*.wal"):
             if path.name < place.file:
@@ -112,7 +113,7 @@ class Copies:
         return bool(self._damaged) or self._aside.exists()
 
     def report(self, copy: Copy, damage: Damaged) -> None:
-        """Raise the alarm once for each copy, which will be set aside instead of deleted."""
+        """Report damage, once for each copy. That copy will be set aside instead of deleted."""
         if copy.folder not in self._damaged:
             self._damaged.add(copy.folder)
             self._alarm(damage)
@@ -134,7 +135,7 @@ class Copies:
     def keep_only(self, label: str) -> None:
         for other in self.labels():
             if other != label:
-                _sync(self._folder)  # The copy that stays must outlast a power cut first.
+                sync_folder(self._folder)  # The copy that stays must outlast a power cut first.
                 self.drop(other)
 
     def drop(self, label: str) -> None:
@@ -148,20 +149,22 @@ class Copies:
         shutil.rmtree(self._scrap, ignore_errors=True)
 
     def create(self, label: str, snapshot: Snapshot | None) -> None:
-        """Make a seat's folder: with the records that a new etcd's log starts from, or empty for a joiner."""
+        """Create a member's folder, with the records that a new cluster starts from, or empty for a member that
+        joins.
+        """
         self._make_folder()
         shutil.rmtree(self._scrap, ignore_errors=True)
         self._scrap.mkdir(mode=0o700)
         if snapshot is None:
             (self._scrap / _JOINING).touch(mode=0o600)
-            _sync(self._scrap)
+            sync_folder(self._scrap)
         else:
             Copy(self._scrap).write_checkpoint(snapshot, Bookmark())
         self._scrap.rename(self[label].folder)
-        _sync(self._folder)
+        sync_folder(self._folder)
 
     def noted_generation(self) -> int:
-        """A damaged note counts as an erased one, which the other sites' notes make up for."""
+        """Return the generation on disk. A damaged file counts as an erased one, which the other sites make up for."""
         try:
             return int(bytes(verified(self._note.read_bytes(), "the note of the records' generation")))
         except FileNotFoundError:
@@ -174,7 +177,7 @@ class Copies:
 
     def note_generation(self, generation: int) -> None:
         self._make_folder()
-        _write(self._note, str(generation).encode())
+        write_durably(self._note, with_checksum(str(generation).encode()))
 
     def _make_folder(self) -> None:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -188,21 +191,3 @@ def write_first_copy(folder: Path, records: Mapping[str, bytes]) -> None:
     progress = Progress()
     entries = tuple(Entry(key, value, progress.revision) for key, value in records.items())
     Copies(folder, alarm=lambda _: None).create("restored", Snapshot(progress, entries))
-
-
-def _write(path: Path, body: bytes) -> None:
-    """Replace a file all at once, durably, and with a checksum."""
-    draft = path.with_suffix(".draft")
-    draft.touch(mode=0o600)
-    draft.write_bytes(with_checksum(body))
-    _sync(draft)
-    draft.replace(path)
-    _sync(path.parent)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -1,18 +1,18 @@
-"""A seat's label names its folder, its etcd member and the socket that leads to it."""
+"""Member labels. A label names one etcd member, its folder, and the socket that leads to it."""
 
 import hashlib
 import secrets
 
 INWARD = "inward"
-"""In place of a label: the socket on which etcd hears its peers."""
+"""Used in place of a label, for the socket on which etcd listens for its peers."""
 CLIENT = "client"
-"""In place of a label: the socket on which etcd takes its own site's calls."""
+"""Used in place of a label, for the socket on which etcd takes its own site's calls."""
 LOG_KEY = b"log"
 """etcd holds only this key. Each of its revisions is one commit."""
 
 
 def site_tag(site: str) -> str:
-    """Starts each of the site's labels. A site's own name may not fit in a URL or a socket's path."""
+    """Return the prefix of a site's labels. The site's own name may not fit in a URL or a socket's path."""
     return hashlib.sha256(site.encode()).hexdigest()[:8]
 
 

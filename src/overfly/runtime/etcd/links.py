@@ -1,11 +1,11 @@
-"""Carries this site's etcd to its peers, over links that can be cut.
+"""Tunnels the traffic between this site's etcd and its peers, over links that a fault can cut.
 
-A seat's peer URL names a Unix socket in the working folder of whichever etcd dials it. So every connection
-leaves through its own site, which knows both ends without reading a byte. The socket exists only while the
-seat's site answers at its gate, shows that seat and is not cut off. Dialling a dead, frozen or replaced
-member thus fails at once, where etcd would wait ten seconds or reach the wrong process.
+A member's peer URL names a Unix socket in the working folder of whichever etcd dials it. So every connection leaves
+through its own site, which knows both ends without reading a byte. The socket exists only while the member's site
+answers status requests, names that member, and is not cut off. Dialling a dead, frozen or replaced member thus fails
+at once, where etcd would otherwise wait ten seconds or reach the wrong process.
 
-The links are mutual TLS from site to site, and etcd itself listens only on a Unix socket.
+The tunnels use mutual TLS from site to site, and etcd itself listens only on a Unix socket.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ import psutil
 from overfly.aio.rpc import Streams
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.labels import INWARD, socket_name
-from overfly.runtime.etcd.rules import Card
+from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
 
 CHECK_EVERY_S = 0.02
@@ -33,7 +33,10 @@ _SNAPSHOT_REQUEST = b"POST /raft/snapshot HTTP/1.1\r\n"
 
 
 def make_socket_folder() -> Path:
-    """Off the site's disk, which gets copied. Also clears away the folders of sites that were killed."""
+    """Create a private folder for Unix sockets, and remove those of sites that were killed.
+
+    It is not on the site's disk, because that gets copied.
+    """
     for old in Path(tempfile.gettempdir()).glob(f"{FOLDER_PREFIX}*"):
         owner = old.name.removeprefix(FOLDER_PREFIX).partition("-")[0]
         if owner.isdigit() and not psutil.pid_exists(int(owner)):
@@ -44,15 +47,15 @@ def make_socket_folder() -> Path:
 async def keep_links(
     folder: Path,
     others: Sequence[MemberAddress],
-    cards: Mapping[str, Card],
+    statuses: Mapping[str, MemberStatus],
     cut: Callable[[str], bool],
     identity: Identity,
 ) -> None:
-    """Runs for ever, following `cards` and `cut` as they change."""
+    """Open and close the tunnels to other sites as `statuses` and `cut` change, for ever."""
     links: dict[str, _Link] = {}
     try:
         while True:
-            wanted = {cards[o.name].label: o for o in others if o.name in cards and not cut(o.name)}
+            wanted = {statuses[o.name].label: o for o in others if o.name in statuses and not cut(o.name)}
             for label in links.keys() - wanted.keys():
                 links.pop(label).close()
             for label in wanted.keys() - links.keys():
@@ -72,9 +75,9 @@ async def guard_peers(
     identity: Identity,
     takes_snapshot: Callable[[], bool],
 ) -> None:
-    """Runs for ever, and lets the other control sites through to the local etcd.
+    """Let the other control sites through to the local etcd, for ever.
 
-    `takes_snapshot` is asked whenever a leader offers its database in place of its log: see rule 8.
+    `takes_snapshot` is asked whenever a leader offers its database in place of its log: see rule 8 in `rules.py`.
     """
 
     def passes(data: bytes) -> bool:
@@ -90,7 +93,7 @@ async def guard_peers(
 
 
 async def _splice(caller: Streams, called: Streams, passes: Callable[[bytes], bool] = bool) -> None:
-    """Until either ends, or the caller sends what may not pass. Each is read only as fast as the other takes it."""
+    """Forward bytes both ways, with backpressure, until either side ends or the caller sends what may not pass."""
 
     async def copy(source: Streams, sink: Streams, passes: Callable[[bytes], bool]) -> None:
         reader, writer = source[0], sink[1]
@@ -108,7 +111,7 @@ async def _splice(caller: Streams, called: Streams, passes: Callable[[bytes], bo
 
 
 class _Link:
-    """All connections from the local etcd to one seat."""
+    """All connections from the local etcd to one member."""
 
     def __init__(self, path: Path, to: MemberAddress, identity: Identity) -> None:
         self._path, self._to, self._identity = path, to, identity

@@ -1,7 +1,7 @@
-"""A control site's etcd member: takes a seat, holds it while it can, and takes another.
+"""Runs a control site's etcd member for as long as it is of use, and then replaces it with a new one.
 
-`rules.py` decides each step, and argues why no acknowledged write is lost. This module carries the steps out.
-All times here are wall time.
+`rules.py` decides each step, and argues why no acknowledged write is lost. This module carries the steps out. All
+times here are wall time.
 """
 
 import asyncio
@@ -20,15 +20,15 @@ from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.checksums import Damaged
 from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.copies import Copies
-from overfly.runtime.etcd.gate import Gate
+from overfly.runtime.etcd.exchange import StatusExchange
+from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
 from overfly.runtime.etcd.labels import founder_label, fresh_label
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
-from overfly.runtime.etcd.rules import Card, Cards, Phase, Position, Seat
+from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
 from overfly.runtime.etcd.state import Progress, Snapshot
-from overfly.runtime.etcd.tenure import Misled, Tenure
 from overfly.security.identity import Identity
 
 STEP_S = 0.05
@@ -37,12 +37,12 @@ JOINER_TIMEOUT_S = 0.25
 CHECK_TIMEOUT_S = 1.0
 HOPELESS_FOR_S = 1.0
 DOUBTFUL_FOR_S = 30.0
-"""Doubles each time that it runs out, so that even a long catch-up gets to finish."""
+"""How long a member may go without a quorum while one is possible. It doubles each time, so a long catch-up ends."""
 FAILED_START_PAUSE_S = 1.0
 HAND_OVER_EVERY_S = 60.0
-"""At most. It costs the writes that are under way, and the fault may be the joiner's own."""
+"""The least time between two transfers of leadership. One fails the writes in progress, and may not even help."""
 REFUSE_AFTER_S = 3.0
-"""Without a quorum for this long, calls fail at once instead of waiting for an election."""
+"""After this long without a quorum, calls fail at once instead of waiting for an election."""
 
 
 class Member:
@@ -59,7 +59,7 @@ class Member:
         cut: Callable[[str, str], bool] = lambda a, b: False,
     ) -> None:
         self.replica: Replica | None = None
-        """Set while this site may answer for the records."""
+        """The records, while this site may answer for them, and otherwise None."""
         self._me = next(member for member in members if member.name == name)
         self._others = [member for member in members if member.name != name]
         self._sites = [member.name for member in members]
@@ -67,23 +67,27 @@ class Member:
         self._cut: Callable[[str], bool] = lambda other: cut(name, other)
         self._copies = Copies(folder.absolute(), self._alarm)
         self._founding = founding and not self._copies.labels()
-        self._gate = Gate(self._me, self._others, self._answer, self._share, self._cut, identity)
-        self._card = Card(Phase.VOTING, founder_label(name))
+        self._exchange = StatusExchange(
+            self._me, self._others, self._answer, self._share, self._cut, identity
+        )
+        self._status = MemberStatus(Phase.VOTING, founder_label(name))
         if not self._founding:
-            self._leave_seat()
-        self._tenure: Tenure | None = None
+            self._retire_member()
+        self._incarnation: Incarnation | None = None
         self._etcd: EtcdProcess | None = None
-        self._patience_s, self._may_hand_over_s = DOUBTFUL_FOR_S, 0.0
+        self._doubtful_for_s, self._may_hand_over_s = DOUBTFUL_FOR_S, 0.0
         self._sockets = make_socket_folder()
         self._tasks: list[asyncio.Task[None]] = []
 
     async def run(self) -> None:
-        """Until `close()`."""
+        """Keep a member running until `close` is called."""
         self._loop = asyncio.get_running_loop()
-        self._card = replace(self._card, generation=self._copies.noted_generation())
-        links = keep_links(self._sockets, self._others, self._gate.cards, self._cut, self._identity)
+        self._status = replace(self._status, generation=self._copies.noted_generation())
+        links = keep_links(self._sockets, self._others, self._exchange.statuses, self._cut, self._identity)
         guard = guard_peers(self._sockets, self._me, self._others, self._identity, self._takes_snapshot)
-        self._tasks = [asyncio.create_task(work) for work in (self._gate.run(), links, guard, self._live())]
+        self._tasks = [
+            asyncio.create_task(work) for work in (self._exchange.run(), links, guard, self._live())
+        ]
         try:
             done, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -102,78 +106,83 @@ class Member:
         shutil.rmtree(self._sockets, ignore_errors=True)
 
     @property
-    def _cards(self) -> Cards:
-        return {**self._gate.cards, self._me.name: self._card}
+    def _statuses(self) -> Statuses:
+        return {**self._exchange.statuses, self._me.name: self._status}
 
-    def _answer(self, generation: int) -> Card:
-        if generation > self._card.generation:
+    def _answer(self, generation: int) -> MemberStatus:
+        if generation > self._status.generation:
             self._copies.note_generation(generation)
-            self._card = replace(self._card, generation=generation)
-        return self._card
+            self._status = replace(self._status, generation=generation)
+        return self._status
 
     async def _share(self) -> bytes:
-        if self._tenure is None:
-            raise Unavailable("this site has no seat")
-        return await self._tenure.share()
+        if self._incarnation is None:
+            raise Unavailable("this site has no member")
+        return await self._incarnation.share()
 
     async def _fetch(self) -> bytes:
-        if not (quorate := [site for site, card in self._gate.cards.items() if card.quorate]):
+        if not (quorate := [site for site, status in self._exchange.statuses.items() if status.quorate]):
             raise Unavailable("no site has a quorum")
-        return await self._gate.fetch_records(random.choice(quorate))
+        return await self._exchange.fetch_records(random.choice(quorate))
 
     def _takes_snapshot(self) -> bool:
-        return self._tenure is not None and self._tenure.takes_snapshot()
+        return self._incarnation is not None and self._incarnation.takes_snapshot()
 
-    def _leave_seat(self) -> None:
+    def _retire_member(self) -> None:
         self.replica = None
-        was, label = self._card, fresh_label(self._me.name)
-        self._card = Card(Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot)
+        was, label = self._status, fresh_label(self._me.name)
+        self._status = MemberStatus(
+            Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot
+        )
 
     async def _live(self) -> None:
         if self._founding:
-            await self._hold_seat([founder_label(site) for site in self._sites], Snapshot())
+            await self._run_member([founder_label(site) for site in self._sites], Snapshot())
         while True:
-            self._leave_seat()
+            self._retire_member()
             newest, records = await asyncio.to_thread(self._copies.keep_newest)
-            self._card = replace(self._card, phase=Phase.IDLE, newest=newest, damaged=self._copies.has_damage)
+            self._status = replace(
+                self._status, phase=Phase.IDLE, newest=newest, damaged=self._copies.has_damage
+            )
             self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
-            while (move := rules.next_move(self._me.name, self._cards, len(self._sites))) == "wait":
+            while (move := rules.next_move(self._me.name, self._statuses, len(self._sites))) == "wait":
                 await asyncio.sleep(STEP_S)
             if move == "join":
-                del records  # A joiner gets newer ones, and need not hold these in memory too.
+                # A site that joins fetches newer records, and need not keep these in memory too.
+                del records
                 await self._join()
             else:
                 await self._recover(records)
             await asyncio.sleep(STEP_S)
 
     async def _join(self) -> None:
-        self._card = replace(self._card, phase=Phase.JOINING)
+        self._status = replace(self._status, phase=Phase.JOINING)
         # etcd checks its flags against the membership at any one peer, so wait until they all agree.
-        while views := {card.seats for card in self._cards.values() if card.quorate}:
-            labels = [seat.label for seat in views.pop()]
-            if not views and self._card.label in labels:
-                await self._hold_seat(labels, None)
+        while views := {status.members for status in self._statuses.values() if status.quorate}:
+            labels = [member.label for member in views.pop()]
+            if not views and self._status.label in labels:
+                await self._run_member(labels, None)
                 return
             await asyncio.sleep(STEP_S)
 
     async def _recover(self, records: Snapshot) -> None:
-        before, label = self._cards, self._card.label
+        before, label = self._statuses, self._status.label
         generation = rules.next_generation(before)
-        self._card = replace(self._answer(generation), phase=Phase.CLAIMING)
-        if not rules.claim_holds(self._me.name, before, await self._gate.ask(self._sites, generation)):
+        self._status = replace(self._answer(generation), phase=Phase.CLAIMING)
+        if not rules.claim_holds(self._me.name, before, await self._exchange.ask(self._sites, generation)):
             return
-        if self._card.newest == Position():
+        if self._status.newest == Position():
             self._failure("records_lost", "no control site has any records, so they start empty")
         self._log("etcd_recovering", generation=generation, logs={s: c.newest for s, c in before.items()})
-        self._card = replace(self._card, phase=Phase.VOTING)
+        self._status = replace(self._status, phase=Phase.VOTING)
         progress = Progress(generation, revision=records.progress.revision)
-        await self._hold_seat([label], replace(records, progress=progress))
-        if not self._card.seats:  # It never ran, so nobody has joined it, and it must not win next time.
+        await self._run_member([label], replace(records, progress=progress))
+        if not self._status.members:  # It never ran, so nobody has joined it, and it must not win next time.
             await asyncio.to_thread(self._copies.drop, label)
 
-    async def _hold_seat(self, labels: Sequence[str], start: Snapshot | None) -> None:
-        """Run etcd until it dies or should stand down: a new cluster from `start`, or else as a joiner."""
-        label = self._card.label
+    async def _run_member(self, labels: Sequence[str], start: Snapshot | None) -> None:
+        """Run etcd until it dies or should stand down. It starts a new cluster from `start`, or else joins one."""
+        label = self._status.label
         copy, flags = self._copies[label], cluster_flags(labels, new=start is not None)
         try:
             await asyncio.to_thread(self._copies.create, label, start)
@@ -182,119 +191,124 @@ class Member:
             self._failure("etcd_died", f"it cannot be started: {error}")
             await asyncio.sleep(FAILED_START_PAUSE_S)
             return
-        tenure = self._tenure = Tenure(Client(self._sockets, self._sites), copy, start)
-        watching = asyncio.create_task(self._watch(etcd, tenure))
-        keeping = asyncio.create_task(tenure.run(self._fetch, self._alarm))
+        incarnation = self._incarnation = Incarnation(Client(self._sockets, self._sites), copy, start)
+        watching = asyncio.create_task(self._watch(etcd, incarnation))
+        keeping = asyncio.create_task(incarnation.run(self._fetch, self._alarm))
         try:
             done, _ = await asyncio.wait((watching, keeping), return_when=asyncio.FIRST_COMPLETED)
             if watching not in done and isinstance(keeping.exception(), Unavailable):
-                await asyncio.wait([watching], timeout=HOPELESS_FOR_S)  # If etcd has died, let that be told.
+                # If etcd has died, let that be reported.
+                await asyncio.wait([watching], timeout=HOPELESS_FOR_S)
             (watching if watching.done() else keeping).result()
         except Damaged as damage:
             self._copies.report(copy, damage)
-        except (Misled, Unavailable, OSError) as error:
+        except (BadSnapshot, Unavailable, OSError) as error:
             self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
         finally:
-            self.replica = self._tenure = None
-            bad_snapshot = tenure.took_snapshot and tenure.replica is None
-            self._card = replace(self._card, quorate=False, bad_snapshot=bad_snapshot)
+            self.replica = self._incarnation = None
+            bad_snapshot = incarnation.took_snapshot and incarnation.replica is None
+            self._status = replace(self._status, quorate=False, bad_snapshot=bad_snapshot)
             etcd.kill()
             watching.cancel()
             keeping.cancel()
             await asyncio.gather(watching, keeping, return_exceptions=True)
-            await tenure.client.close()
+            await incarnation.client.close()
 
-    async def _watch(self, etcd: EtcdProcess, tenure: Tenure) -> None:
+    async def _watch(self, etcd: EtcdProcess, incarnation: Incarnation) -> None:
+        """Check on etcd and publish this site's status, until etcd dies or should stand down."""
         quorate_s = time.monotonic()
         outlook, since_s = "fine", quorate_s
         while etcd.running:
-            if tenure.too_far_behind:
+            if incarnation.too_far_behind:
                 raise Unavailable("this member is too far behind to catch up from the leader's log")
             try:
-                await self._check(tenure)
+                await self._check(incarnation)
             except Unavailable:
-                self._card = replace(self._card, quorate=False)
-                if self._card.phase is Phase.JOINING and not tenure.answers.is_set():
+                self._status = replace(self._status, quorate=False)
+                if self._status.phase is Phase.JOINING and not incarnation.answers.is_set():
                     etcd.hurry_learner()
             now_s = time.monotonic()
-            if self._card.quorate:
-                quorate_s, self._patience_s = now_s, DOUBTFUL_FOR_S
-            enough = rules.count_voters(self._card.seats) >= rules.least_voters(len(self._sites))
+            if self._status.quorate:
+                quorate_s, self._doubtful_for_s = now_s, DOUBTFUL_FOR_S
+            enough = rules.count_voters(self._status.members) >= rules.min_voters(len(self._sites))
             serving = enough and now_s - quorate_s < REFUSE_AFTER_S
             if serving != (self.replica is not None):
                 self._log("etcd_serving" if serving else "etcd_not_serving")
-            self.replica = tenure.replica if serving else None
-            if (latest := rules.outlook(self._me.name, self._cards, len(self._sites))) != outlook:
+            self.replica = incarnation.replica if serving else None
+            if (latest := rules.outlook(self._me.name, self._statuses, len(self._sites))) != outlook:
                 outlook, since_s = latest, now_s
             if outlook != "fine" and now_s - since_s > (
-                self._patience_s if outlook == "doubtful" else HOPELESS_FOR_S
+                self._doubtful_for_s if outlook == "doubtful" else HOPELESS_FOR_S
             ):
                 self._log("etcd_standing_down", outlook=outlook)
-                self._patience_s *= 2 if outlook == "doubtful" else 1
+                self._doubtful_for_s *= 2 if outlook == "doubtful" else 1
                 return
             await asyncio.sleep(WATCH_EVERY_S)
         await self._report_death(etcd)
 
     async def _report_death(self, etcd: EtcdProcess) -> None:
-        if self._card.phase is Phase.VOTING:
-            self._failure("etcd_died", etcd.last_words())
+        if self._status.phase is Phase.VOTING:
+            self._failure("etcd_died", etcd.last_error())
         else:  # A change of membership just then is enough to cause this.
-            self._log("etcd_join_failed", reason=etcd.last_words())
-        if not self._card.seats:
-            self._card = replace(self._card, phase=Phase.LOOKING)
+            self._log("etcd_join_failed", reason=etcd.last_error())
+        if not self._status.members:
+            self._status = replace(self._status, phase=Phase.LOOKING)
             await asyncio.sleep(FAILED_START_PAUSE_S)
 
-    async def _check(self, tenure: Tenure) -> None:
-        client = tenure.client
-        joining = self._card.phase is Phase.JOINING  # Then the call hangs, and should be tried afresh.
+    async def _check(self, incarnation: Incarnation) -> None:
+        client = incarnation.client
+        joining = self._status.phase is Phase.JOINING  # Then the call hangs, and should be tried afresh.
         learner, leads = await (client.standing(JOINER_TIMEOUT_S) if joining else client.standing())
-        tenure.answers.set()
-        if tenure.replica is None:
+        incarnation.answers.set()
+        if incarnation.replica is None:
             return
         if learner:
-            self._card = replace(self._card, phase=Phase.CAUGHT_UP)
+            self._status = replace(self._status, phase=Phase.CAUGHT_UP)
             return
-        tenure.votes.set()
-        await tenure.replica.current(CHECK_TIMEOUT_S)
-        seats = await client.known_seats()
-        first = not self._card.seats
-        self._card = replace(self._card, phase=Phase.VOTING, quorate=True, seats=seats, bad_snapshot=False)
+        incarnation.votes.set()
+        await incarnation.replica.current(CHECK_TIMEOUT_S)
+        members = await client.known_members()
+        first = not self._status.members
+        self._status = replace(
+            self._status, phase=Phase.VOTING, quorate=True, members=members, bad_snapshot=False
+        )
         if first:
-            await in_thread(lambda: self._copies.keep_only(self._card.label))
+            await in_thread(lambda: self._copies.keep_only(self._status.label))
         if leads:
             with suppress(Unavailable):  # Such as a learner that lags again. The next check tries anew.
-                await self._mend(client, seats)
-                await tenure.compact([seat.label for seat in self._card.seats if seat.learner])
+                await self._mend(client, members)
+                await incarnation.compact([member.label for member in self._status.members if member.learner])
 
-    async def _mend(self, client: Client, seats: tuple[Seat, ...]) -> None:
-        while change := rules.next_change(seats, self._cards, len(self._sites)):
-            # Act only on a card that is newer than the seat, and on a membership that is newer still.
-            await self._gate.ask({change.seat.site} & self._gate.cards.keys())
+    async def _mend(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
+        """As the leader's site, change the membership until every site that answers has a voting member."""
+        while change := rules.next_change(members, self._statuses, len(self._sites)):
+            # Act only on a status that is newer than the member, and on a membership that is newer still.
+            await self._exchange.ask({change.member.site} & self._exchange.statuses.keys())
             if (
-                await client.seats() != seats
-                or rules.next_change(seats, self._cards, len(self._sites)) != change
+                await client.members() != members
+                or rules.next_change(members, self._statuses, len(self._sites)) != change
             ):
                 return
             await client.change(change)
-            self._log("etcd_membership", change=change.verb, site=change.seat.site)
-            seats = await client.seats()
-            self._card = replace(self._card, seats=seats)
-            card = self._gate.cards.get(change.seat.site)
-            if change.verb == "remove" and card is not None and card.bad_snapshot:
-                await self._hand_over(client, seats)
+            self._log("etcd_membership", change=change.verb, site=change.member.site)
+            members = await client.members()
+            self._status = replace(self._status, members=members)
+            status = self._exchange.statuses.get(change.member.site)
+            if change.verb == "remove" and status is not None and status.bad_snapshot:
+                await self._hand_over(client, members)
 
-    async def _hand_over(self, client: Client, seats: tuple[Seat, ...]) -> None:
+    async def _hand_over(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
         """Let another member lead, since this one's database may be damaged and joiners are sent the leader's."""
-        running = {card.label for card in self._gate.cards.values() if card.quorate}
-        heirs = [seat for seat in seats if seat.label in running]
-        if heirs and time.monotonic() > self._may_hand_over_s:
+        running = {status.label for status in self._exchange.statuses.values() if status.quorate}
+        successors = [member for member in members if member.label in running]
+        if successors and time.monotonic() > self._may_hand_over_s:
             self._may_hand_over_s = time.monotonic() + HAND_OVER_EVERY_S
             self._log("etcd_handing_over")
-            await client.hand_lead_to(random.choice(heirs))
+            await client.move_leader(random.choice(successors))
             raise Unavailable("another member leads now")
 
     def _alarm(self, damage: Damaged) -> None:
-        """May be called from any thread."""
+        """Log damage. This may be called from any thread."""
         reason = f"{damage}. This site gets a good copy by itself, unless no site has one"
         self._loop.call_soon_threadsafe(self._failure, "damaged", reason)
 

@@ -1,4 +1,4 @@
-"""One etcd process: in its site's process group, and dead when its site is.
+"""One etcd process, which runs in its site's process group and dies with its site.
 
 It has no network port. It listens on Unix sockets in a folder that only the site's own user can enter.
 """
@@ -32,7 +32,7 @@ ENVIRONMENT = {"GOMAXPROCS": "4", "GOGC": "50"}
 
 # Asks the kernel for SIGKILL when the parent dies, then becomes etcd. A program of its own, because running
 # Python between fork and exec is unsafe in a process with threads.
-_TETHER = """
+_DIE_WITH_PARENT = """
 import ctypes, os, sys
 PR_SET_PDEATHSIG, SIGKILL = 1, 9
 if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 and os.getppid() == int(sys.argv[1]):
@@ -68,7 +68,7 @@ class EtcdProcess:
         self._output.touch(mode=0o600)
         with self._output.open("wb") as output:
             self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", "-c", _TETHER, str(os.getpid()), *self._command],
+                [sys.executable, "-I", "-S", "-c", _DIE_WITH_PARENT, str(os.getpid()), *self._command],
                 cwd=self._sockets,
                 env=ENVIRONMENT | {k: v for k, v in os.environ.items() if k == "LD_LIBRARY_PATH"},
                 stdin=subprocess.DEVNULL,
@@ -79,8 +79,8 @@ class EtcdProcess:
     def hurry_learner(self) -> None:
         """Restart a learner that does not answer yet, once, as soon as it has installed a snapshot.
 
-        etcd serves once it has seen its own announcement in the log. A snapshot swallows that, and etcd
-        would wait seven seconds to repeat it. This forgets nothing, for the disk stayed in our hands.
+        etcd serves once it has seen its own announcement in the log. A snapshot skips that entry, and etcd would wait
+        seven seconds to repeat it. The restart forgets nothing, because this site has held the disk throughout.
         """
         suffixes = {"".join(path.suffixes) for path in self._snapshots.glob("*")}
         if not self._hurried and ".snap" in suffixes and ".snap.db" not in suffixes and self.running:
@@ -92,7 +92,8 @@ class EtcdProcess:
     def running(self) -> bool:
         return self._process.poll() is None
 
-    def last_words(self) -> str:
+    def last_error(self) -> str:
+        """Return the exit code and the most telling line of etcd's output."""
         lines = []
         with suppress(OSError):
             lines = self._output.read_text(errors="replace").splitlines()
@@ -100,6 +101,6 @@ class EtcdProcess:
         return f"exit code {self._process.returncode}: {''.join(grave[:1] or lines[-1:])[:400]}"
 
     def kill(self) -> None:
-        """All that it has acknowledged is on disk, so a graceful stop has nothing to offer."""
+        """Kill etcd. All that it has acknowledged is on disk, so a graceful stop would gain nothing."""
         self._process.kill()
         self._process.wait()

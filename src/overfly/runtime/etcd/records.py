@@ -1,6 +1,6 @@
-"""The `Records` port on this site's own replica.
+"""Implements the `Records` port on this site's own replica.
 
-Reads are retried until the call's time is up. A write is retried only if it is known not to have happened.
+Reads are retried until the call times out. A write is retried only if it is known not to have happened.
 """
 
 import asyncio

@@ -21,7 +21,7 @@ class Replica:
         self._client = client
         self._advanced = asyncio.Event()
         self._outcomes: dict[bytes, asyncio.Future[int | None]] = {}
-        """By checksum, for the commits that this site has sent."""
+        """The results that this site is waiting for, by the checksum of the commit."""
 
     async def follow(self) -> None:
         """Apply commits until etcd stops (`Unavailable`), or hands over one that is wrong (`Damaged`)."""
@@ -44,7 +44,7 @@ class Replica:
         return self.state
 
     async def commit(self, commit: bytes, timeout_s: float) -> int | None:
-        """Append to the log, and return what came of applying it."""
+        """Append a commit to the log, and return its revision, or None if an expectation did not hold."""
         name = checksum_of(commit)
         outcome: asyncio.Future[int | None] = asyncio.Future()
         self._outcomes[name] = outcome

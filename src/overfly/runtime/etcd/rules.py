@@ -4,10 +4,10 @@ etcd puts commits in order, and each site applies them to its own records in mem
 tell whether its disk is current, old or empty, and any byte on it may be wrong. Raft is safe only if a voter
 never forgets, so:
 
-1. **A seat is used once.** A seat is a place in etcd's membership, held by one site process and never by a
-   second. To Raft, a site that restarts has stopped for good and a stranger has come, who starts empty, as
+1. **A member never restarts.** Each member of etcd is run by one site process, and never by a
+   second. To Raft, a site that restarts has stopped for good and a new one has come, which starts empty, as
    a learner, and is promoted once it has caught up. No vote or acknowledgement is ever forgotten.
-2. **A quorum always spans most sites.** Voters are never removed below `least_voters`, and a cluster with
+2. **A quorum always spans most sites.** Voters are never removed below `min_voters`, and a cluster with
    fewer answers no client. So every acknowledged write is on the disks of most sites: three of five.
 3. **A site deletes a copy of the log only when it has a newer one that it has verified.** Newer is Raft's order,
    by generation, then the last entry's term and then its index. In that order a log has every committed
@@ -57,126 +57,130 @@ class Position(NamedTuple):
 
 class Phase(Enum):
     LOOKING = "looking"
-    """Between seats, and not yet sure what is on its disk."""
+    """The site has no member, and has not yet checked what is on its disk."""
     IDLE = "idle"
     """No etcd runs here."""
     CLAIMING = "claiming"
     JOINING = "joining"
-    """Waiting for a seat, or catching up in it."""
+    """The site waits to be added as a learner, or is catching up as one."""
     CAUGHT_UP = "caught up"
     VOTING = "voting"
 
 
-class Seat(Struct, frozen=True):
+class MemberEntry(Struct, frozen=True):
+    """One entry in etcd's membership."""
+
     label: str
     site: str
     member_id: int
     learner: bool = False
 
 
-class Card(Struct, frozen=True):
-    """What a site says of itself."""
+class MemberStatus(Struct, frozen=True):
+    """What a site reports about its own etcd member."""
 
     phase: Phase
     label: str
-    """Of the seat that it holds or would take. New each time that the site falls idle."""
+    """The label of the member that the site runs or would run next. It is new each time that the site falls idle."""
     newest: Position = Position()
-    """Its newest log on disk, while idle."""
+    """The position of the newest log on the site's disk. It is set while the site is idle."""
     generation: int = 0
-    """The highest that it has heard of."""
+    """The highest generation that the site has heard of."""
     quorate: bool = False
-    """It has just made a linearizable read."""
-    seats: tuple[Seat, ...] = ()
-    """The membership as it last saw it."""
+    """Whether the site has just made a linearizable read."""
+    members: tuple[MemberEntry, ...] = ()
+    """The membership as the site last saw it."""
     damaged: bool = False
-    """It has found a damaged copy on its disk, while idle."""
+    """Whether the site has found a damaged copy on its disk. It is set while the site is idle."""
     bad_snapshot: bool = False
-    """In its last seat it took the leader's database, and could not catch up from it."""
+    """Whether the site's last member took the leader's database, and could not catch up from it."""
 
 
-Cards = Mapping[str, Card]
-"""By site: one's own, and those of the sites that answer."""
+Statuses = Mapping[str, MemberStatus]
+"""The status of this site and of every site that answers, by name."""
 
 
 class Change(Struct, frozen=True):
     verb: Literal["add", "promote", "remove"]
-    seat: Seat
+    member: MemberEntry
 
 
-def least_voters(sites: int) -> int:
-    """The fewest voters whose quorum is a majority of the sites."""
+def min_voters(sites: int) -> int:
+    """Return the fewest voters whose quorum is a majority of the sites."""
     return max(1, sites // 2 * 2)
 
 
-def count_voters(seats: Sequence[Seat]) -> int:
-    return sum(not seat.learner for seat in seats)
+def count_voters(members: Sequence[MemberEntry]) -> int:
+    return sum(not member.learner for member in members)
 
 
-def next_generation(cards: Cards) -> int:
-    return 1 + max(max(card.generation, card.newest.generation) for card in cards.values())
+def next_generation(statuses: Statuses) -> int:
+    return 1 + max(max(status.generation, status.newest.generation) for status in statuses.values())
 
 
-def next_move(me: str, cards: Cards, sites: int) -> Literal["join", "recover", "wait"]:
-    """For an idle site."""
-    if any(card.quorate for card in cards.values()):
+def next_move(me: str, statuses: Statuses, sites: int) -> Literal["join", "recover", "wait"]:
+    """Decide what an idle site does next (rules 1 and 4)."""
+    if any(status.quorate for status in statuses.values()):
         return "join"
-    if len(cards) < sites or any(card.phase is not Phase.IDLE for card in cards.values()):
+    if len(statuses) < sites or any(status.phase is not Phase.IDLE for status in statuses.values()):
         return "wait"
-    newest = max(card.newest for card in cards.values())
-    if newest == Position() and any(card.damaged for card in cards.values()):
+    newest = max(status.newest for status in statuses.values())
+    if newest == Position() and any(status.damaged for status in statuses.values()):
         return "wait"  # There were records. Starting empty would deny every job, so an operator must restore them.
-    winners = sorted(site for site, card in cards.items() if card.newest == newest)
+    winners = sorted(site for site, status in statuses.items() if status.newest == newest)
     # Equals take turns, so that one whose etcd cannot start does not block the rest.
-    return "recover" if winners[next_generation(cards) % len(winners)] == me else "wait"
+    return "recover" if winners[next_generation(statuses) % len(winners)] == me else "wait"
 
 
-def claim_holds(me: str, before: Cards, after: Cards) -> bool:
-    """Whether every other site has stayed idle from one round of questions to the next."""
+def claim_holds(me: str, before: Statuses, after: Statuses) -> bool:
+    """Return whether every other site has stayed idle from one round of status requests to the next (rule 5)."""
     return all(
-        site in after and after[site].phase is Phase.IDLE and after[site].label == card.label
-        for site, card in before.items()
+        site in after and after[site].phase is Phase.IDLE and after[site].label == status.label
+        for site, status in before.items()
         if site != me
     )
 
 
-def outlook(me: str, cards: Cards, sites: int) -> Literal["fine", "doubtful", "hopeless"]:
-    """For a site whose etcd runs. It stands down soon if that is hopeless, and late if doubtful."""
-    mine = cards[me]
+def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtful", "hopeless"]:
+    """Judge whether a running member can regain a quorum. It stands down soon if hopeless, and late if doubtful."""
+    mine = statuses[me]
     if mine.quorate:
         return "fine"
-    if quorate := [card for card in cards.values() if card.quorate]:
-        seated = any(seat.label == mine.label for card in quorate for seat in card.seats)
-        return "doubtful" if seated else "hopeless"
-    if len(cards) < sites:
+    if quorate := [status for status in statuses.values() if status.quorate]:
+        listed = any(member.label == mine.label for status in quorate for member in status.members)
+        return "doubtful" if listed else "hopeless"
+    if len(statuses) < sites:
         return "fine"  # The silent sites may bring a quorum back, and no recovery can start without them.
-    running = {card.label for card in cards.values()}
-    views = [card.seats for card in cards.values() if card.seats]
+    running = {status.label for status in statuses.values()}
+    views = [status.members for status in statuses.values() if status.members]
     if not views:
-        return "doubtful" if any(card.phase is Phase.VOTING for card in cards.values()) else "hopeless"
-    for seats in views:
-        if 2 * count_voters([seat for seat in seats if seat.label in running]) > count_voters(seats):
+        return "doubtful" if any(status.phase is Phase.VOTING for status in statuses.values()) else "hopeless"
+    for members in views:
+        if 2 * count_voters([member for member in members if member.label in running]) > count_voters(
+            members
+        ):
             return "doubtful"
     return "hopeless"
 
 
-def next_change(seats: Sequence[Seat], cards: Cards, sites: int) -> Change | None:
-    """For the site of etcd's leader: one step toward a voting seat for every site that answers.
+def next_change(members: Sequence[MemberEntry], statuses: Statuses, sites: int) -> Change | None:
+    """Return the leader's next change of membership toward a voting member for every site that answers.
 
-    Dead voters go first while there are some to spare, so a joiner that dies never costs the quorum.
+    Dead voters are removed first, while there are some to spare, so a joiner that dies never costs the quorum.
     """
-    if count_voters(seats) > least_voters(sites):
-        for seat in seats:
-            card = cards.get(seat.site)
-            if not seat.learner and card is not None and card.label != seat.label:
-                return Change("remove", seat)
-    for seat in seats:
-        if seat.learner:  # etcd takes one at a time, so a silent one must make way.
-            card = cards.get(seat.site)
-            if card is None or card.label != seat.label:
-                return Change("remove", seat)
-            return Change("promote", seat) if card.phase is Phase.CAUGHT_UP else None
-    taken = {seat.label for seat in seats}
-    for site, card in sorted(cards.items()):
-        if card.phase is Phase.JOINING and card.label not in taken:
-            return Change("add", Seat(card.label, site, member_id=0, learner=True))
+    if count_voters(members) > min_voters(sites):
+        for member in members:
+            status = statuses.get(member.site)
+            if not member.learner and status is not None and status.label != member.label:
+                return Change("remove", member)
+    for member in members:
+        if member.learner:  # etcd takes one at a time, so a silent one must make way.
+            status = statuses.get(member.site)
+            if status is None or status.label != member.label:
+                return Change("remove", member)
+            return Change("promote", member) if status.phase is Phase.CAUGHT_UP else None
+    taken = {member.label for member in members}
+    for site, status in sorted(statuses.items()):
+        if status.phase is Phase.JOINING and status.label not in taken:
+            return Change("add", MemberEntry(status.label, site, member_id=0, learner=True))
     return None

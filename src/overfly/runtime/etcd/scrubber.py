@@ -1,6 +1,6 @@
-"""Keeps a running seat's copy on disk whole and short: reads it back every few seconds, and writes checkpoints.
+"""Keeps a running member's copy on disk intact and short: reads it back every few seconds, and writes checkpoints.
 
-A running site reads nothing from its copy, so damage would otherwise lie unnoticed until the copy was needed.
+A running site reads nothing else from its copy, so damage would otherwise go unnoticed until the copy was needed.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ CHECKPOINT_AFTER_COMMITS = 1000
 
 
 async def in_thread(work: Callable[[], T]) -> T:
-    """Like `asyncio.to_thread`, but if cancelled it waits, so that two threads never work on one folder."""
+    """Run `work` in a thread. If cancelled, wait for it to end, so that two threads never work on one folder."""
     done = asyncio.get_running_loop().run_in_executor(None, work)
     try:
         return await asyncio.shield(done)
@@ -38,12 +38,12 @@ class Scrubber:
     def __init__(
         self, copy: Copy, replica: Replica, place: Bookmark, alarm: Callable[[Damaged], None]
     ) -> None:
-        """`place` is that of the copy's checkpoint, which holds the replica's present state."""
+        """Prepare to scrub a copy whose checkpoint is at `place` and holds the replica's present state."""
         self._copy, self._replica, self._alarm = copy, replica, alarm
         self._place, self._applied, self._applied_bytes = place, replica.state.progress.applied, 0
 
     async def run(self) -> None:
-        """Until the log is found to be damaged: only a new seat can mend that. Then raises `Damaged`."""
+        """Scrub until the log is found to be damaged, and then raise `Damaged`. Only a new member can repair that."""
         worked_s = 0.0
         while True:
             await asyncio.sleep(min(LONGEST_REST_S, max(SHORTEST_REST_S, REST_PER_WORK * worked_s)))
@@ -72,8 +72,6 @@ class Scrubber:
             self._alarm(damage)
             due = True
         if due:
-            with suppress(
-                OSError
-            ):  # Such as a full disk. The log still has it all, and the next turn tries again.
+            with suppress(OSError):  # Such as a full disk. The log has it all, and the next turn retries.
                 await in_thread(lambda: self._copy.write_checkpoint(snapshot, place))
                 self._place, self._applied, self._applied_bytes = place, progress.applied, applied_bytes

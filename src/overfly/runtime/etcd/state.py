@@ -19,7 +19,7 @@ _MSGPACK_ARRAY = b"\xdd"
 
 class _Commit(Struct, frozen=True, array_like=True):
     nonce: bytes
-    """Makes each commit's checksum unique, so that the checksum can serve as its name."""
+    """Random bytes that make each commit's checksum unique, so that the checksum can identify the commit."""
     expect: dict[str, int]
     put: dict[str, bytes]
     delete: tuple[str, ...]
@@ -31,7 +31,7 @@ def encode_commit(expect: Mapping[str, int], put: Mapping[str, bytes], delete: S
 
 
 class Progress(Struct, frozen=True):
-    """How much of the log a state has taken in."""
+    """How much of the log a state has applied."""
 
     generation: int = 0
     applied: int = 1
@@ -45,7 +45,7 @@ class Progress(Struct, frozen=True):
 class Snapshot(Struct, frozen=True):
     progress: Progress = Progress()
     entries: tuple[Entry, ...] = ()
-    """In order of revision."""
+    """The records, in order of revision."""
 
     def encode(self) -> bytes:
         """Encode one entry at a time, so that a thread which calls this never holds up the event loop."""
@@ -61,14 +61,14 @@ class State:
     def __init__(self, snapshot: Snapshot) -> None:
         self.progress = snapshot.progress
         self._entries = {entry.key: entry for entry in snapshot.entries}
-        """In order of revision."""
+        """The records, in order of revision."""
         self._keys = sorted(self._entries)
 
     def snapshot(self) -> Snapshot:
         return Snapshot(self.progress, tuple(self._entries.values()))
 
     def apply(self, encoded: bytes) -> int | None:
-        """Take in the log's next commit. Return the revision, or None if an expectation did not hold."""
+        """Apply the log's next commit. Return the revision, or None if an expectation did not hold."""
         commit = msgpack.decode(verified(encoded, "a commit to the job records"), type=_Commit)
         holds = all(self._revision_of(key) == revision for key, revision in commit.expect.items())
         was = self.progress

@@ -128,7 +128,7 @@ class Supervisor:
         print(reason, file=sys.stderr, flush=True)
         if (record := self.deployment.folders.record) is not None:
             fields = {"kind": kind, "about": about, "jobs": [], "reason": reason}
-            OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).note("failure", fields)
+            OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).append("failure", fields)
 
     def pid(self, name: str) -> int | None:
         """Return the id of a node's process and process group, or None while it is down."""

@@ -9,9 +9,9 @@ WAL_INDEX = DATABASE + "-shm"
 BLOBS = "blobs"
 """The folder of the blobs that are too large for the database."""
 COMMITS = "commits"
-"""Counts the commits again, outside the database. SQLite takes a damaged log for one that ends early."""
+"""A file with a second count of the commits, because SQLite takes a damaged log for one that ends early."""
 DAMAGE_FOUND = "damage-found"
-"""Says what was found, from then until the disk has been salvaged."""
+"""A file that says what damage was found. It exists until the disk has been salvaged."""
 SET_ASIDE = "damaged"
 """The folder that holds what the latest salvage replaced."""
 
@@ -44,7 +44,7 @@ _NO_DAMAGE = (
 
 
 def is_damage(error: BaseException) -> bool:
-    """False for a disk that is full, busy or out of reach: what it holds may be perfectly good."""
+    """Return whether an error means damage. A disk that is full, busy or out of reach may be perfectly intact."""
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
     is_unreadable = code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
     return isinstance(error, ERRORS) and (is_unreadable or code & 0xFF not in _NO_DAMAGE)

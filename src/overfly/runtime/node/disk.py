@@ -45,24 +45,13 @@ from overfly.runtime.node.database import (
 )
 from overfly.runtime.node.salvage import salvage
 
-__all__ = [
-    "LARGE_BYTES",
-    "DiskReader",
-    "SqliteDisk",
-    "copy_synced",
-    "corrupt",
-    "holds",
-    "sync_folder",
-    "write_durably",
-]
-
 LARGE_BYTES = 256 * 1024
 """Above this, writing a blob twice (log, then database) costs more than a file's two extra syncs."""
 
 _FILES_AT_ONCE = 16
-"""More are removed on a thread: freeing a gigabyte can take the file system over a second."""
+"""Any more files than this are removed on a thread, since freeing a gigabyte can take over a second."""
 _SCRUB_RANGES = 32
-"""In one step of a scrub, which then takes a few milliseconds."""
+"""How many key ranges one step of a scrub reads. It then takes a few milliseconds."""
 _PAGES_PER_SCRUB = 4096
 """The structure is checked once in as many steps of a scrub as the database has multiples of this."""
 _ONE = "FROM blobs WHERE shelf = ? AND key = ?"
@@ -74,15 +63,15 @@ def _raise(finding: str) -> NoReturn:
 
 class SqliteDisk:
     def __init__(self, folder: Path, stop: Callable[[str], NoReturn] = _raise) -> None:
-        """Open the disk, and salvage it first if it is damaged. `stop` is told of damage that is found later."""
+        """Open the disk, and salvage it first if it is damaged. `stop` is called for damage that is found later."""
         self._folder, self._files, self._stop = folder, folder / BLOBS, stop
         self._files.mkdir(parents=True, exist_ok=True)
         sync_folder(folder.parent)
         try:
-            self._inventory, self._commits, named = _take_stock(folder)
+            self._inventory, self._commits, named = _verify_all(folder)
         except (Damaged, *ERRORS) as error:
             salvage(folder, _note_damage(folder, error))
-            self._inventory, self._commits, named = _take_stock(folder)
+            self._inventory, self._commits, named = _verify_all(folder)
         with self._guarded():
             self._db = connect(folder / DATABASE)
         self._counter = os.open(folder / COMMITS, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -102,7 +91,7 @@ class SqliteDisk:
             write_durably(self._files / file, data)
         row = Row.of(shelf, key, label, file)
         with self._guarded():
-            self._give_up(shelf, key)
+            self._forget(shelf, key)
             self._db.execute(
                 "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, None if file else data)
             )
@@ -136,7 +125,7 @@ class SqliteDisk:
 
     def delete(self, shelf: str, key: str) -> None:
         with self._guarded():
-            if self._give_up(shelf, key):
+            if self._forget(shelf, key):
                 self._db.execute(f"DELETE {_ONE}", (shelf, key))
 
     def labels(self, shelf: str, after: str = "") -> Iterator[tuple[str, bytes]]:
@@ -183,7 +172,7 @@ class SqliteDisk:
             self._structure.step()
 
     def close(self) -> None:
-        """What was not synced is lost, as it is when a node is killed."""
+        """Close the disk. What was not synced is lost, as it is when a node is killed."""
         self._structure.close()
         self._db.close()
         os.close(self._counter)
@@ -196,7 +185,7 @@ class SqliteDisk:
             self._stop(_note_damage(self._folder, error))
 
     def _find(self, shelf: str, key: str) -> Row | None:
-        """None only if there really is no such row."""
+        """Return a verified row, or None only if there really is no such row."""
         row = _row_at(self._db, shelf, key)
         if row is None:
             neighbours = self._read(self._db, shelf, self._inventory.range_of(shelf, key))
@@ -215,8 +204,11 @@ class SqliteDisk:
         if self._inventory.add(row):
             self._read(self._db, row.shelf, self._inventory.range_of(row.shelf, row.key))
 
-    def _give_up(self, shelf: str, key: str) -> bool:
-        """Whether there was a row. One that damage hides stays in the inventory, and is missed by the next read."""
+    def _forget(self, shelf: str, key: str) -> bool:
+        """Take a row out of the inventory, and return whether there was one.
+
+        A row that damage hides stays in the inventory, so the next read finds it missing.
+        """
         if (row := _row_at(self._db, shelf, key)) is not None:
             self._inventory.remove(row)
             if row.file is not None:
@@ -241,7 +233,9 @@ class SqliteDisk:
         self._count_commits()
 
     def _count_commits(self) -> None:
-        """After the commit and without a sync, so this count may lag behind the database's but is never ahead."""
+        """Write the count of commits. It is written after the commit and not synced, so it may lag but is never
+        ahead.
+        """
         os.pwrite(self._counter, 2 * self._commits.to_bytes(8), 0)
 
     def _inodes_now(self) -> list[int]:
@@ -285,8 +279,8 @@ def _check_structure(folder: Path) -> int:
         return int(db.execute("PRAGMA page_count").fetchone()[0])
 
 
-def _take_stock(folder: Path) -> tuple[Inventory, int, set[str]]:
-    """Check every row. Gives the inventory, the count of commits, and the files that rows name."""
+def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
+    """Check every row. Return the inventory, the count of commits, and the files that rows name."""
     if (finding := read_if_there(folder / DAMAGE_FOUND)) is not None:
         raise Damaged(finding.decode(errors="replace") or "it failed a check")
     counter = read_if_there(folder / COMMITS) or b""
@@ -317,7 +311,7 @@ def _take_stock(folder: Path) -> tuple[Inventory, int, set[str]]:
 
 
 def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:
-    """The count of commits, and the sum of all checksums."""
+    """Return the count of commits, and the sum of all checksums."""
     if tables_of(db) == TABLES:
         match db.execute("SELECT commits, checksum FROM totals").fetchmany(2):
             case [(int(commits), str(total))] if 0 <= commits < 1 << 62 and total.isdecimal():
@@ -353,7 +347,7 @@ class DiskReader:
         self._db: sqlite3.Connection | None = None
 
     def label(self, shelf: str, key: str) -> bytes | None:
-        """None also if the disk is not there yet, is damaged, or its node is in the way."""
+        """Return a label, or None if it is absent, or if the disk is missing, damaged or locked."""
         try:
             self._db = self._db or visit(self._folder)
             row = _row_at(self._db, shelf, key)
@@ -364,20 +358,21 @@ class DiskReader:
 
 
 def holds(folder: Path, shelf: str) -> bool:
-    """Whether the disk in `folder` has anything synced on that shelf. If its node is in the way, it may."""
+    """Return whether a disk has anything synced on a shelf. A disk that is locked counts as having something."""
     if not (folder / DATABASE).exists():
         return False
     try:
         with closing(visit(folder)) as db:
             return db.execute("SELECT 1 FROM blobs WHERE shelf = ?", (shelf,)).fetchone() is not None
     except ERRORS as error:
-        return (
-            getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_ERROR
-        )  # Killed before it had made its table.
+        # A plain SQLITE_ERROR means that the node was killed before it had made its table.
+        return getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_ERROR
 
 
 def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool:
-    """Flip bytes in one blob on these shelves. False if there is none, or its node is in mid-write."""
+    """Flip bytes in one blob on these shelves. Return False if there is none, or the node is in the middle of a
+    write.
+    """
     query = "SELECT rowid FROM blobs WHERE shelf = ? AND (file IS NOT NULL OR length(data) > 0)"
     try:
         with closing(visit(folder, "rw")) as db:
@@ -419,7 +414,7 @@ def damage(folder: Path, chance: random.Random) -> None:
 
 
 def copy_synced(folder: Path, copy: Path) -> bool:
-    """Copy what a crash just now would leave. False, and no copy, if its node is in the way."""
+    """Copy a disk as a crash just now would leave it. Return False, and leave no copy, if the node interferes."""
     (copy / BLOBS).mkdir(parents=True, exist_ok=True)
     try:
         with closing(visit(folder, "rw")) as db:

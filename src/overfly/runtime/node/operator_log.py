@@ -34,7 +34,7 @@ class OperatorLog:
         self._node = node
         self._now = now
 
-    def note(self, event: str, fields: Mapping[str, Any]) -> None:
+    def append(self, event: str, fields: Mapping[str, Any]) -> None:
         """Append an event to the log, if it is of a kind that an operator should see."""
         if (level := _LEVELS.get(event)) is None:
             return

@@ -46,7 +46,7 @@ class ProcessHost:
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
         """Each of these is called with every event that the node logs."""
         if folders.record is not None:
-            self.listeners.append(OperatorLog(folders.record / OPERATOR_LOG, name, self.clock.now).note)
+            self.listeners.append(OperatorLog(folders.record / OPERATOR_LOG, name, self.clock.now).append)
         self.reject = Rejections(self.log)
         self.identity = Identity(deployment.credentials, name, self.reject)
         self.signing_key = self.identity.signing_key

@@ -37,7 +37,7 @@ _FILES = (DATABASE, WAL, WAL_INDEX)
 
 
 def salvage(folder: Path, finding: str) -> None:
-    """The new disk says on its shelf `DAMAGE` what was found, for its node to act on."""
+    """Rebuild a damaged disk. The new one records on its `DAMAGE` shelf what was found, for its node to act on."""
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
     (aside / BLOBS).mkdir(mode=0o700, parents=True)
@@ -82,7 +82,9 @@ def _fill(db: sqlite3.Connection, blobs: Iterable[tuple[Row, bytes | None]]) -> 
 
 
 def _mend_first_page(path: Path) -> None:
-    """It holds the header and the list of tables, without which SQLite reads nothing, and is alike in all disks."""
+    """Rewrite the first page, without which SQLite reads nothing. Its header and list of tables are alike in all
+    disks.
+    """
     with closing(connect(path.with_name(_DRAFT))):
         pass
     page = bytearray(path.with_name(_DRAFT).read_bytes()[:PAGE_BYTES])
@@ -94,7 +96,7 @@ def _mend_first_page(path: Path) -> None:
 
 
 def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[tuple[Row, bytes | None]]:
-    """A scan ends at the first bad page. So the table and its index are each scanned from both ends."""
+    """Yield every intact row. A scan ends at a bad page, so the table and its index are scanned from both ends."""
     most = sum((folder / name).stat().st_size for name in _FILES if (folder / name).exists())
     list(_until_damage(db, "PRAGMA writable_schema = ON"))  # Or SQLite will not read a file that was cut off.
     numbers: set[int] = set()

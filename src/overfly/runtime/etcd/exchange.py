@@ -1,7 +1,7 @@
-"""How sites learn of each other without etcd: each keeps asking the others for their cards.
+"""Lets control sites learn each other's state without etcd: each keeps asking the others for their member's status.
 
-A site that is cut off, or too slow, has no card. A joiner also fetches the records here. Only other control sites
-may connect, in mutual TLS.
+A site that is cut off, or too slow, has no status. A site that joins also fetches the records here. Only other
+control sites may connect, in mutual TLS.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import msgspec
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd.address import MemberAddress
-from overfly.runtime.etcd.rules import Card
+from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
 
 T = TypeVar("T")
@@ -40,23 +40,23 @@ class _AskRecords(Message, frozen=True):
 _Request = _AskStatus | _AskRecords
 
 
-class Gate:
+class StatusExchange:
     def __init__(
         self,
         me: MemberAddress,
         others: Sequence[MemberAddress],
-        answer: Callable[[int], Card],
+        answer: Callable[[int], MemberStatus],
         share: Callable[[], Awaitable[bytes]],
         cut: Callable[[str], bool],
         identity: Identity,
     ) -> None:
         self._identity = identity
-        self.cards: dict[str, Card] = {}
-        """The last word of each other site that answers."""
+        self.statuses: dict[str, MemberStatus] = {}
+        """The latest status of each other site that answers."""
         self._me, self._answer, self._share, self._cut = me, answer, share, cut
         self._others = {other.name: other for other in others}
         self._turns = {other.name: asyncio.Lock() for other in others}
-        self._channels: dict[str, Channel[Card]] = {}
+        self._channels: dict[str, Channel[MemberStatus]] = {}
 
     async def run(self) -> None:
         try:
@@ -70,7 +70,9 @@ class Gate:
         await self._identity.answer(_SERVICE, listener, self._others, self._serve)
 
     async def fetch_records(self, site: str) -> bytes:
-        """On a connection of its own, since it may take a while. Raises `Unavailable` if the site goes quiet."""
+        """Fetch a site's records, on a separate connection since it is slow. Raises `Unavailable` if the transfer
+        stops.
+        """
         parts = []
         with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes)) as channel:
             channel.send(_AskRecords())
@@ -86,41 +88,41 @@ class Gate:
         address = self._others[site].host, self._others[site].gate_port
         return Channel(await self._identity.call(_SERVICE, site, address), receives, _LIMIT_BYTES)
 
-    async def ask(self, sites: Iterable[str], generation: int = 0) -> dict[str, Card]:
-        """Cards written after this call began."""
+    async def ask(self, sites: Iterable[str], generation: int = 0) -> dict[str, MemberStatus]:
+        """Return the status of each of these sites that answers. Each status is newer than this call."""
         asked = [site for site in sites if site in self._others]
-        cards = await asyncio.gather(*(self._ask(site, generation) for site in asked))
-        return {site: card for site, card in zip(asked, cards, strict=True) if card is not None}
+        statuses = await asyncio.gather(*(self._ask(site, generation) for site in asked))
+        return {site: status for site, status in zip(asked, statuses, strict=True) if status is not None}
 
     async def _keep_asking(self, site: str) -> None:
         while True:
             await self._ask(site, 0)
             await asyncio.sleep(ASK_EVERY_S)
 
-    async def _ask(self, site: str, generation: int) -> Card | None:
+    async def _ask(self, site: str, generation: int) -> MemberStatus | None:
         async with self._turns[site]:
-            card = None
+            status = None
             try:
                 with suppress(OSError, ValueError, msgspec.DecodeError):
                     async with asyncio.timeout(SILENT_AFTER_S):
-                        card = await self._exchange(site, generation)
+                        status = await self._exchange(site, generation)
             finally:
-                if card is not None:
-                    self.cards[site] = card
-                else:  # Hang up, so that a late answer is not taken for that to the next question.
-                    self.cards.pop(site, None)
+                if status is not None:
+                    self.statuses[site] = status
+                else:  # Disconnect, so that a late answer is not taken for the next one.
+                    self.statuses.pop(site, None)
                     if channel := self._channels.pop(site, None):
                         channel.close()
-            return card
+            return status
 
-    async def _exchange(self, site: str, generation: int) -> Card | None:
+    async def _exchange(self, site: str, generation: int) -> MemberStatus | None:
         if self._cut(site):
             return None
         if site not in self._channels:
-            self._channels[site] = await self._call(site, Card)
+            self._channels[site] = await self._call(site, MemberStatus)
         self._channels[site].send(_AskStatus(generation))
-        card = await self._channels[site].receive()
-        return None if self._cut(site) else card
+        status = await self._channels[site].receive()
+        return None if self._cut(site) else status
 
     async def _serve(self, asker: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         channel = Channel[_Request]((reader, writer), _Request, _LIMIT_BYTES)

@@ -1,4 +1,4 @@
-"""What a site does in one seat: gets the records, follows etcd's log, and keeps its copy on disk verified."""
+"""The life of one etcd member: it gets the records, follows etcd's log, and keeps its copy on disk verified."""
 
 import asyncio
 import time
@@ -18,33 +18,35 @@ COMPACT_EVERY_S = 5.0
 RETRY_AFTER_S = 0.02
 
 
-class Misled(Exception):
+class BadSnapshot(Exception):
     """The database that the leader sent to this learner does not agree with the records."""
 
 
-class Tenure:
+class Incarnation:
     def __init__(self, client: Client, copy: Copy, start: Snapshot | None) -> None:
-        """`start` is what a founder's empty etcd goes on from. A joiner has none."""
+        """Prepare a member. `start` has the records with which a new cluster starts, and is None for a joiner."""
         self.client = client
         self.replica = Replica(client, State(start)) if start else None
-        """Set once the copy on disk is whole."""
+        """The records in memory. They are set once the copy on disk is complete."""
         self.answers, self.votes = asyncio.Event(), asyncio.Event()
-        """For the member to set, once etcd has caught up and once it is a voter."""
+        """`Member` sets the first once etcd has caught up, and the second once it is a voter."""
         self.took_snapshot = self.too_far_behind = False
         self._copy = copy
         self._to_compact = 0, time.monotonic()
-        """A revision, and when this site had applied it."""
+        """The next revision to compact to, and when this site had applied it."""
         self._joined_at: dict[str, int] = {}
         """By label, the revision at which each recent learner appeared."""
 
     def takes_snapshot(self) -> bool:
-        """Rule 8. Whoever refuses a snapshot cannot catch up, and must take another seat."""
+        """Return whether the member may take the leader's database (rule 8). One that refuses must be replaced."""
         self.too_far_behind = self.replica is not None or self.answers.is_set()
         self.took_snapshot |= not self.too_far_behind
         return not self.too_far_behind
 
     async def run(self, fetch: Callable[[], Awaitable[bytes]], alarm: Callable[[Damaged], None]) -> None:
-        """Until the seat is of no more use. Then raises `Damaged`, `Misled`, `Unavailable` or `OSError`."""
+        """Run until the member is of no more use, and then raise `Damaged`, `BadSnapshot`, `Unavailable` or
+        `OSError`.
+        """
         place = Bookmark()
         if self.replica is None:
             await self.answers.wait()
@@ -60,7 +62,7 @@ class Tenure:
             raise errors.exceptions[0] from None
 
     async def share(self) -> bytes:
-        """The records for a joiner. They end with a new, empty commit, which the joiner's own log must have."""
+        """Return the records for a joiner. They end with a new, empty commit, which the joiner's own log must have."""
         if self.replica is None:
             raise Unavailable("this site has no records yet")
         await self.replica.commit(encode_commit({}, {}, ()), SHARE_TIMEOUT_S)
@@ -68,7 +70,7 @@ class Tenure:
         return await asyncio.to_thread(lambda: with_checksum(snapshot.encode()))
 
     async def compact(self, learners: Collection[str]) -> None:
-        """For the leader's site: keep only a few seconds of commits in etcd, and all that a joiner may need."""
+        """As the leader's site, keep only a few seconds of commits in etcd, and all that a joiner may still need."""
         if self.replica is None:
             return
         (earlier, since_s), applied = self._to_compact, self.replica.state.progress.applied
@@ -81,19 +83,19 @@ class Tenure:
                 await self.client.compact(revision)
 
     async def _receive(self, fetch: Callable[[], Awaitable[bytes]]) -> tuple[Snapshot, Bookmark]:
-        sent = await _patiently(fetch)
+        sent = await _retry(fetch)
         snapshot = await in_thread(lambda: Snapshot.decode(verified(sent, "the records from another site")))
         progress = snapshot.progress
-        if checksum_of(await _patiently(lambda: self.client.commit_at(progress.applied))) != progress.last:
-            raise Misled("the database from etcd's leader does not agree with the records")
+        if checksum_of(await _retry(lambda: self.client.commit_at(progress.applied))) != progress.last:
+            raise BadSnapshot("the database from etcd's leader does not agree with the records")
         place = await in_thread(lambda: self._copy.find(progress.last, Bookmark()))
         await in_thread(lambda: self._copy.write_checkpoint(snapshot, place))
         await in_thread(self._copy.verify_checkpoint)
         return snapshot, place
 
 
-async def _patiently(call: Callable[[], Awaitable[bytes]]) -> bytes:
-    """Retry for ever. A learner that gets nowhere stands down by `rules.outlook`."""
+async def _retry(call: Callable[[], Awaitable[bytes]]) -> bytes:
+    """Retry a call for ever. A learner that makes no progress stands down by `rules.outlook`."""
     while True:
         try:
             return await call()

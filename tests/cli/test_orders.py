@@ -213,7 +213,7 @@ def test_a_wait_that_times_out_says_how_to_go_on(site):
 def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_path):
     log = OperatorLog(tmp_path / OPERATOR_LOG, "svalbard", lambda: 60)
     for key, reason in (("k", "no access"), ("k", "no processor"), ("other", "no store")):
-        log.note("refused", {"job": key, "priority": "routine", "reason": reason})
+        log.append("refused", {"job": key, "priority": "routine", "reason": reason})
     with (tmp_path / OPERATOR_LOG).open("a") as torn:
         torn.write('{"event":"refused","job":"k","rea')
     site.script += [(404, {"reason": "never admitted"})] * 2

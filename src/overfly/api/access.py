@@ -1,7 +1,6 @@
 """Authenticates requests by their bearer token, and serves the calls with which operators manage tokens."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from typing import cast
 from urllib.parse import unquote
 
@@ -10,8 +9,8 @@ from fastapi import APIRouter, Depends, Request, Response
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.replies import as_json, json_body
-from overfly.model.errors import InputError, NotFound, Refused, Unavailable
+from overfly.api.replies import as_http_errors, as_json, json_body
+from overfly.model.errors import Unavailable
 from overfly.model.principal import Principal, QuotaChange
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
@@ -87,46 +86,33 @@ async def _require_operator(request: Request) -> None:
 OPERATORS_ONLY = Depends(_require_operator)
 
 
-@contextmanager
-def _token_errors() -> Iterator[None]:
-    """Turn the errors of a call about tokens into HTTP answers."""
-    try:
-        yield
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
-        raise HTTPException(422, str(error)) from None
-    except (NotFound, Refused) as error:
-        raise HTTPException(404 if isinstance(error, NotFound) else 409, str(error)) from None
-    except Unavailable:
-        raise HTTPException(503, _UNSURE) from None
-
-
 def token_routes(tokens: Tokens) -> APIRouter:
     routes = APIRouter(prefix="/v1/tokens", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.post("", status_code=201)
     async def add(request: Request) -> dict[str, str]:
         """Make a token. It is shown only this once."""
-        with _token_errors():
+        with as_http_errors(_UNSURE):
             holder = msgspec.json.decode(await request.body(), type=Principal)
             return {"name": holder.name, "role": holder.role, "token": await tokens.add(holder)}
 
     @routes.get("")
     async def holders() -> Response:
         """List who has a token, and with what quota."""
-        with _token_errors():
+        with as_http_errors(_UNSURE):
             return as_json(200, await tokens.holders())
 
     @routes.patch("/{name}/quota")
     async def change_quota(request: Request, name: str) -> Response:
         """Change an analyst's quota. A limit that is left out stays as it is."""
-        with _token_errors():
+        with as_http_errors(_UNSURE):
             change = msgspec.convert(await json_body(request), QuotaChange)
             return as_json(200, await tokens.change_quota(unquote(name), change))
 
     @routes.delete("/{name}")
     async def revoke(name: str) -> dict[str, str]:
         """Revoke a token. Its jobs go on."""
-        with _token_errors():
+        with as_http_errors(_UNSURE):
             await tokens.revoke(unquote(name))
         return {"name": unquote(name)}
 

@@ -1,20 +1,17 @@
 """Serves the snapshot and the archive that `overfly backup` reads. Any site can answer without asking the leader."""
 
-from collections.abc import Awaitable
-
 from fastapi import APIRouter, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY
-from overfly.api.replies import as_json, respond
+from overfly.api.replies import as_http_errors, as_json
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of, unpack
 from overfly.ground.site import SiteCore
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
-from overfly.model.errors import Unavailable
+from overfly.model.errors import NotFound
 from overfly.model.future import spawn
-from overfly.model.job import Answer
 from overfly.model.listing import Change
 from overfly.security.tokens import Tokens
 
@@ -25,26 +22,16 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
     @routes.get("")
     async def snapshot() -> Response:
         """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
-        try:
-            hashes = await tokens.hashes()
-        except Unavailable:
-            return respond(UNSURE)
-        return await awaited(spawn(_answer(_snapshot(site, hashes))))
+        with as_http_errors(UNSURE.reason):
+            return as_json(200, await awaited(spawn(_snapshot(site, await tokens.hashes()))))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
         """Get the jobs in one segment of the archive, counted from 1."""
-        return await awaited(spawn(_answer(_segment(site, number))))
+        with as_http_errors():
+            return as_json(200, await awaited(spawn(_segment(site, number))))
 
     return routes
-
-
-async def _answer(reading: Awaitable[object]) -> Response:
-    try:
-        found = await reading
-    except Unavailable as error:
-        return respond(Answer(503, reason=str(error)))
-    return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
 async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
@@ -62,10 +49,10 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
     return Snapshot(site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens)
 
 
-async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:
+async def _segment(site: SiteCore, number: int) -> list[SavedJob]:
     count = head_of(await site.host.records.get(HEAD)).count
     if not 1 <= number <= count:
-        return Answer(404, reason=f"there is no segment {number}; the archive has {count}")
+        raise NotFound(f"there is no segment {number}; the archive has {count}")
     await site.archive.catch_up(number)
     segment = await site.archive.segment(number)
     return [SavedJob(filed.revision, unpack(filed.history)) for filed in segment.jobs]

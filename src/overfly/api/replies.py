@@ -1,6 +1,7 @@
 """Decodes a request's key and body, and turns the job service's answers into HTTP responses."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from itertools import accumulate
 from urllib.parse import unquote_to_bytes
 
@@ -9,6 +10,7 @@ from fastapi import Request, Response
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
+from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.job import Answer, ErrorBody
 
 BODY_BYTES = 1024 * 1024
@@ -75,6 +77,19 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         limit=answer.limit,
     )
     return as_json(answer.code, complaint)
+
+
+@contextmanager
+def as_http_errors(unavailable: str | None = None) -> Iterator[None]:
+    """Turn the errors of bad input and of the records into HTTP errors. `unavailable` is the reason for a 503."""
+    try:
+        yield
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
+        raise HTTPException(422, str(error)) from None
+    except (NotFound, Refused) as error:
+        raise HTTPException(404 if isinstance(error, NotFound) else 409, str(error)) from None
+    except Unavailable as error:
+        raise HTTPException(503, unavailable or str(error)) from None
 
 
 def as_json(code: int, body: object, headers: Mapping[str, str] | None = None) -> Response:

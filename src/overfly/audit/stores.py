@@ -19,7 +19,7 @@ class Stores:
 
     def __init__(self, audit: Audit) -> None:
         self._audit = audit
-        self._held: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
+        self.held: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
         """Each satellite's holdings, as a flat array of triples: start, end and size."""
         self.peak_mb = 0.0
         self.left_mb = 0.0
@@ -30,7 +30,7 @@ class Stores:
             for part in trace.parts:
                 for holding in part.holdings:
                     if holding.node not in self._audit.stations:
-                        self._held[holding.node].extend((holding.from_s, holding.until_s, part.size_mb))
+                        self.held[holding.node].extend((holding.from_s, holding.until_s, part.size_mb))
                         if holding.end == "held":
                             left_mb[holding.node] += part.size_mb
             for node, size_mb in left_mb.items():
@@ -44,7 +44,7 @@ class Stores:
 
     def finish(self) -> None:
         limit_mb = self._audit.fleet.satellite.storage_mb
-        for node, held in self._held.items():
+        for node, held in self.held.items():
             from_s, until_s, size_mb = np.frombuffer(held).reshape(-1, 3).T
             time_s, change_mb = np.concatenate([until_s, from_s]), np.concatenate([-size_mb, size_mb])
             order = np.argsort(time_s, kind="stable")

@@ -4,7 +4,7 @@ import { blank, colour } from "./dom.js";
 import { hasEnded, percentile, latencyOf } from "./jobs.js";
 import { clock, minuteOfDay, span, ticks } from "./time.js";
 
-const [LEFT, RIGHT, TOP, BOTTOM] = [48, 96, 6, 18];
+const [LEFT, RIGHT, TOP, BOTTOM] = [54, 96, 6, 18];
 const LABEL_PX = 13;
 
 export function drawLatencies(canvas, jobs, targetS) {

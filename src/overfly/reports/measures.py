@@ -1,9 +1,7 @@
 """Computes what a report shows of one run. It trusts the run's record, since checking that is the audit's task."""
 
 import math
-from array import array
-from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -11,14 +9,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.audit.context import Audit
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
-from overfly.audit.events import Computed, PieceEvent, Released, Replanned, Stored
+from overfly.audit.events import Computed, Replanned, Stored
+from overfly.audit.holdings import trace_outputs
 from overfly.audit.job_log import JobLog, gather_job_logs
-from overfly.audit.outages import ONE_SHOT, Outages
+from overfly.audit.outages import ONE_SHOT
 from overfly.audit.record import Record, Summary, gc_paused, read_record
-from overfly.audit.tolerance import SIZE_MB
+from overfly.audit.stores import Stores
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
+from overfly.model.job_format import output_sizes_mb
 
 Floats = NDArray[np.float64]
 
@@ -66,8 +67,8 @@ class Measures(NamedTuple):
 
 @gc_paused()
 def measure(folder: Path, name: str) -> Measures:
-    record = read_record(folder)
-    logs, outages = [log for log in gather_job_logs(record) if log.job], Outages(record)
+    audit = Audit(record := read_record(folder))
+    logs, outages = [log for log in gather_job_logs(record) if log.job], audit.outages
     step_s = next((s for s in _STEPS_S if record.end_s <= s * _MAX_STEPS), _STEPS_S[-1])
     edges_s = np.arange(0, max(1, record.end_s) + step_s, step_s, dtype=np.float64)
     down = [(o.begin_s, o.end_s, len(o.nodes)) for o in outages.all if o.kind not in ONE_SHOT]
@@ -82,7 +83,7 @@ def measure(folder: Path, name: str) -> Measures:
         Use(
             *_link_use(record, logs, edges_s),
             _processor_use(record.fleet, logs, edges_s),
-            *_store_use(record, logs, outages, edges_s),
+            *_store_use(audit, logs, edges_s),
         ),
         _mean_level(down, edges_s),
         np.histogram(replans_s, edges_s)[0] * 3600 / step_s,
@@ -125,43 +126,16 @@ def _processor_use(fleet: Fleet, logs: Sequence[JobLog], edges_s: Floats) -> Flo
     return _mean_level(busy, edges_s) / len(fleet.satellites)
 
 
-def _store_use(
-    record: Record, logs: Sequence[JobLog], outages: Outages, edges_s: Floats
-) -> tuple[Floats, Floats]:
-    """A piece is held until it is released or its satellite next starts, when `kept` takes it up again."""
-    fleet = record.fleet
-    ends_s: dict[str, list[float]] = {satellite.name: [] for satellite in fleet.satellites}
-    erasures = [(outage.nodes[0], outage.begin_s) for outage in outages.all if outage.kind == "dropout"]
-    for node, time_s in sorted([*erasures, *((start.node, start.t) for start in record.starts)]):
-        ends_s.get(node, []).append(time_s)
-    spans: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
-
-    def hold(node: str, from_s: float, until_s: float, size_mb: float) -> None:
-        ends = ends_s[node]
-        if (after := bisect_right(ends, from_s)) < len(ends):
-            until_s = min(until_s, ends[after])
-        spans[node].extend((from_s, until_s, size_mb))
-
+def _store_use(audit: Audit, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
+    """Return the share of a store that is in use: the mean over all satellites, and that of the fullest."""
+    fleet, stores = audit.fleet, Stores(audit)
     for log in logs:
-        held: dict[tuple[str, str, int], list[tuple[float, float, float]]] = {}
-        for event in log.events:
-            if isinstance(event, PieceEvent) and event.node in ends_s:
-                # One event may cover several earlier pieces, or a part of one.
-                place = (event.node, event.step, event.attempt)
-                low, high = event.offset_mb, event.offset_mb + event.size_mb
-                left = [] if isinstance(event, Released) else [(low, high, event.t)]
-                for first, last, since_s in held.get(place, ()):
-                    if first < high - SIZE_MB and last > low + SIZE_MB:
-                        hold(event.node, since_s, event.t, min(last, high) - max(first, low))
-                    if first < low - SIZE_MB:
-                        left.append((first, min(last, low), since_s))
-                    if last > high + SIZE_MB:
-                        left.append((max(first, high), last, since_s))
-                held[place] = left
-        for (node, _, _), pieces in held.items():
-            for first, last, since_s in pieces:
-                hold(node, since_s, record.end_s, last - first)
-    levels = [np.zeros(len(edges_s) - 1), *(_mean_level(held_mb, edges_s) for held_mb in spans.values())]
+        if log.job:
+            stores.add(log, trace_outputs(audit, log, output_sizes_mb(log.job, fleet)))
+    levels = [
+        np.zeros(len(edges_s) - 1),
+        *(_mean_level(held_mb, edges_s) for held_mb in stores.held.values()),
+    ]
     shares = np.array(levels) / fleet.satellite.storage_mb
     return shares.sum(axis=0) / len(fleet.satellites), shares.max(axis=0)
 

@@ -12,18 +12,9 @@ from stapi_pydantic import OrderStatusCode as Code
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
-from overfly.api.replies import key_in
+from overfly.api.replies import as_http_errors, key_in
 from overfly.api.stapi.geometry import GeometryWorker
-from overfly.api.stapi.requests import (
-    Parameters,
-    as_http_errors,
-    date_of,
-    failure,
-    job_for,
-    seconds_of,
-    sun_filter,
-    timed,
-)
+from overfly.api.stapi.requests import Parameters, date_of, failure, job_for, seconds_of, sun_filter, timed
 from overfly.ground.service.jobs import JobService
 from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer

@@ -1,7 +1,5 @@
 """Converts a STAPI request to a job, and converts between dates and mission seconds."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from datetime import datetime, timedelta
 from typing import Literal
 
@@ -10,9 +8,9 @@ from msgspec.structs import replace
 from pydantic import Field
 from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Queryables
 
+from overfly.api.replies import as_http_errors
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
-from overfly.model.errors import InputError, Unavailable
 from overfly.model.job import Answer, Job
 from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S
 from overfly.products.recipes import Terms, job_over
@@ -64,16 +62,6 @@ async def job_for(
     terms = Terms(key=how.key, priority=how.priority, min_sun_elevation_deg=_min_sun_deg(asked.filter))
     with as_http_errors():
         return job_over(await geometry.tiles_of(asked.geometry.model_dump(mode="json")), recipe, terms)
-
-
-@contextmanager
-def as_http_errors() -> Iterator[None]:
-    try:
-        yield
-    except InputError as error:
-        raise HTTPException(422, str(error)) from None
-    except Unavailable as error:
-        raise HTTPException(503, str(error)) from None
 
 
 def timed(job: Job, service: JobService, from_s: float, until_s: float) -> Job:

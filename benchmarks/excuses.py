@@ -1,4 +1,4 @@
-"""How easily a late job would be excused.
+"""Measures how easily the check would excuse a late job.
 
 Takes the delivered jobs of a record that were never planned again, moves each one's deadline to just before its
 delivery, and counts those that `overfly check` would still pass. Few of them were set back, so few should pass.

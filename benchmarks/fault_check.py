@@ -1,4 +1,4 @@
-"""Clients of its own against real processes, while ground control is attacked and satellites churn.
+"""Runs independent clients against real processes, while ground control is attacked and satellites churn.
 
     python -m benchmarks fault_check OUT [--seed N] [--parts]
 
@@ -120,7 +120,7 @@ class Clients:
                 await self.ask(client, call, self.chance.choice(list(self.known)))
 
     async def sweep(self) -> None:
-        """Every job and product at every site."""
+        """Ask every site for every job and product."""
 
         async def at(site: str) -> None:
             for key, status in list(self.known.items()):
@@ -153,7 +153,7 @@ def aim(act: str, now_s: float, leader: str, others: list[str]) -> list[Fault]:
 
 
 async def leader_at(supervisor: Supervisor, clients: Clients, share_of_run: float) -> str:
-    """Waits until then, and until every site serves."""
+    """Wait for this share of the run, and until every site serves. Then return the leader."""
     sites, events = list(clients.urls), supervisor.deployment.folders.events
     await clients.until(share_of_run * HOURS * 3600)
     while not all(supervisor.stats[site, Stat.SERVING] for site in sites):
@@ -181,7 +181,10 @@ async def attack_parts(supervisor: Supervisor, clients: Clients, log: EventLog) 
 
 
 def orphans_among(family: dict[psutil.Process, str], sites: int) -> list[str]:
-    """Once the fleet has stopped. The fork server adopts orphans, so `family` had them all just before."""
+    """Return the processes that are missing, surplus or still running.
+
+    `family` was listed just before the fleet stopped.
+    """
     names = Counter(name[:15] for name in family.values())
     surplus = [name for name in ("overfly api", "etcd", "overfly forks") if names[name] != sites]
     return [*(f"{names[name]} of {name}" for name in surplus), *(str(p) for p in family if p.is_running())]

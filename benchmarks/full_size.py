@@ -1,4 +1,4 @@
-"""One real capture at byte scale 1:1, through a cut and a kill.
+"""Sends one capture of real gigabytes, at byte scale 1:1, through a blackout and a reboot.
 
 Three satellites fly in a row along the equator, over a row of stations that see only straight up. So windows
 come at once and are short. The last of the three takes the picture, loses a pass while it sends, and is then killed.
@@ -73,7 +73,7 @@ byte_scale = {byte_scale}
 class Result(NamedTuple):
     record: Path
     peak_mb: dict[str, float]
-    """Of each node's process: the most that the kernel ever saw resident, shared pages and all."""
+    """The peak resident memory of each node's process, including shared pages."""
 
 
 def write_inputs(folder: Path, size_mb: float, byte_scale: float = 1) -> list[str]:
@@ -122,7 +122,7 @@ def events(record: Path) -> list[dict[str, Any]]:
 
 
 def crossings(record: Path) -> list[list[dict[str, Any]]]:
-    """The `stored` events of pieces that came from a satellite, in runs without a break, by time."""
+    """Return the `stored` events of pieces that came from a satellite, grouped into unbroken transfers."""
     runs: dict[tuple[str, str], list[list[dict[str, Any]]]] = defaultdict(list)
     for event in events(record):
         if event["event"] == "stored" and event["from"] in SATELLITES_DEG:
@@ -133,7 +133,7 @@ def crossings(record: Path) -> list[list[dict[str, Any]]]:
     return sorted((run for pair in runs.values() for run in pair), key=lambda run: run[0]["t"])
 
 
-def tell(record: Path) -> None:
+def print_timeline(record: Path) -> None:
     lines = [
         (e["t"], f"{e['node']}: {e['event']} {e.get('kind', '')} {e.get('phase', '')}")
         for e in events(record)
@@ -158,7 +158,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> bool:
     result = play(args.folder, args.size_mb, args.speed)
-    tell(result.record)
+    print_timeline(result.record)
     print("peak memory, MB:", {name: round(mb) for name, mb in sorted(result.peak_mb.items())})
     verdict = check(result.record)
     print(render(verdict))

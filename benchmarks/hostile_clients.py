@@ -1,4 +1,4 @@
-"""Floods at the leader of the small fleet.
+"""Floods the leader of the small fleet with requests.
 
 For each kind of flood it prints what the flood was answered, how long an operator's call that needs the leader's
 loop took meanwhile, how many elections there were, and the most memory that the site and its API process have had.

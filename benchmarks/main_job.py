@@ -45,7 +45,10 @@ def slice_workload(workload: Iterable[Submission], from_s: float, until_s: float
 
 
 def slice_faults(faults: Iterable[Fault], from_s: float, until_s: float) -> Iterator[Fault]:
-    """One that is under way at the start begins there, with the time that it has left."""
+    """Yield the faults of the slice.
+
+    One that is under way at its start begins there, with the time that it has left.
+    """
     for fault in faults:
         lasts_s = 0 if fault.kind in STRIKES else math.inf if fault.for_s is None else fault.for_s
         if fault.at < until_s and (fault.at >= from_s or fault.at + lasts_s > from_s):
@@ -54,7 +57,7 @@ def slice_faults(faults: Iterable[Fault], from_s: float, until_s: float) -> Iter
 
 
 def overfly(checkout: Path, *words: object) -> subprocess.CompletedProcess[str]:
-    """Progress goes straight to the terminal."""
+    """Run a command of this checkout. Its progress goes straight to the terminal."""
     own = checkout / ".venv/bin/python"
     command = [str(own) if own.exists() else sys.executable, "-m", "overfly", *map(str, words)]
     environment = os.environ | {"PYTHONPATH": str(checkout.absolute() / "src")}
@@ -75,7 +78,7 @@ def play(args: argparse.Namespace, lead_in_s: float, scratch: Path, out: Path) -
         sys.exit("The run failed.")
 
 
-def print_waits(logs: Sequence[JobLog]) -> None:
+def print_latencies(logs: Sequence[JobLog]) -> None:
     jobs = [(log, log.job) for log in logs if log.job]
     groups = {"all": list(logs)}
     for priority in ("routine", "urgent"):
@@ -92,7 +95,7 @@ def print_waits(logs: Sequence[JobLog]) -> None:
         )
         for label, group in groups.items()
     ]
-    print_table(("wait, min", "jobs", "undelivered", *(f"p{rank}" for rank in ranks)), rows)
+    print_table(("latency, min", "jobs", "undelivered", *(f"p{rank}" for rank in ranks)), rows)
 
 
 def print_paths(logs: Sequence[JobLog], fleet: Fleet) -> None:
@@ -109,13 +112,13 @@ def print_paths(logs: Sequence[JobLog], fleet: Fleet) -> None:
 
 
 def report(args: argparse.Namespace, folder: Path, lead_in_s: float) -> bool:
-    """Whether the figures count."""
+    """Print the figures, and return whether they count."""
     checked = overfly(args.checkout, "check", folder)
     record = read_record(folder)
     logs = [log for log in gather_job_logs(record) if log.line and log.line.at_s >= lead_in_s]
     if not logs:
         sys.exit("No job falls in the slice. Check --from-hour and --hours against the workload.")
-    print_waits(logs)
+    print_latencies(logs)
     print_paths(logs, record.fleet)
     summary = record.summary
     kept_up = summary.simulated or summary.speed >= MIN_SPEED_SHARE * args.speed

@@ -28,7 +28,7 @@ from overfly.traffic.workload import write_workload
 
 
 def inputs(fleet: Path, out: Path, jobs: int, hours: float, seed: int) -> None:
-    """Jobs like the reference day's, and 5% churn for as long as they arrive."""
+    """Write jobs like the reference day's, and 5% churn for as long as they arrive."""
     write_workload(out / "workload.jsonl.gz", make_workload(seed, jobs, hours))
     write_faults(out / "churn.jsonl", make_churn(load_fleet(fleet), seed, hours, 0.05))
 
@@ -42,7 +42,7 @@ def warm(fleet: Path, data: Path, hours: float) -> None:
 
 
 def report(bundles: Path, record: Path) -> None:
-    """What each host used from mission time 0 on, and how often its nodes said that they were behind."""
+    """Print what each host used from mission time 0 on, and how often its nodes reported an overrun."""
     cluster = HostBundle.open(bundles).cluster
     usage: defaultdict[str, list[dict[str, Any]]] = defaultdict(list)
     overruns: Counter[str] = Counter()

@@ -1,4 +1,4 @@
-"""Plans a workload on paper: each job in turn, booked until its delivery, with no nodes and no faults.
+"""Plans a workload with no nodes and no faults. Each job is planned in turn, and reserved until its delivery.
 
 python -m benchmarks paper_day day.jsonl.gz --hours 6
 """
@@ -65,7 +65,7 @@ def percentile(values: Iterable[float], share: float) -> float:
 
 
 def exposures_s(job: Job, plan: Plan) -> list[float]:
-    """For each capture: until it is saved, or no step needs it."""
+    """Return the time for which each capture is exposed: until it is saved, or no step needs it."""
     saved_s: dict[str, dict[int, float]] = {}
     for transfer in plan.transfers:
         pieces = saved_s.setdefault(transfer.output.step, {})
@@ -96,7 +96,7 @@ def report(fleet: Fleet, outcomes: list[Outcome]) -> None:
     for low, high in ((1, 1), (2, 4), (5, 8), (9, 99)):
         groups[f"{low}-{high} captures"] = [o for o in outcomes if low <= o.captures <= high]
     rows = [(label, *waits(group)) for label, group in groups.items()]
-    print_table(("wait, min", "jobs", "refused", "p50", "p95", "p99"), rows)
+    print_table(("latency, min", "jobs", "refused", "p50", "p95", "p99"), rows)
     for reason, count in Counter(
         o.answer.reason for o in outcomes if isinstance(o.answer, Refusal)
     ).most_common(5):

@@ -58,7 +58,7 @@ def plot(folder: Path, image: Path) -> None:
         for size, value in zip(sizes, values, strict=True):
             axes.annotate(f"{value:.1f}", (size, value), (0, -14), textcoords="offset points", ha="center")
     for axes, title, label, limit in (
-        (waits, "Wait, minutes", "limit: Kestrel's p95", points[0]["wait_p95_s"] / 60),
+        (waits, "Latency, minutes", "limit: Kestrel's p95", points[0]["wait_p95_s"] / 60),
         (plans, "Time to plan a job, ms", "limit: twice Kestrel's", 2 * points[0]["plan_ms_p50"]),
     ):
         axes.axhline(limit, color="grey", linestyle="--", linewidth=1, label=label)

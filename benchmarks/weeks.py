@@ -1,7 +1,7 @@
-"""Simulated days on end under churn: what the nodes hold in memory, in the records and on their disks.
+"""Simulates many days under churn, and measures what the nodes hold in memory, in the records and on disk.
 
 A node's memory is the size of all that its core can reach. The process's own would not do, since here it also
-holds every disk, and the clients' list of all jobs. Each figure is the mean of a day's hourly looks.
+holds every disk, and the clients' list of all jobs. Each figure is the mean of a day's hourly samples.
 """
 
 import argparse
@@ -52,18 +52,18 @@ def reachable_kb(roots: Iterable[object]) -> float:
     return size / 1000
 
 
-def shelved_kb(machines: Iterable[Machine], is_counted: Callable[[str], bool]) -> float:
+def stored_kb(machines: Iterable[Machine], is_counted: Callable[[str], bool]) -> float:
     shelves = (blobs for m in machines for shelf, blobs in m.disk._shelves.items() if is_counted(shelf))
     return sum(len(key) + len(label) + len(data) for s in shelves for key, (label, data) in s.items()) / 1000
 
 
-def look(world: World) -> dict[str, float]:
+def sample(world: World) -> dict[str, float]:
     fleet, machines = world.fleet, world.machines
     satellites = [machines[satellite.name] for satellite in fleet.satellites]
     stations = [machines[station.name] for station in fleet.stations]
     records = world.cluster.changed("", 0)
     leaders = [machines[site].core.leader for site in fleet.sites if machines[site].core.leader]
-    ledgers_kb = reachable_kb(leader.office.booker._ledger.books for leader in leaders)
+    ledgers_kb = reachable_kb(leader.committer.ledger for leader in leaders)
     return {
         "memory: satellites, kB each": reachable_kb(m.core for m in satellites) / len(satellites),
         "memory: stations, kB in all": reachable_kb(m.core for m in stations) - ledgers_kb,
@@ -72,10 +72,10 @@ def look(world: World) -> dict[str, float]:
         "timers": len(world.timeline._events),
         "records: keys": len(records),
         "records: kB": sum(len(entry.key) + len(entry.value) for entry in records) / 1000,
-        "disk: satellites, kB each": shelved_kb(satellites, lambda _: True) / len(satellites),
-        "disk: pieces at stations, kB": shelved_kb(stations, lambda shelf: shelf == PIECES),
-        ARCHIVE: shelved_kb(stations, lambda shelf: shelf not in (PIECES, PRODUCTS)) / len(fleet.sites),
-        PRODUCT: shelved_kb(stations, lambda shelf: shelf == PRODUCTS),
+        "disk: satellites, kB each": stored_kb(satellites, lambda _: True) / len(satellites),
+        "disk: pieces at stations, kB": stored_kb(stations, lambda shelf: shelf == PIECES),
+        ARCHIVE: stored_kb(stations, lambda shelf: shelf not in (PIECES, PRODUCTS)) / len(fleet.sites),
+        PRODUCT: stored_kb(stations, lambda shelf: shelf == PRODUCTS),
     }
 
 
@@ -87,7 +87,7 @@ def play(scenario: Scenario, days: int, seed: int) -> list[Counter[str]]:
         means.append(Counter())
         for hour in range(24):
             timeline.run_until((24 * day + hour + 1) * HOUR_S)
-            means[-1].update({name: value / 24 for name, value in look(simulation.world).items()})
+            means[-1].update({name: value / 24 for name, value in sample(simulation.world).items()})
         print(f"day {day + 1} of {days}", file=sys.stderr)
     while timeline.now_s < simulation.limit_s and not simulation.settled:
         timeline.run_until(timeline.now_s + 120)

@@ -1,11 +1,11 @@
-"""Contact graph routing as ION does it, event by event.
+"""Simulates contact graph routing as ION does it (CCSDS 734.3-B-1), event by event.
 
 Each holder of a bundle picks the route that it expects to arrive first, and queues the bundle for that
 route's first contact. It knows its own queues, and how much it has itself routed over each later contact. It
 knows nothing of what others send, so a bundle may find its next contact full; that holder routes it afresh.
 A bundle does not go straight back to where it came from. A satellite without room refuses it.
 
-Spared: second copies, custody signals, the copy between ground sites, and the time to compute routes.
+The model leaves out second copies, custody signals, the copy between ground sites, and the time to compute routes.
 """
 
 import heapq
@@ -19,14 +19,14 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from benchmarks.alternatives.network import PATIENCE_S, Network, Result, searcher
+from benchmarks.alternatives.network import MAX_LATENCY_S, Network, Result, searcher
 from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.orbits.kernel import Floats
 
-HOP_TOLL_S = 400
+HOP_COST_S = 400
 RELAY_SHARE = 0.7
 """A store this full takes no more bundles for others, which keeps room for its own jobs."""
 RETRY_S = 120
@@ -34,20 +34,20 @@ NOBODY = -1
 
 
 class Knowledge(NamedTuple):
-    """One sender's."""
+    """What one sender knows of the load on each contact."""
 
     queued_until_s: Floats
-    """By row. Only its own rows are read."""
+    """When each contact's queue empties. Only the sender's own contacts are read."""
     routed_s: NDArray[np.uint16]
-    """By row: the time on the air of all that this sender has routed over it."""
-    shunned: int
+    """For each contact, the airtime of all that this sender has routed over it."""
+    excluded: int
 
 
 @njit(inline="always")
 def _cross(net, known, row, from_s, air_s, first_hop):
     if first_hop:
         end_s = max(from_s, known.queued_until_s[row]) + air_s
-        return end_s if end_s <= net.closes_s[row] and net.peer[row] != known.shunned else math.inf
+        return end_s if end_s <= net.closes_s[row] and net.peer[row] != known.excluded else math.inf
     return from_s + air_s if known.routed_s[row] + air_s <= net.closes_s[row] - net.opens_s[row] else math.inf
 
 
@@ -55,9 +55,9 @@ search = searcher(_cross)
 
 
 @njit
-def enqueue(net, queued_until_s, routed_s, shunned, node, goal, now_s, size_mb, limit_s):
-    """The neighbour that the bundle is queued for, and when it is there."""
-    known = Knowledge(queued_until_s, routed_s[node], shunned)
+def enqueue(net, queued_until_s, routed_s, excluded, node, goal, now_s, size_mb, limit_s):
+    """Queue a bundle, and return the neighbour that it goes to and when it arrives there."""
+    known = Knowledge(queued_until_s, routed_s[node], excluded)
     _, rows = search(net, known, np.array([node]), np.array([now_s]), goal, size_mb, limit_s, now_s)
     if not len(rows):
         return NOBODY, math.inf
@@ -74,7 +74,7 @@ class _Run:
     def __init__(self, request: Request, placed: Placement, fleet: Fleet) -> None:
         self.job, self.node = request.job, placed.node
         self.rank = (request.job.priority != "urgent", request.start_s)
-        self.limit_s = request.start_s + PATIENCE_S
+        self.limit_s = request.start_s + MAX_LATENCY_S
         self.size_mb = output_sizes_mb(self.job, fleet)
         self.pieces = {name: fleet.artifact(mb).piece_count for name, mb in self.size_mb.items()}
         self.lacking = {step.id: sum(self.pieces[name] for name in step.inputs) for step in self.job.steps}
@@ -111,7 +111,7 @@ class _World:
             act(*what)
 
     def capture(self, run: _Run, step: str) -> None:
-        """Without room the capture is lost, and its job with it."""
+        """Store a capture. If the store has no room, the capture is lost, and its job with it."""
         if self._stored_mb[run.node[step]] + run.size_mb[step] <= self._fleet.satellite.storage_mb:
             self._made(run, step)
 
@@ -123,16 +123,16 @@ class _World:
             for _ in range(pieces):
                 self._hold(bundle, node, NOBODY)
 
-    def _hold(self, bundle: _Bundle, node: int, shunned: int) -> None:
+    def _hold(self, bundle: _Bundle, node: int, excluded: int) -> None:
         run, _, goal, size_mb = bundle
         if node == goal:
             self._take_in(bundle)
             return
-        known = self._queued_until_s, self._routed_s, shunned
+        known = self._queued_until_s, self._routed_s, excluded
         peer, there_s = enqueue(self._net, *known, node, goal, self._now_s, size_mb, run.limit_s)
         if peer != NOBODY:
             self.at(there_s + self._net.hop_guard_s, self._arrive, bundle, node, peer)
-        elif shunned != NOBODY:
+        elif excluded != NOBODY:
             self._hold(bundle, node, NOBODY)
         else:
             self._stored_mb[node] -= size_mb
@@ -164,7 +164,7 @@ class _World:
                 self._work(node)
 
     def _work(self, node: int) -> None:
-        """Urgent jobs first, then the oldest."""
+        """Start the next step if the processor is free: urgent jobs first, then the oldest."""
         if self._waiting[node] and not self._busy[node]:
             _, _, run, step = heapq.heappop(self._waiting[node])
             self._busy[node] = True

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.alternatives import cgr, planned, raw_down
-from benchmarks.alternatives.network import PATIENCE_S, Result, build_network
+from benchmarks.alternatives.network import MAX_LATENCY_S, Result, build_network
 from benchmarks.alternatives.placement import Placer
 from benchmarks.alternatives.tasking import Request, Tasking
 from benchmarks.harness import add_fleet, minutes, print_table
@@ -31,7 +31,7 @@ IN_TIME_S = 3 * 3600
 
 
 def requests_of(workload: Sequence[Submission], fleet: Fleet) -> list[Request]:
-    """The first valid line of each key."""
+    """Return a request for the first valid line of each key."""
     requests: dict[str, Request] = {}
     for line in workload:
         with suppress(InputError):
@@ -44,15 +44,15 @@ def requests_of(workload: Sequence[Submission], fleet: Fleet) -> list[Request]:
 
 def play(design: str, fleet: Fleet, requests: Sequence[Request]) -> Result:
     contacts = ContactPlan(fleet)
-    end_s = max(request.start_s + max(request.job.deadline_s, PATIENCE_S) for request in requests)
+    end_s = max(request.start_s + max(request.job.deadline_s, MAX_LATENCY_S) for request in requests)
     tasking = Tasking(fleet, contacts, end_s)
     if design == "cgr":
-        net = build_network(fleet, contacts, end_s, cgr.HOP_TOLL_S)
+        net = build_network(fleet, contacts, end_s, cgr.HOP_COST_S)
         return cgr.play(fleet, net, Placer(fleet, tasking, end_s).place, requests)
     if design == "cgr-planned":
-        net = build_network(fleet, contacts, end_s, planned.HOP_TOLL_S)
+        net = build_network(fleet, contacts, end_s, planned.HOP_COST_S)
         return cgr.play(fleet, net, planned.PlannedPlacer(fleet, contacts).place, requests)
-    net = build_network(fleet, contacts, end_s, raw_down.HOP_TOLL_S)
+    net = build_network(fleet, contacts, end_s, raw_down.HOP_COST_S)
     return raw_down.play(fleet, net, tasking, requests, refuse=design == "raw-refusing")
 
 
@@ -103,7 +103,7 @@ def run(args: argparse.Namespace) -> bool:
         results |= {design: recall(design, fleet, requests, args.again) for design in args.only or DESIGNS}
         title = f"{len(requests):,} jobs in {math.ceil(requests[-1].at_s / 3600)} hours"
         print(f"\n{title}")
-        header = ("wait, min", "p50", "p95", "p99", "within 3 h", "undelivered", "moved TB")
+        header = ("latency, min", "p50", "p95", "p99", "within 3 h", "undelivered", "moved TB")
         print_table(header, [row(design, result) for design, result in results.items()])
         panels[title] = {design: result.waits_s for design, result in results.items()}
     if args.plot:

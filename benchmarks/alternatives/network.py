@@ -16,7 +16,7 @@ from overfly.model.fleet import Fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.kernel import Floats, Ints
 
-PATIENCE_S = 24 * 3600
+MAX_LATENCY_S = 24 * 3600
 """A job that takes longer is not delivered."""
 _FIRST_REACH_S = 2700
 
@@ -30,22 +30,22 @@ class Network(NamedTuple):
     closes_s: Floats
     mb_per_s: Floats
     next_pass: Ints
-    """The first row after this one that is a pass."""
+    """For each row, the first later row that is a pass."""
     longest_s: float
     ground: int
     hop_guard_s: float
-    hop_toll_s: float
+    hop_cost_s: float
     """A route must gain this much to be worth one more hop."""
 
 
 class Result(NamedTuple):
     waits_s: list[float]
-    """Infinite for a job that was not delivered."""
+    """Each job's latency, which is infinite if it was not delivered."""
     moved_mb: float
-    """Over crosslinks and passes."""
+    """The data that was sent over crosslinks and passes."""
 
 
-def build_network(fleet: Fleet, contacts: ContactPlan, end_s: float, hop_toll_s: float) -> Network:
+def build_network(fleet: Fleet, contacts: ContactPlan, end_s: float, hop_cost_s: float) -> Network:
     table, settings, ground = contacts.table(0, end_s), fleet.settings, len(fleet.satellites)
     rows = np.arange(len(table.peer))
     passes = np.append(rows[table.peer >= ground], len(rows))
@@ -59,12 +59,13 @@ def build_network(fleet: Fleet, contacts: ContactPlan, end_s: float, hop_toll_s:
         table.longest_s,
         ground,
         float(settings.hop_guard_s),
-        float(hop_toll_s),
+        float(hop_cost_s),
     )
 
 
 def searcher(cross: Callable[..., float]) -> Callable[..., tuple[int, Ints]]:
-    """`cross(net, load, row, from_s, air_s, first_hop)` says when the data is across; infinity for never.
+    """Return a compiled search that uses `cross`. `cross(net, load, row, from_s, air_s, first_hop)` returns when the
+    data has crossed a contact, or infinity if it cannot.
 
     The search takes the time at which the data is ready at each source. It gives the source that gets it to
     the goal first and the rows of its route, or -1 and no rows.
@@ -87,7 +88,7 @@ def searcher(cross: Callable[..., float]) -> Callable[..., tuple[int, Ints]]:
             if settled % 16 == 0:
                 everywhere_s = cost_s[: net.ground].max()
             free_s = here_s[node] + (net.hop_guard_s if parent[node] >= 0 else 0)
-            toll_s = key_s - here_s[node] + net.hop_toll_s
+            hop_costs_s = key_s - here_s[node] + net.hop_cost_s
             low = first[node] + np.searchsorted(
                 opens_s[first[node] : first[node + 1]], free_s - net.longest_s
             )
@@ -96,16 +97,21 @@ def searcher(cross: Callable[..., float]) -> Callable[..., tuple[int, Ints]]:
                 peer, from_s, air_s = peers[row], max(free_s, opens_s[row]), size_mb / mb_per_s[row]
                 # Once every satellite has the data sooner, only a pass can still be of use.
                 following = next_pass[row] if from_s >= everywhere_s else row + 1
-                if from_s >= limit_s or from_s + toll_s >= cost_s[goal]:
+                if from_s >= limit_s or from_s + hop_costs_s >= cost_s[goal]:
                     break
-                if from_s + air_s > closes_s[row] or from_s + air_s + toll_s >= cost_s[peer]:
+                if from_s + air_s > closes_s[row] or from_s + air_s + hop_costs_s >= cost_s[peer]:
                     continue
                 if peer == net.ground and goal != net.ground:
                     continue
                 end_s = cross(net, load, row, from_s, air_s, parent[node] < 0)
-                if end_s <= limit_s and end_s + toll_s < cost_s[peer]:
-                    cost_s[peer], here_s[peer], parent[peer], via[peer] = end_s + toll_s, end_s, node, row
-                    heapq.heappush(heap, (end_s + toll_s, np.int64(peer)))
+                if end_s <= limit_s and end_s + hop_costs_s < cost_s[peer]:
+                    cost_s[peer], here_s[peer], parent[peer], via[peer] = (
+                        end_s + hop_costs_s,
+                        end_s,
+                        node,
+                        row,
+                    )
+                    heapq.heappush(heap, (end_s + hop_costs_s, np.int64(peer)))
         node, rows = goal, [np.int32(0)][:0]
         while parent[node] >= 0:
             rows.append(via[node])
@@ -114,7 +120,7 @@ def searcher(cross: Callable[..., float]) -> Callable[..., tuple[int, Ints]]:
 
     @njit
     def search(net, load, sources, ready_s, goal, size_mb, limit_s, hint_s):
-        """Looks only a little past `hint_s` at first, which is far quicker and nearly always enough."""
+        """Search only a little past `hint_s` at first, which is far quicker and nearly always enough."""
         reach_s = float(_FIRST_REACH_S)
         while True:
             source, rows = within(net, load, sources, ready_s, goal, size_mb, min(limit_s, hint_s + reach_s))

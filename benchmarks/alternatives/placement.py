@@ -1,7 +1,7 @@
-"""Where steps run under contact graph routing: where their data is.
+"""Places steps for contact graph routing: each step runs where its data is.
 
-A tile goes to the satellite that can capture it and finish its own steps first, by a diary of the
-processors, with a strong wish to keep a job on few satellites. Steps that join tiles run on the holder of most
+A tile goes to the satellite that can capture it and finish its own steps first, by a calendar of the
+processors, strongly preferring few satellites per job. Steps that join tiles run on the holder of most
 of that data. Links play no part in either choice.
 """
 
@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.alternatives.tasking import Diary, Request, Tasking, first_free
+from benchmarks.alternatives.tasking import Calendar, Request, Tasking, first_free
 from overfly.model.fleet import Fleet
 from overfly.model.job import DOWNLINK
 from overfly.model.job_format import duration_s, output_sizes_mb
@@ -19,22 +19,22 @@ from overfly.orbits.kernel import Floats, Ints
 
 SPLIT_S = 4800
 """Spreading a job over one more satellite must gain this much."""
-_LOOKS_TRIED = 40
+_WINDOWS_TRIED = 40
 
 
 class Placement(NamedTuple):
     node: dict[str, int]
-    """By step. The downlink's is the ground."""
+    """The node of each step. The downlink's node is the ground."""
     captured_s: dict[str, float]
 
 
 class Placer:
     def __init__(self, fleet: Fleet, tasking: Tasking, end_s: float) -> None:
         self._fleet, self._tasking = fleet, tasking
-        self._processors: Diary = np.zeros((len(fleet.satellites), math.ceil(end_s)), np.bool_)
+        self._processors: Calendar = np.zeros((len(fleet.satellites), math.ceil(end_s)), np.bool_)
 
     def place(self, request: Request) -> Placement | None:
-        """None if some capture has no free camera by the deadline."""
+        """Place a job's steps. Returns None if some capture has no free camera before the deadline."""
         job, fleet = request.job, self._fleet
         sizes_mb = output_sizes_mb(job, fleet)
         roots: dict[str, set[str]] = {}
@@ -45,11 +45,11 @@ class Placer:
         done_s: dict[int, float] = {}
         taken: list[tuple[int, float, float, float]] = []
         tiles = len(roots[job.product])
-        for capture, *looks in self._tasking.chances(request):
-            satellites, start_s, until_s = (column[:_LOOKS_TRIED] for column in looks)
+        for capture, *windows in self._tasking.opportunities(request):
+            satellites, start_s, until_s = (column[:_WINDOWS_TRIED] for column in windows)
             if not len(satellites):
-                for satellite, look_s, end_s, work_s in taken:
-                    self._tasking.mark(satellite, look_s, taken=False)
+                for satellite, capture_s, end_s, work_s in taken:
+                    self._tasking.mark(satellite, capture_s, taken=False)
                     self._mark(satellite, end_s, work_s, taken=False)
                 return None
             own = [name for name in roots if roots[name] == {capture.id}]
@@ -68,12 +68,12 @@ class Placer:
             placed.captured_s[capture.id] = float(start_s[best]) + self._tasking.capture_s
             held_mb[satellite] += sum(sizes_mb[name] for name in own if set(job.readers[name]) - set(own))
             done_s[satellite] = max(done_s.get(satellite, 0), ends_s[best])
-        joiner = max(held_mb, key=held_mb.__getitem__)
+        aggregator = max(held_mb, key=held_mb.__getitem__)
         joins = [step for step in job.steps if step.op != DOWNLINK and len(roots[step.id]) > 1]
-        placed.node.update((step.id, joiner) for step in joins)
+        placed.node.update((step.id, aggregator) for step in joins)
         work_s = sum(duration_s(step, sizes_mb, fleet) for step in joins)
-        ends_s = self._finish_s(np.array([joiner], np.int32), np.array([max(done_s.values())]), work_s)
-        self._mark(joiner, ends_s[0], work_s)
+        ends_s = self._finish_s(np.array([aggregator], np.int32), np.array([max(done_s.values())]), work_s)
+        self._mark(aggregator, ends_s[0], work_s)
         return placed
 
     def _finish_s(self, satellites: Ints, from_s: Floats, work_s: float) -> Floats:

@@ -14,26 +14,26 @@ from overfly.model.plan import PlanRequest, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 
-HOP_TOLL_S = 180
+HOP_COST_S = 180
 
 
 class PlannedPlacer:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._planner = fleet, Planner(fleet, contacts)
-        self._booked: list[tuple[float, str]] = []
+        self._reserved: list[tuple[float, str]] = []
         """A heap of the jobs in the ledger, by when they are delivered."""
 
     def place(self, request: Request) -> Placement | None:
-        """None if Overfly would refuse the job. Requests must come in the order of their submission."""
+        """Place a job, or return None if Overfly would refuse it. Requests must come in the order of submission."""
         job, ledger = request.job, self._planner.ledger
-        while self._booked and self._booked[0][0] < request.at_s:
-            ledger.apply([Reservations(heapq.heappop(self._booked)[1])])
+        while self._reserved and self._reserved[0][0] < request.at_s:
+            ledger.apply([Reservations(heapq.heappop(self._reserved)[1])])
         due_s = request.start_s + job.deadline_s
         plan = self._planner.plan(PlanRequest(job, request.at_s, request.start_s, due_s))
         if isinstance(plan, Refusal):
             return None
         ledger.apply([plan.reservations])
-        heapq.heappush(self._booked, (plan.delivery_s, job.key))
+        heapq.heappush(self._reserved, (plan.delivery_s, job.key))
         node = {task.output.step: self._fleet.index[task.node] for task in plan.tasks}
         captured_s = {task.output.step: task.end_s for task in plan.tasks if task.target}
         return Placement(node | {job.steps[-1].id: len(self._fleet.satellites)}, captured_s)

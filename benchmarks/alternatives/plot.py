@@ -1,4 +1,4 @@
-"""The share of jobs delivered within each wait, one panel for each workload."""
+"""Plots the share of jobs that are delivered within each latency, with one panel for each workload."""
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -17,11 +17,11 @@ LINES = {
     "raw": ("Raw down, taking every job", "#d55e00", "-"),
     "raw-refusing": ("Raw down, refusing late jobs", "#d55e00", "--"),
 }
-"""By design: label, colour and style."""
+"""The label, colour and line style of each design."""
 
 
 def draw(panels: Mapping[str, Mapping[str, Sequence[float]]], path: Path) -> None:
-    """`panels` has the waits in seconds, by title and design."""
+    """Draw the plot. `panels` has the latencies in seconds, by title and design."""
     figure = Figure(figsize=(2.6 + 3.8 * len(panels), 4.2), layout="constrained")
     row = figure.subplots(1, len(panels), sharey=True, squeeze=False)[0]
     minutes = np.arange(LONGEST_MIN + 1)
@@ -33,7 +33,7 @@ def draw(panels: Mapping[str, Mapping[str, Sequence[float]]], path: Path) -> Non
             label, colour, style = LINES[design]
             shares = np.searchsorted(np.sort(waits_s), 60 * minutes, side="right") / len(waits_s)
             axes.plot(minutes, shares, style, color=colour, linewidth=2, label=label)
-        axes.set(title=title, xlabel="wait, minutes", xlim=(0, LONGEST_MIN), ylim=(0, 1.01))
+        axes.set(title=title, xlabel="latency, minutes", xlim=(0, LONGEST_MIN), ylim=(0, 1.01))
         axes.set_xticks(range(0, LONGEST_MIN + 1, 60))
         axes.spines[["top", "right"]].set_visible(False)
     row[0].set(ylabel="jobs delivered", yticks=[0, 0.25, 0.5, 0.75, 0.95])

@@ -1,8 +1,8 @@
-"""Send every raw capture down, and process it on the ground.
+"""Models the design that sends every raw capture down, and processes it on the ground.
 
-Jobs are planned as they come. Each capture goes to the look from which data reaches a station first, and each
-piece by the earliest route on the link time that is left, which it books. Spared: all processing, the limit
-on storage, second copies, and the copy between ground sites.
+Jobs are planned as they come. Each capture takes the access window from which data reaches a station first. Each
+piece takes the earliest route on the link time that is left, and reserves it. The model leaves out all processing,
+the limit on storage, second copies, and the copy between ground sites.
 """
 
 import math
@@ -12,14 +12,14 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 
-from benchmarks.alternatives.network import PATIENCE_S, Network, Result, searcher
-from benchmarks.alternatives.tasking import Chances, Request, Tasking
+from benchmarks.alternatives.network import MAX_LATENCY_S, Network, Result, searcher
+from benchmarks.alternatives.tasking import Opportunities, Request, Tasking
 from overfly.model.fleet import Fleet
 from overfly.orbits.kernel import Floats, Ints
 
-HOP_TOLL_S = 60
+HOP_COST_S = 60
 PROBE_PIECES = 4
-"""A look is judged by when this many pieces would be down: a route for just one may have no room for more."""
+"""An access window is judged by when this many pieces would be down. A route for one may have no room for more."""
 SLACK_SHARE = 0.02
 """A piece takes the route of the last one, without a search, if that adds no more than this to its wait."""
 _BIN_S = 10
@@ -42,7 +42,7 @@ def empty_ledger(net: Network) -> Ledger:
 
 
 @njit(inline="always")
-def _pour(net, ledger, row, from_s, air_s, book):
+def _fill(net, ledger, row, from_s, air_s, reserve):
     if ledger.left_in_all_s[row] < air_s:
         return math.inf
     first = ledger.first_bin[row]
@@ -51,7 +51,7 @@ def _pour(net, ledger, row, from_s, air_s, book):
         ends_s = min(begins_s + _BIN_S, net.closes_s[row])
         starts_s = max(from_s, ends_s - ledger.left_s[at])
         taken_s = min(air_s, ends_s - starts_s)
-        if book:
+        if reserve:
             ledger.left_s[at] -= taken_s
             ledger.left_in_all_s[row] -= taken_s
         air_s -= taken_s
@@ -62,17 +62,17 @@ def _pour(net, ledger, row, from_s, air_s, book):
 
 @njit(inline="always")
 def _cross(net, ledger, row, from_s, air_s, first_hop):
-    return _pour(net, ledger, row, from_s, air_s, False)
+    return _fill(net, ledger, row, from_s, air_s, False)
 
 
 @njit
-def follow(net, ledger, rows, ready_s, size_mb, book):
-    """When a piece is at the end of this route."""
+def follow(net, ledger, rows, ready_s, size_mb, reserve):
+    """Return when a piece reaches the end of this route."""
     for row in rows:
         from_s = max(ready_s, net.opens_s[row])
         if from_s >= net.closes_s[row]:
             return math.inf
-        ready_s = _pour(net, ledger, row, from_s, size_mb / net.mb_per_s[row], book) + net.hop_guard_s
+        ready_s = _fill(net, ledger, row, from_s, size_mb / net.mb_per_s[row], reserve) + net.hop_guard_s
     return ready_s - net.hop_guard_s
 
 
@@ -85,36 +85,36 @@ class _Planner:
         self._ledger = empty_ledger(net)
         self._usual_s = 0.0
         """When the last route that was found came down."""
-        self._looks: list[tuple[int, float]] = []
+        self._captures: list[tuple[int, float]] = []
         self._before: dict[int, Floats] = {}
         self.moved_mb = 0.0
 
     def plan(self, request: Request, limit_s: float) -> float:
-        """When the job's last piece is down. If that is not by the limit, infinity, and nothing is booked."""
-        self._looks, self._before = [], {}
+        """Return when the job's last piece is down. If that is after the limit, reserve nothing and return infinity."""
+        self._captures, self._before = [], {}
         moved_mb, down_s = self.moved_mb, request.start_s
-        for chances in self._tasking.chances(request):
-            down_s = max(down_s, self._send(chances, limit_s))
+        for opportunities in self._tasking.opportunities(request):
+            down_s = max(down_s, self._send(opportunities, limit_s))
             if down_s == math.inf:
-                self._unbook()
+                self._release()
                 self.moved_mb = moved_mb
                 break
         return down_s
 
-    def _send(self, chances: Chances, limit_s: float) -> float:
-        pieces = self._artifact(chances.capture.size_mb).piece_count
-        size_mb = chances.capture.size_mb / pieces
-        look = self._choose(chances, min(pieces, PROBE_PIECES) * size_mb, limit_s)
-        look = look or self._choose(chances, size_mb, limit_s)
-        if look is None:
+    def _send(self, opportunities: Opportunities, limit_s: float) -> float:
+        pieces = self._artifact(opportunities.capture.size_mb).piece_count
+        size_mb = opportunities.capture.size_mb / pieces
+        window = self._choose(opportunities, min(pieces, PROBE_PIECES) * size_mb, limit_s)
+        window = window or self._choose(opportunities, size_mb, limit_s)
+        if window is None:
             return math.inf
-        self._looks.append(look)
-        self._tasking.mark(*look)
-        net, ledger, ready_s = self._net, self._ledger, look[1] + self._tasking.capture_s
+        self._captures.append(window)
+        self._tasking.mark(*window)
+        net, ledger, ready_s = self._net, self._ledger, window[1] + self._tasking.capture_s
         rows, good_s, down_s = None, 0.0, 0.0
         for _ in range(pieces):
             if rows is None or follow(net, ledger, rows, ready_s, size_mb, False) > good_s:
-                _, rows = self._search(np.array([look[0]], np.int32), np.array([ready_s]), size_mb, limit_s)
+                _, rows = self._search(np.array([window[0]], np.int32), np.array([ready_s]), size_mb, limit_s)
                 if not len(rows):
                     return math.inf
                 self._usual_s = follow(net, ledger, rows, ready_s, size_mb, False)
@@ -126,10 +126,12 @@ class _Planner:
             self.moved_mb += size_mb * len(rows)
         return down_s
 
-    def _choose(self, chances: Chances, size_mb: float, limit_s: float) -> tuple[int, float] | None:
-        """The satellite from which this much is down first, and when it captures."""
-        satellites, firsts = np.unique(chances.satellite, return_index=True)
-        start_s = chances.start_s[firsts]
+    def _choose(
+        self, opportunities: Opportunities, size_mb: float, limit_s: float
+    ) -> tuple[int, float] | None:
+        """Return the satellite that gets this much data down first, and when it captures."""
+        satellites, firsts = np.unique(opportunities.satellite, return_index=True)
+        start_s = opportunities.start_s[firsts]
         source, _ = self._search(satellites, start_s + self._tasking.capture_s, size_mb, limit_s)
         return None if source < 0 else (source, float(start_s[satellites == source][0]))
 
@@ -140,8 +142,8 @@ class _Planner:
     def _bins(self, row: int) -> Floats:
         return self._ledger.left_s[self._ledger.first_bin[row] : self._ledger.first_bin[row + 1]]
 
-    def _unbook(self) -> None:
-        for satellite, start_s in self._looks:
+    def _release(self) -> None:
+        for satellite, start_s in self._captures:
             self._tasking.mark(satellite, start_s, taken=False)
         for row, left_s in self._before.items():
             self._bins(row)[:] = left_s
@@ -149,10 +151,10 @@ class _Planner:
 
 
 def play(fleet: Fleet, net: Network, tasking: Tasking, requests: Sequence[Request], refuse: bool) -> Result:
-    """With `refuse`, a job that would be late books nothing, which leaves room for others."""
+    """With `refuse`, a job that would be late reserves nothing, which leaves room for others."""
     planner = _Planner(fleet, net, tasking)
     waits_s = [
-        planner.plan(request, request.start_s + (request.job.deadline_s if refuse else PATIENCE_S))
+        planner.plan(request, request.start_s + (request.job.deadline_s if refuse else MAX_LATENCY_S))
         - request.start_s
         for request in requests
     ]

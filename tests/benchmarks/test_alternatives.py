@@ -18,7 +18,7 @@ NET = Network(
     longest_s=100.0,
     ground=GROUND,
     hop_guard_s=0.0,
-    hop_toll_s=0.0,
+    hop_cost_s=0.0,
 )
 
 

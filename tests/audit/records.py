@@ -146,7 +146,7 @@ class Draft:
         self.log(at, node, "fault", phase="begin", **line)
         if for_s:
             self.log(at + for_s, node, "fault", phase="end", **line)
-            if kind in ("reboot", "dropout", "rollback"):
+            if kind in ("reboot", "dropout", "rollback", "damage"):
                 self.log(at + for_s + 1, node, "started")
 
     def strike(self, at: float, kind: str, node: str, struck_s: float) -> None:

@@ -77,6 +77,31 @@ def test_only_a_copy_that_is_corrupt_may_go_as_corrupt(draft: Draft) -> None:
     draft.passes()
 
 
+def test_a_copy_that_was_on_a_damaged_disk_may_go_as_corrupt(draft: Draft) -> None:
+    draft.fault(220, "damage", CAMERA, 10)
+    draft.piece(231, CAMERA, "kept", "cap")
+    draft.event("released", node=CAMERA).update(t=250, why="corrupt")
+    draft.passes()
+
+
+def test_damage_is_no_excuse_for_another_holder(draft: Draft) -> None:
+    make_a_third_copy(draft)
+    draft.fault(255, "damage", SPARE, 10)
+    draft.piece(266, SPARE, "kept", "cap")
+    draft.event("released", node=CAMERA)["t"] = 270
+    draft.event("released", node=WORKER, step="cap").update(t=280, why="corrupt")
+    draft.breaks(Rule.TWO_HOLDERS, "e-000 released it")
+
+
+def test_damage_is_no_excuse_for_what_was_stored_afterwards(draft: Draft) -> None:
+    draft.fault(20, "damage", CAMERA, 10)
+    draft.event("released", node=CAMERA).update(t=250, why="corrupt")
+    draft.breaks(Rule.TWO_HOLDERS, "e-001 released it")
+    draft.drop("released", node=CAMERA)
+    draft.fault(250, "reboot", CAMERA, 30)
+    draft.breaks(Rule.DURABLE, "not kept after the reboot at 250.0 s")
+
+
 def test_saved_too_soon(draft: Draft) -> None:
     draft.event("saved")["t"] = 190
     draft.breaks(Rule.SAVED, "MB 500.00 to 1000.00 is held by e-001 alone")

@@ -141,7 +141,9 @@ def _replay(audit: Audit, trace: Trace) -> None:
                     part.holdings.append(Holding(node, event.t, life))
                     held[place] = part.holdings[-1], event
             elif holding:
-                corrupt = event.why == "corrupt" and _corrupted(audit, part.holdings, event.t)
+                corrupt = event.why == "corrupt" and (
+                    _corrupted(audit, part.holdings, event.t) or _damaged(audit, since, event.t)
+                )
                 holding.until_s, holding.end = event.t, "destroyed" if corrupt else "released"
                 del held[place]
     for holding, since in held.values():
@@ -166,16 +168,30 @@ def _lose(audit: Audit, holding: Holding, since: PieceEvent) -> None:
     time_s, kind = death
     holding.until_s, holding.end = max(time_s, holding.from_s), "destroyed"
     restarted = audit.outages.life(holding.node, math.inf) > holding.life
-    if kind == "reboot" and restarted and not _corrupted(audit, [holding], time_s):
+    spoiled = _corrupted(audit, [holding], time_s) or _damaged(audit, since, time_s)
+    if kind == "reboot" and restarted and not spoiled:
         audit.flag(Rule.DURABLE, f"{piece_named(since)} was not kept after the reboot at {time_s:.1f} s")
 
 
 def _corrupted(audit: Audit, holdings: Iterable[Holding], time_s: float) -> bool:
-    """Return whether a fault can have damaged these holdings by then. Otherwise `corrupt` does not excuse a release."""
+    """Return whether a fault can have flipped their bytes by then. Otherwise `corrupt` does not excuse a release."""
     return any(
-        outage.kind in ("corrupt", "damage") and outage.begin_s <= time_s + audit.tolerance.act_s
+        outage.kind == "corrupt" and outage.begin_s <= time_s + audit.tolerance.act_s
         for holding in holdings
         for outage in audit.outages.of(holding.node)
+    )
+
+
+def _damaged(audit: Audit, since: PieceEvent, time_s: float) -> bool:
+    """Return whether the copy that began with this event can have been on its disk when that was damaged.
+
+    Damage never spreads, so it excuses neither another node's copy nor one that was stored afterwards.
+    """
+    return any(
+        outage.kind == "damage"
+        and outage.begin_s <= time_s
+        and (type(since) is Kept or since.t <= outage.begin_s + SKEW_S)
+        for outage in audit.outages.of(since.node)
     )
 
 

@@ -104,6 +104,16 @@ def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: D
     draft.passes()
 
 
+def test_a_site_has_only_so_long_to_recover_and_say_what_it_held_up(draft: Draft) -> None:
+    make_late(draft)
+    draft.postpone(320, 2000)
+    draft.fault(330, "pause", "beta", 100)
+    blame(draft, 430 + 620, "beta", "delivery_held_up")
+    draft.passes()
+    draft.event("failure")["t"] += 1
+    draft.breaks(Rule.LATE, "was logged only once the job was late")
+
+
 @pytest.mark.parametrize(
     ("node", "at_s", "jobs", "touched"),
     [

@@ -81,6 +81,16 @@ def wait_for_checkpoints(sites: Sites, names: str) -> None:
         )
 
 
+def wait_for_a_new_checkpoint(sites: Sites, name: str) -> None:
+    """The site verifies this one before it writes the next, so damage that is done now cannot go unseen."""
+
+    def written() -> set[int]:
+        return {path.stat().st_mtime_ns for path in files(sites, name, "checkpoint")}
+
+    before = written()
+    wait_until(lambda: written() - before, "a new checkpoint")
+
+
 @pytest.mark.parametrize(("right", "wrong"), [(b"job/port-17", b"job/qort-17"), (b"delivered", b"deliveree")])
 def test_the_newest_copies_are_damaged_and_all_restart_together(
     five: Sites, right: bytes, wrong: bytes
@@ -104,12 +114,13 @@ def test_the_newest_copies_are_damaged_and_all_restart_together(
 def test_a_running_site_is_damaged_and_all_restart_in_turn(three: Sites) -> None:
     """The damaged site goes last, so that the others catch up from it. Their own copies then stand alone."""
     make_the_log_long(three, "abc")
+    wait_for_a_new_checkpoint(three, "c")
     assert miswrite(three, "c", b"job/port-17", b"job/qort-17")
     for name in "abc":
         three.kill(name)
         three.start(name)
         assert_all_is_well(three)
-    assert alarmed(three) in ("c", "")  # A new checkpoint may have replaced the damaged one just then.
+    assert alarmed(three) == "c"
     three.kill("abc")
     three.erase("c")
     three.start("abc")
@@ -152,17 +163,19 @@ def test_a_site_that_is_far_behind_does_not_catch_a_damaged_leaders_database(thr
     three.isolate("")
     wait_until(lambda: three.events("a", "etcd_standing_down"), "a to refuse the leader's database")
     assert "too far behind" in three.events("a", "etcd_standing_down")[0]["reason"]
-    since_s = time.monotonic()
+    since_s, struck = time.monotonic(), []
 
     def is_over() -> bool:
         """The damage is repeated, since etcd soon drops old commits. Now and then it kills the leader itself."""
-        miswrite(three, leader, b"\x0a\x03log\x10", b"\xff" * 6, "db")
+        struck.append(miswrite(three, leader, b"\x0a\x03log\x10", b"\xff" * 6, "db"))
         return bool(
-            three.events(leader, "etcd_handing_over", "failure")
+            three.events(leader, "etcd_handing_over", since_s=since_s)
+            or any(event["kind"] == "etcd_died" for event in three.events(leader, "failure", since_s=since_s))
             or three.events("a", "wrote", since_s=since_s)
         )
 
     wait_until(is_over, "another member to lead")
+    assert any(struck)
     assert_all_is_well(three)
     kept = {idle["index"] for idle in three.events("a", "etcd_idle")}
     assert min(kept) > 0  # It had its own copy all along.

@@ -44,7 +44,8 @@ def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
     ) as launcher:
         eventually((data / "endpoints.json").exists, launcher)
         ada, eve = (Client.from_folder(data, token=token("add", name).strip()) for name in ("ada", "eve"))
-        assert [line.split()[1] for line in token("list").splitlines()] == ["ada", "eve"]
+        listed = [line.split()[:2] for line in token("list").splitlines()]
+        assert listed == [["analyst", "ada"], ["analyst", "eve"]]
         with ada, eve:
             key = ada.submit(JOB).key
             with pytest.raises(InputError, match="somebody else's"):

@@ -33,9 +33,25 @@ def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_ma
     leader = stage.leader()
     stage.strike("reboot", leader, for_s=300)
     booked = stage.until("booked")
-    stage.keeps_every_promise()
+    assert stage.keeps_every_promise().figures["late"] == 0
     entries = [(event["kind"], event["t"], leader in event["about"]) for event in naming(stage)]
     assert entries == [("admission_held_up", booked["t"], True)] * is_at_risk
+
+
+def test_a_job_that_is_held_up_before_admission_and_again_by_all_sites_is_named_for_both(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    stage.run(SUBMITTED_S - 10)
+    stage.strike("reboot", stage.leader(), for_s=300)
+    stage.until("booked")
+    stage.run(200)  # Faults on one node may not overlap.
+    stage.strike("pause", *stage.world.fleet.sites, for_s=7200)
+    assert stage.keeps_every_promise().figures["late"] == 1
+    first, *_, last = naming(stage)
+    assert first["kind"] == "admission_held_up" != last["kind"]
+    assert set(last["about"]) & set(stage.world.fleet.sites)
+    assert stage.record("a").setback.startswith(f"{last['kind']} about")
 
 
 def test_a_product_that_waits_for_a_leader_is_logged_before_its_deadline(tmp_path: Path) -> None:

@@ -42,6 +42,10 @@ def vote(term: int, committed: int) -> Record:
     return 3, message(term, 0x1234_5678_9ABC, committed)
 
 
+def snapshot(term: int, index: int) -> Record:
+    return 5, message(index, term)
+
+
 def framed(records: list[Record]) -> bytes:
     crc, frames = 0, b""
     for kind, data in records:
@@ -92,6 +96,9 @@ THREE = [entry(1, 1), entry(1, 2), entry(1, 3)]
         ([*THREE, entry(2, 2)], ((2, 2), "1.1 2.2", False)),
         ([*THREE, new_leader(2, 3)], ((2, 3), "1.1 1.2", False)),
         ([*THREE, entry(1, 5)], ((1, 3), "1.1 1.2 1.3", True)),
+        ([*THREE, snapshot(1, 2)], ((1, 3), "1.1 1.2 1.3", False)),
+        ([*THREE, snapshot(4, 900), entry(4, 901)], ((1, 3), "1.1 1.2 1.3", True)),
+        ([entry(1, 7), entry(1, 8)], ((0, 0), "", True)),
     ],
 )
 def test_the_whole_log_is_applied(copy: Copy, records: list[Record], found: object) -> None:
@@ -101,11 +108,18 @@ def test_the_whole_log_is_applied(copy: Copy, records: list[Record], found: obje
 
 def test_a_torn_last_entry_does_not_count_and_is_no_damage(copy: Copy) -> None:
     whole = framed(THREE)
-    for size in range(len(framed(THREE[:2])), whole.rindex(b"write"), 3):
+    for size in range(len(framed(THREE[:2])), whole.rindex(b"write")):
         write_log(copy, whole[:size])
         assert read(copy) == ((1, 2), "1.1 1.2", False)
-    write_log(copy, whole, size=len(whole) - 20)
-    assert read(copy) == ((1, 2), "1.1 1.2", True)
+
+
+def test_a_last_entry_that_is_cut_off_or_overwritten_does_not_count(copy: Copy) -> None:
+    whole = framed(THREE)
+    for size in range(len(framed(THREE[:2])), whole.rindex(b"write")):
+        write_log(copy, whole, size=size)
+        assert read(copy) == ((1, 2), "1.1 1.2", True)
+        write_log(copy, whole[:size] + b"\xff" * 64)
+        assert read(copy)[:2] == ((1, 2), "1.1 1.2")
 
 
 def test_any_wrong_bit_leaves_a_log_that_the_site_once_had(copy: Copy) -> None:

@@ -19,7 +19,7 @@ Tests are in `tests/simulation/` unless a folder is given, and their names are c
 | 4888 | The same, when it was half shipped. | A maker spares only what it has saved. | no | *new* `second_copies`: of an output that was only half shipped |
 | 2170 | An earlier leader's replaced attempt was never superseded. | Reports do not add to the replaced attempts. | no | *new* `second_copies`: the next leader supersedes |
 | 4298 | A lone piece waited while its last good contact went by. | The ground always counts as near. | no | *new* `second_copies`: at once if the other holder is silent |
-| 2642 | An unnoticed restart was taken for a long outage. | It is taken to have lasted 20 minutes. | no | *new* `tests/ground/control`, `health`: a restart that no neighbour noticed |
+| 2642 | An unnoticed restart was taken for a long outage. | It is taken to have lasted 20 minutes. | no | *new* `tests/ground/estimation`, `failure_detector`: a restart that no neighbour noticed |
 | 7275 | The check took a relay to know of a loss. | An hour is word of a loss at a satellite too. | yes | *new* `tests/audit`, `custody`: no length of time is word |
 | 296 | A cancelled job's slots were given away. | It frees them at once. | yes | `ground_faults`: a cancelled job keeps its slots |
 | 1142 | The same, with pieces already in the radio. | It frees them once its satellites have heard. | no | `blame`: delivered ahead of its repair; *new* `station_faults`: pieces that a radio already has |
@@ -38,14 +38,14 @@ Tests are in `tests/simulation/` unless a folder is given, and their names are c
 | 26034 | A product was accepted on a lost site's word. | Word from before its trouble counts. | no | `ground_faults`: a product is not accepted on the word |
 | | | The job is not told of the site's trouble. | no | *new* `station_faults`: a product is not delivered on the word |
 | 6510 | The nemesis erased two of three sites. | It does not wait for a site to catch up. | no | *new* `tests/swarm`, `nemesis`: it erases no second site |
-| 504875 | A letter went back and forth for ever. | It does not carry the peers that it missed. | not done in 300 s | `tests/dtn`, `post`: a letter tries each dead window once |
+| 504875 | A letter went back and forth for ever. | It does not carry the peers that it missed. | not done in 300 s | `tests/dtn`, `forwarding`: a control bundle tries each dead window once |
 | 508824 | A delivery was told late, with no failure. | The wait for the log is not noticed. | no | `blame`: written in time but told late |
 | 510473 | A product was accepted on the old word of a blamed site. | The sites are not asked again. | no | `blame`: depots that are blamed for a delivery |
-| 515451 | An order gave up its booked window. | A letter is rerouted once any window with its peer has closed. | yes | `tests/dtn`, `post`: a letter left over from a sound window |
+| 515451 | An order gave up its booked window. | A letter is rerouted once any window with its peer has closed. | yes | `tests/dtn`, `forwarding`: a control bundle left over from a sound window |
 | | | A window that only ran out counts against the peer. | no | the same |
 | 533668 | A job delivered ahead of its repair gave away its slots. | Only undelivered jobs keep them. | yes | `blame`: delivered ahead of its repair |
 | 537354 | The check took two partitions for one. | Faults are told apart without their length. | yes | *new* `station_faults`: two partitions that begin together |
-| 542655 | A letter went in a circle for too long. | The limit is 30 again. | no, but takes minutes | *new* `tests/dtn`, `post`: a letter that goes in a circle |
+| 542655 | A letter went in a circle for too long. | The limit is 30 again. | no, but takes minutes | *new* `tests/dtn`, `forwarding`: a control bundle that goes in a circle |
 
 ## Wrong guesses
 

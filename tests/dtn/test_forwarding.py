@@ -36,7 +36,7 @@ def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[ControlB
     for name, peer in OTHER.items():
         host = SimpleNamespace(name=name, now=lambda: NOW_S, transmit=lambda *sent: air.append(sent))
         links = Links(host, SimpleNamespace(route=route))
-        links.opened(Contact(peer, 0, 600, 100))  # Both have just started, and have found nobody silent.
+        links.opened(Contact(peer, 0, 600, 100))  # Both have just started, and have missed no contact.
         posts[name] = Forwarder(host, links, name, pytest.fail)
     posts["a"].send(GROUND, b"")
     crossings = 0

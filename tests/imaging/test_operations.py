@@ -54,15 +54,15 @@ def test_cloud_mask_removes_clouds_and_keeps_the_ground() -> None:
 
 def test_a_second_look_fills_the_holes_of_the_first() -> None:
     first, second = (step("cloud_mask", capture(*FARMLAND, time_s=t)) for t in (7200, 30_000))
-    alone = [decode(step("mosaic", look)).has_data for look in (first, second)]
+    alone = [decode(step("mosaic", view)).has_data for view in (first, second)]
     assert not alone[0].all()
     assert not alone[1].all()
     assert (decode(step("mosaic", first, second)).has_data == alone[0] | alone[1]).all()
 
 
 def test_change_finds_new_crops_and_is_not_fooled_by_the_view_or_the_weather() -> None:
-    def changed_share(*looks: tuple[float, tuple[float, float]]) -> float:
-        tiles = [step("cloud_mask", capture(*FARMLAND, *look, size_mb=8000), size_mb=8000) for look in looks]
+    def changed_share(*views: tuple[float, tuple[float, float]]) -> float:
+        tiles = [step("cloud_mask", capture(*FARMLAND, *view, size_mb=8000), size_mb=8000) for view in views]
         result = decode(step("change", *tiles, size_mb=8000))
         return float((np.abs(result.pixels[result.has_data][:, 3].astype(int) - 128) >= 16).mean())
 

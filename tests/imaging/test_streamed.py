@@ -17,19 +17,21 @@ IMAGER = Imager(replace(small(), settings=replace(small().settings, byte_scale=1
 
 
 def test_strips_join_up_to_the_picture_that_is_drawn_at_once() -> None:
-    film = IMAGER.stream(SHOT, SIZE_MB, product=False)
-    parts = list(film.parts(7))
+    stream = IMAGER.stream(SHOT, SIZE_MB, product=False)
+    parts = list(stream.parts(7))
     assert max(map(len, parts)) - min(map(len, parts)) <= 1
     data = b"".join(parts)
-    assert data == IMAGER.capture(SHOT, SIZE_MB, product=False) and len(data) == film.size_bytes
+    assert data == IMAGER.capture(SHOT, SIZE_MB, product=False) and len(data) == stream.size_bytes
     raster = decode(data)
     assert np.mean(raster.words == Terrain().seen(raster.grid, SHOT.time_s)) > 0.999
 
 
 def test_tiles_join_up_to_a_cloud_optimized_geotiff(tmp_path: Path) -> None:
-    film = IMAGER.stream(SHOT, SIZE_MB, product=True)
+    stream = IMAGER.stream(SHOT, SIZE_MB, product=True)
     path = tmp_path / "product.tif"
-    assert path.write_bytes(b"".join(film.parts(5))) == film.size_bytes and next(film.chunks, None) is None
+    assert (
+        path.write_bytes(b"".join(stream.parts(5))) == stream.size_bytes and next(stream.chunks, None) is None
+    )
     assert cog_validate(path, strict=True)[0]
     with rasterio.open(path) as file:
         pixels, place, overview = file.read(), file.transform, file.read(out_shape=(4, 64, 64))

@@ -75,11 +75,11 @@ def test_orders_leave_from_the_best_station():
         arrival_s = expected_s.get(name, math.inf)
         assert reach.arrival_s[node] == arrival_s
         assert hurried.arrival_s[node] == (arrival_s if arrival_s <= 7020 else math.inf)
-        order = router.to_satellite(name, 7000, avoid)
-        assert order == reach.command_route(name)
-        assert (order is None) == (name in avoid)
-        if order:
-            assert_can_be_flown(order.station, order.route, 7000, 0, avoid)
+        command = router.to_satellite(name, 7000, avoid)
+        assert command == reach.command_route(name)
+        assert (command is None) == (name in avoid)
+        if command:
+            assert_can_be_flown(command.station, command.route, 7000, 0, avoid)
 
 
 def test_the_charge_saves_hops():

@@ -1,4 +1,4 @@
-"""Looks and passes against Skyfield, which shares nothing with Overfly but the SGP4 library."""
+"""Access windows and passes against Skyfield, which shares nothing with Overfly but the SGP4 library."""
 
 from collections.abc import Callable
 
@@ -41,14 +41,14 @@ def spans(holds: Callable[[np.ndarray], np.ndarray], near_s: np.ndarray) -> list
 
 
 @pytest.mark.parametrize(("lat", "lon"), [(51.95, 4.14), (-1.0, 179.9), (-78.0, -60.0)])
-def test_looks_agree_with_skyfield(lat, lon):
+def test_access_windows_agree_with_skyfield(lat, lon):
     fleet = replace(kestrel(), satellites=kestrel().satellites[::9])
-    looks, place, compared = Sky(fleet).access_windows(lat, lon, *SPAN_S), wgs84.latlon(lat, lon), 0
-    assert (np.diff(looks.start_s) >= 0).all()
+    access, place, compared = Sky(fleet).access_windows(lat, lon, *SPAN_S), wgs84.latlon(lat, lon), 0
+    assert (np.diff(access.start_s) >= 0).all()
     for index, elements in enumerate(fleet.satellites):
         satellite = earth_satellite(elements, TIMESCALE)
         times, events = satellite.find_events(place, *(at(s) for s in SPAN_S), altitude_degrees=30)
-        ours = [(start, end) for s, start, end in zip(*looks, strict=True) if s == index]
+        ours = [(start, end) for s, start, end in zip(*access, strict=True) if s == index]
         theirs = []
         if len(events):
             near_s = np.round((times - at(0)) * 86400)
@@ -93,29 +93,29 @@ def test_a_look_lies_just_inside_the_true_one():
 
 def test_a_camera_that_turns_past_the_limb_sees_only_the_near_side():
     sky = Sky(replace(small(), satellite=replace(small().satellite, max_off_nadir_deg=85)))
-    point, looks = ground_point(20, 30), sky.access_windows(20, 30, 0, 7200)
-    assert len(looks.satellite) > 5
-    for index, start_s, _ in zip(*looks, strict=True):
+    point, access = ground_point(20, 30), sky.access_windows(20, 30, 0, 7200)
+    assert len(access.satellite) > 5
+    for index, start_s, _ in zip(*access, strict=True):
         assert (sky.position_km(small().names[index], start_s) - point.km) @ point.up > 0
 
 
-def test_nearby_tiles_get_the_looks_they_would_get_alone():
+def test_nearby_tiles_get_the_access_windows_they_would_get_alone():
     sky = Sky(kestrel())
     tiles = [Step(str(i), CAPTURE, lat=10 + 0.43 * i, lon=20 - 0.4 * i) for i in range(8)]
-    for tile, together in zip(tiles, sky.access_windows_of(tiles, 100, 30_000), strict=True):
+    for tile, together in zip(tiles, sky.access_accessof(tiles, 100, 30_000), strict=True):
         assert all(map(np.array_equal, together, sky.access_windows(tile.lat, tile.lon, 100, 30_000)))
 
 
 def test_daylight_follows_the_almanac():
     """At Greenwich on 4 January the Sun rises at 08:05 and sets at 16:05. At Svalbard it does not rise."""
     sky = Sky(replace(kestrel(), satellite=replace(kestrel().satellite, max_off_nadir_deg=80)))
-    looks = sky.access_windows(51.48, 0, 0, 86400, min_sun_elevation_deg=-0.833)
-    assert (looks.start_s.min() / 60, looks.end_s.max() / 60) == pytest.approx((485, 965), abs=1.5)
-    assert (np.diff(looks.start_s) >= 0).all()
+    access = sky.access_windows(51.48, 0, 0, 86400, min_sun_elevation_deg=-0.833)
+    assert (access.start_s.min() / 60, access.end_s.max() / 60) == pytest.approx((485, 965), abs=1.5)
+    assert (np.diff(access.start_s) >= 0).all()
     assert len(sky.access_windows(78.23, 15.41, 0, 86400, min_sun_elevation_deg=0).satellite) == 0
 
 
-def test_a_decayed_satellite_has_no_looks_and_no_contacts():
+def test_a_decayed_satellite_has_no_access_windows_and_no_contacts():
     epoch = small().epoch.replace(year=2025)
     fallen = replace(small().satellites[0], epoch=epoch, mean_motion_rev_per_day=16.2, bstar=0.01)
     buried = replace(small().satellites[1], mean_motion_rev_per_day=20)

@@ -17,7 +17,7 @@ def test_it_finds_what_was_booked(now_s: int) -> None:
     assert load_of(fleet, contacts, ledger, now_s).links == ()
 
     number = ledger.resources.number
-    table = contacts.near(now_s).table
+    table = contacts.near(now_s).contacts
     guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
     reservations, shares = (
         [(number[f"{fleet.names[7]}/store/0"], now_s + 640, now_s + 700, FULL // 4, HOLD, 0, 0)],

@@ -28,7 +28,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     @lru_cache(maxsize=4)
     def interval(number: int) -> asyncio.Task[bytes]:
         from_s = number * INTERVAL_S
-        table = contacts.near(from_s).table
+        table = contacts.near(from_s).contacts
         return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
 
     @routes.get("")

@@ -1,1 +1,1 @@
-"""Scenes and the operations that compute on them."""
+"""The images that captures produce, and the operations that process them."""

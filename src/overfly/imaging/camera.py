@@ -1,4 +1,4 @@
-"""What a camera sees of a tile: more than the tile, stretched the way that it leans."""
+"""The camera's footprint on the ground: more than the tile, and stretched in the direction of the camera's tilt."""
 
 from typing import Protocol
 
@@ -10,7 +10,7 @@ TILE_DEG = 0.186
 
 
 class Earth(Protocol):
-    """Where pictures come from."""
+    """A source of imagery: the synthetic terrain, or the user's own GeoTIFF."""
 
     def seen(self, grid: Grid, time_s: float) -> Words: ...
 
@@ -25,6 +25,7 @@ def tile_bounds(lat: float, lon: float) -> Bounds:
 
 
 def photograph(earth: Earth, shot: Shot, pixels: int) -> Raster:
+    """Return the raster of a capture, in about this many pixels."""
     area = tile_bounds(shot.lat, shot.lon)
     half_lat = TILE_DEG / 2
     half_lon = half_lat * lon_stretch(shot.lat)

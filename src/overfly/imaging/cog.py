@@ -26,7 +26,7 @@ _GEO_KEYS = [1, 1, 0, 3, 1024, 0, 1, 2, 1025, 0, 1, 1, 2048, 0, 1, 4326]
 
 
 class Provenance(msgspec.Struct, frozen=True):
-    """What a product says of itself."""
+    """The metadata that a product carries."""
 
     bounds: Bounds
     width: int
@@ -38,14 +38,14 @@ class Provenance(msgspec.Struct, frozen=True):
 
 
 def write_cog(raster: Raster, lineage: bytes) -> bytes:
-    """The raster must be north-up and fit its area."""
+    """Return the raster as a Cloud Optimized GeoTIFF. It must be north-up and fit its area."""
     steps = [2**level for level in reversed(range(len(level_shapes(raster.grid))))]
     tiles = (tile.data for step in steps for tile in _cut(raster.pixels[::step, ::step]))
     return b"".join([cog_head(raster, lineage), *tiles])
 
 
 def level_shapes(grid: Grid) -> list[tuple[int, int]]:
-    """The height and width of the image, and then of each overview."""
+    """Return the height and width of the image, and then of each overview."""
     shapes = [(grid.height, grid.width)]
     while max(shapes[-1]) > TILE:
         shapes.append(((shapes[-1][0] + 1) // 2, (shapes[-1][1] + 1) // 2))
@@ -53,7 +53,7 @@ def level_shapes(grid: Grid) -> list[tuple[int, int]]:
 
 
 def tile_shape(height: int, width: int) -> tuple[int, int]:
-    """A small image is one tile, padded only to the 16 pixels that TIFF asks for."""
+    """Return a tile's height and width. A small image is one tile, padded to TIFF's multiple of 16 pixels."""
     return min(TILE, height + -height % 16), min(TILE, width + -width % 16)
 
 
@@ -62,7 +62,7 @@ def tile_count(height: int, width: int) -> int:
 
 
 def cog_head(raster: Raster, lineage: bytes) -> bytes:
-    """All that comes before the tiles. It does not depend on the pixels."""
+    """Return everything that comes before the tiles. It does not depend on the pixels."""
     shapes = level_shapes(raster.grid)
     counts = [tile_count(*shape) for shape in shapes]
     tile_bytes = [math.prod(tile_shape(*shape)) * BANDS for shape in shapes]
@@ -74,10 +74,8 @@ def cog_head(raster: Raster, lineage: bytes) -> bytes:
     def head(data_start: int) -> bytes:
         for i, fields in enumerate(directories):
             first = data_start + sum(sizes[i + 1 :])
-            fields[324] = (
-                "Q" if big else "I",
-                list(range(first, first + sizes[i], tile_bytes[i])),
-            )  # TileOffsets
+            offsets = list(range(first, first + sizes[i], tile_bytes[i]))
+            fields[324] = "Q" if big else "I", offsets  # TileOffsets
         out = b"II" + (struct.pack("<HHHQ", 43, 8, 0, 16) if big else struct.pack("<HI", 42, 8))
         for fields in directories:
             out += _directory(fields, len(out), big=big, last=fields is directories[-1])
@@ -87,7 +85,7 @@ def cog_head(raster: Raster, lineage: bytes) -> bytes:
 
 
 def _cut(pixels: Pixels) -> list[Pixels]:
-    """Tiles, row by row."""
+    """Cut an image into tiles, row by row."""
     height, width, _ = pixels.shape
     down, across = tile_shape(height, width)
     tiles = []
@@ -136,7 +134,7 @@ def _main_fields(raster: Raster, lineage: bytes) -> dict[int, _Field]:
 
 
 def _directory(fields: dict[int, _Field], start: int, *, big: bool, last: bool) -> bytes:
-    """One directory, followed by the values that are too long for their entries."""
+    """Encode one image file directory, followed by the values that are too long for their entries."""
     count, offset = struct.Struct("<Q" if big else "<H"), struct.Struct("<Q" if big else "<I")
     values_start = start + count.size + len(fields) * (4 + 2 * offset.size) + offset.size
     entries, overflow = count.pack(len(fields)), b""

@@ -1,4 +1,4 @@
-"""An output as it travels between steps: a length, a MessagePack header, and the pixels as they are."""
+"""The format of an output between steps: a length, a MessagePack header, and the raw pixels."""
 
 from collections.abc import Sequence
 from hashlib import blake2b
@@ -38,9 +38,9 @@ def decode(data: bytes) -> Raster:
 
 
 def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
-    """A digest of an operation and its inputs, in order, and through their headers of all before them.
+    """Return a digest of an operation and its ordered inputs, which through their headers covers every earlier step.
 
-    It tells products apart even where pixels cannot, as when a wrong input was all cloud.
+    It tells products apart even where their pixels are equal, as when a wrong input was all cloud.
     """
     digest = blake2b(op.encode(), digest_size=_LINEAGE_BYTES)
     for data in inputs:

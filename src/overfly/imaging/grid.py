@@ -25,7 +25,7 @@ def wrap_lon(lon: float) -> float:
 
 
 def lon_stretch(lat: float) -> float:
-    """Degrees of longitude as long as one of latitude. Capped beyond 87 degrees, where it runs away."""
+    """Return how many degrees of longitude are as long as one of latitude. It is capped beyond 87 degrees."""
     return 1 / max(cos_deg(lat), 0.05)
 
 
@@ -56,7 +56,7 @@ class Grid(Struct, frozen=True, array_like=True):
     lat_per_column: float = 0.0
 
     def resized(self, pixels: int) -> "Grid":
-        """The same footprint, in about this many pixels."""
+        """Return a grid with the same footprint and about this many pixels."""
         width, height = _shape(pixels, self.width / self.height)
         across, down = self.width / width, self.height / height
         return Grid(
@@ -72,7 +72,7 @@ class Grid(Struct, frozen=True, array_like=True):
 
 
 def grid_over(area: Bounds, pixels: int) -> Grid:
-    """A north-up grid of about this many pixels, square on the ground, that fits the area exactly."""
+    """Return a north-up grid of about this many pixels, square on the ground, that fits the area exactly."""
     lons, lats = area.east - area.west, area.north - area.south
     width, height = _shape(pixels, lons / lon_stretch((area.south + area.north) / 2) / lats)
     return Grid(width, height, area.west, area.north, lons / width, -lats / height)
@@ -86,7 +86,7 @@ def _shape(pixels: int, aspect: float) -> tuple[int, int]:
 
 
 def union(areas: Sequence[Bounds]) -> Bounds:
-    """The least bounds around all the areas: they leave out the widest gap in longitude."""
+    """Return the smallest bounds around all the areas, which leave out the widest gap in longitude."""
     if len(areas) == 1:
         return areas[0]
     spans = sorted((area.west, area.east) for area in areas)

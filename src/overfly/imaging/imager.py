@@ -1,12 +1,12 @@
-"""Captures and steps, from bytes to bytes. Satellites do their work with it, and the check does it again.
+"""Computes the bytes of captures and processing steps. Satellites use it, and `overfly check` repeats their work.
 
-The same arguments give the same bytes, in any process on any machine. Different inputs, or the same in
-another order, give different bytes.
+The same arguments give the same bytes, in any process on any machine. Different inputs, or the same ones in another
+order, give different bytes.
 
-A plan needs only an operation's cost, so a workload can be played before its algorithms are written. An operation
-that is not installed then has a *stand-in*: a mosaic of its inputs, under the lineage of its own name.
+A plan needs only an operation's cost, so a workload can be run before its algorithms are written. An operation that
+is not installed then has a *stand-in*: a mosaic of its inputs, with the operation's own name in its lineage.
 
-Built-in operations run in the caller's process. A plug-in's code, its import included, only ever runs in a child.
+Built-in operations run in the caller's process. A plug-in is imported and run only in a child process.
 """
 
 from collections.abc import Callable, Collection, Sequence
@@ -22,7 +22,7 @@ from overfly.imaging.operations import Context, Operation, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
 from overfly.imaging.raster import BANDS, Raster, Shot
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
-from overfly.imaging.streamed import StreamedCapture, expose
+from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
@@ -55,7 +55,7 @@ class PlugInProcess(LimitedProcess):
 
 
 class Imager:
-    """`size_mb` is the output's modelled size. With `product`, the bytes are the final GeoTIFF."""
+    """Makes outputs. `size_mb` is an output's modelled size, and with `product` its bytes are the final GeoTIFF."""
 
     def __init__(self, fleet: Fleet, stand_ins: Collection[str] | None = None) -> None:
         """`stand_ins` names the operations that have one. By default, those that are not installed here."""
@@ -72,11 +72,11 @@ class Imager:
         return _output(photograph(self._earth, _in_floats(shot), context.pixels), b"", context, product)
 
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
-        """A bulky capture, drawn as it is read."""
-        return expose(self._earth, _in_floats(shot), self._context(size_mb).pixels, product=product)
+        """Return a large capture, which is rendered as it is read."""
+        return stream_capture(self._earth, _in_floats(shot), self._context(size_mb).pixels, product=product)
 
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
-        """`inputs` are outputs of this class that are not products, in the order of the step's."""
+        """Run one step. `inputs` are earlier outputs that are not products, in the order that the step lists them."""
         if self.is_plug_in(op):
             return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
         return self._apply(mosaic if op in self._stand_ins else BUILT_IN[op], op, inputs, size_mb, product)
@@ -86,7 +86,7 @@ class Imager:
 
     def start_plug_in(self, call: PlugInCall) -> PlugInProcess:
         """Begin to compute a plug-in's step, for a caller that cannot wait for it."""
-        warm_up()  # Or each child would compile the kernels again, within the plug-in's time.
+        warm_up()  # Otherwise each child would compile the kernels again, within the plug-in's time.
         operation = partial(_run_plug_in, call.op)
         work = partial(self._apply, operation, call.op, call.inputs, call.size_mb, call.product)
         real_bytes = sum(map(len, call.inputs)) + self._context(call.size_mb).pixels * BANDS
@@ -132,7 +132,7 @@ def warm_up() -> None:
 
 
 def _in_floats(shot: Shot) -> Shot:
-    """A shot that has been through JSON may have 5 for 5.0, or 0 for -0.0."""
+    """Normalise a shot's numbers, since one that has been through JSON may have 5 for 5.0, or 0 for -0.0."""
     numbers = shot.lat, shot.lon, shot.time_s, shot.off_nadir_deg, shot.azimuth_deg
     return Shot(shot.satellite, *[float(number) + 0.0 for number in numbers])
 

@@ -55,7 +55,7 @@ _TEXTURE = _texture()
 
 @njit(cache=True, inline="always")
 def texel(x: int, y: int) -> int:
-    """The texture at a place given in 256ths of a texel, without smoothing."""
+    """Return the texture at a position given in 256ths of a texel, without smoothing."""
     lanes: int = spread(_TEXTURE[y & 0xFF00 | x >> 8 & 0xFF])
     return lanes
 
@@ -70,13 +70,13 @@ def sample(x: int, y: int) -> int:
 
 @njit(cache=True)
 def level(lanes: int, band: int) -> int:
-    """One band of a sample, from -128 to 127."""
+    """Return one band of a sample, from -128 to 127."""
     return (lanes >> 32 * (band & 1) + 8 * (band & 2) & 255) - 128
 
 
 @njit(cache=True)
 def scramble(x: int, y: int) -> int:
-    """Thirty-two bits that look random. Only the low 32 bits of each argument count."""
+    """Hash two integers to 32 bits. Only the low 32 bits of each count."""
     bits = ((x & 0xFFFFFFFF) * 0x2C1B3C6D ^ (y & 0xFFFFFFFF) * 0x297A2D39) & 0xFFFFFFFF
     bits = (bits ^ bits >> 15) * 0x45D9F3B & 0xFFFFFFFF
     return bits ^ bits >> 16

@@ -40,7 +40,7 @@ Operation = Callable[[Sequence[Raster], Context], Raster]
 
 
 def mosaic(inputs: Sequence[Raster], context: Context) -> Raster:
-    """All the inputs on one north-up grid. Later ones lie on top, and earlier ones fill their holes."""
+    """Put all the inputs on one north-up grid. Later ones lie on top, and earlier ones fill their holes."""
     area = union([raster.area for raster in inputs])
     grid = grid_over(area, context.pixels)
     canvas = blank(grid)
@@ -64,10 +64,10 @@ def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
 
 
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
-    """Where vegetation came (green) or went (red), over the ground in grey.
+    """Show where vegetation has grown (green) or gone (red), over the ground in grey.
 
-    Each place's last input is compared with the one before it there, or else with the archive of a
-    month before. The fourth band is 128 plus the change of the vegetation index, in 128ths.
+    Each place's last input is compared with the one before it there, or else with the archive of a month before. The
+    fourth band is 128 plus the change of the vegetation index, in 128ths.
     """
     area = union([raster.area for raster in inputs])
     grid = grid_over(area, context.pixels)
@@ -104,7 +104,7 @@ def _without_clouds(scene: Words) -> Words:
 
 @njit(cache=True)
 def _vegetation(word: int) -> int:
-    """NDVI in 256ths, with water as bare ground. Being a ratio, it is blind to shadows."""
+    """Return the NDVI in 256ths, with water counted as bare ground. It is a ratio, so shadows do not affect it."""
     red, infrared = band(word, 0), band(word, 3)
     return int(max(infrared - red, 0) * _VEGETATION_SCALE[infrared + red] >> 8)
 
@@ -133,7 +133,7 @@ def _compare(before: Words, after: Words) -> Words:
 
 @njit(cache=True)
 def _only_an_edge(before: Words, after: Words, row: int, column: int, gain: int) -> bool:
-    """Resampling moves edges a little. A real change also shows in three of the pixels around."""
+    """Return whether a change is an edge that resampling has moved. A real one also shows in three neighbours."""
     agreeing = 0
     for y in range(max(row - 1, 0), min(row + 2, after.shape[0])):
         for x in range(max(column - 1, 0), min(column + 2, after.shape[1])):

@@ -1,4 +1,4 @@
-"""What is asked of a plug-in: the limits that it runs within, and a result that every later step can read."""
+"""The rules for a plug-in: the limits that it runs within, and the checks that make its result safe for later steps."""
 
 import math
 
@@ -16,15 +16,15 @@ MEMORY_MB, MEMORY_MB_PER_MB = 1000, 20
 """The default limits, and what each whole megabyte of a step's real inputs and output adds to them."""
 
 _SPARE_PIXELS = 1_000_000
-_MOST_PIXELS_SHARE = 4
+_MAX_PIXELS_SHARE = 4
 """A result may be this many times its declared size, and the spare pixels more. A radio takes no larger piece."""
-_LEAST_SPAN_DEG = 1e-4
-"""About 10 m. Resampling divides by the size of a grid and of an area."""
-_LONGEST_MEASURE = 200
+_MIN_SPAN_DEG = 1e-4
+"""A grid or an area must span this much, about 10 m, because resampling divides by their size."""
+_MAX_MEASURE_CHARS = 200
 
 
 def limits_of(cost: OpCost, real_bytes: int) -> Limits:
-    """The fleet file's limits, or else the defaults for a step that reads and writes this many bytes."""
+    """Return the fleet file's limits, or else the defaults for a step that reads and writes this many bytes."""
     real_mb = real_bytes // 1_000_000
     return Limits(
         cost.time_limit_s or TIME_S + TIME_S_PER_MB * real_mb,
@@ -33,7 +33,7 @@ def limits_of(cost: OpCost, real_bytes: int) -> Limits:
 
 
 def checked(op: str, result: object, wanted_pixels: int) -> Raster:
-    """A plug-in's result in plain types, or an OverflyError that says what is wrong with it.
+    """Return a plug-in's result in plain types, or raise an `OverflyError` that says what is wrong with it.
 
     Built-in steps read it inside a satellite's own process, so nothing may pass that could make them fail.
     """
@@ -50,7 +50,7 @@ def checked(op: str, result: object, wanted_pixels: int) -> Raster:
         raise OverflyError(
             f"{must} uint8 pixels of shape {shape}, to fit their grid, not {pixels.dtype} of shape {pixels.shape}"
         )
-    if grid.height * grid.width > _MOST_PIXELS_SHARE * wanted_pixels + _SPARE_PIXELS:
+    if grid.height * grid.width > _MAX_PIXELS_SHARE * wanted_pixels + _SPARE_PIXELS:
         raise OverflyError(
             f"{must} about {wanted_pixels} pixels, as its `output_ratio` says, not {grid.height * grid.width}"
         )
@@ -58,8 +58,8 @@ def checked(op: str, result: object, wanted_pixels: int) -> Raster:
         raise OverflyError(f"{must} a grid that covers some ground, not {grid}")
     if not _is_a_place(area):
         raise OverflyError(f"{must} an area that covers some ground, with west in [-180, 180), not {area}")
-    if len(measure) > _LONGEST_MEASURE or not measure.isprintable():
-        raise OverflyError(f"{must} a measure of at most {_LONGEST_MEASURE} printable characters")
+    if len(measure) > _MAX_MEASURE_CHARS or not measure.isprintable():
+        raise OverflyError(f"{must} a measure of at most {_MAX_MEASURE_CHARS} printable characters")
     # A band at 0 would read as "no data" in a pixel that has some.
     return Raster(np.maximum(pixels, pixels.any(axis=2, keepdims=True)), grid, area, measure)
 
@@ -76,13 +76,13 @@ def _is_on_earth(grid: Grid) -> bool:
     if not all(abs(degrees) <= 720 for degrees in (grid.lon, grid.lat, *across, *down)):
         return False
     square_degrees = abs(across[0] * down[1] - across[1] * down[0])
-    return square_degrees > _LEAST_SPAN_DEG * max(math.hypot(*across), math.hypot(*down))
+    return square_degrees > _MIN_SPAN_DEG * max(math.hypot(*across), math.hypot(*down))
 
 
 def _is_a_place(area: Bounds) -> bool:
     return (
         -180 <= area.west <= 180
-        and _LEAST_SPAN_DEG <= area.east - area.west <= 360 + _LEAST_SPAN_DEG
-        and -90 <= area.south <= area.north - _LEAST_SPAN_DEG
+        and _MIN_SPAN_DEG <= area.east - area.west <= 360 + _MIN_SPAN_DEG
+        and -90 <= area.south <= area.north - _MIN_SPAN_DEG
         and area.north <= 90
     )

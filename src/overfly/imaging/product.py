@@ -1,4 +1,4 @@
-"""Reads a finished product: what it shows, and a picture for people."""
+"""Reads a finished product's metadata, and makes a quicklook of it."""
 
 import io
 import struct
@@ -18,7 +18,7 @@ HEAD_BYTES = 4 << 20
 
 
 def describe(product: bytes) -> Provenance:
-    """The product's bounds, size and bands, and the shots behind it."""
+    """Return the product's bounds, size and bands, and the shots behind it."""
     try:
         with tifffile.TiffFile(io.BytesIO(product)) as tiff:
             return msgspec.json.decode(tiff.pages.first.description, type=Provenance)
@@ -27,7 +27,7 @@ def describe(product: bytes) -> Provenance:
 
 
 def quicklook(product: bytes) -> bytes:
-    """A PNG of 256 to 512 pixels on its longer side, transparent where there is no data."""
+    """Return a PNG of 256 to 512 pixels on its longer side, which is transparent where there is no data."""
     try:
         with tifffile.TiffFile(io.BytesIO(product)) as tiff:
             pixels: Pixels = tiff.pages[-1].asarray()

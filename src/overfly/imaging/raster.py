@@ -1,4 +1,4 @@
-"""The one kind of thing that every step yields, and so every operation can take: a Raster."""
+"""The raster: the one type that every step produces, and so the one that every operation takes."""
 
 import numpy as np
 from msgspec import Struct
@@ -9,13 +9,13 @@ from overfly.imaging.grid import Bounds, Grid
 BANDS = 4
 
 Pixels = NDArray[np.uint8]
-"""Rows, columns, bands."""
+"""An image, indexed by row, column and band."""
 Words = NDArray[np.uint32]
-"""Rows, columns: the same memory as kernels see it, with red in the lowest byte."""
+"""The same memory as the kernels see it: one word for each row and column, with red in the lowest byte."""
 
 
 class Shot(Struct, frozen=True):
-    """All that decides a capture: who looked where, when, and from which side."""
+    """Everything that determines a capture: the satellite, the target, the time and the viewing angles."""
 
     satellite: str
     lat: float

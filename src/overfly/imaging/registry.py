@@ -17,7 +17,7 @@ BUILT_IN: dict[str, Operation] = {op.__name__: op for op in (cloud_mask, orthore
 
 @cache
 def find_operation(name: str) -> Operation:
-    """A plug-in cannot take a built-in's name: installing a package must not alter existing products.
+    """Return the operation of this name. A built-in wins, so that installing a package cannot alter products.
 
     This imports the plug-in, so it is called only in the child process that `imager.py` starts for one.
     """

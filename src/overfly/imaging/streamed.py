@@ -1,7 +1,7 @@
-"""A capture that is too large for memory, drawn about a megabyte at a time in the order of its bytes.
+"""Renders a capture that is too large for memory, about a megabyte at a time, in the order of its bytes.
 
-As a product it is drawn on the north-up grid at once, and each overview on a coarser one, since there is no
-whole picture to rectify or to thin out.
+As a product it is rendered directly on the north-up grid, and each overview on a coarser one, because there is never
+a whole image to rectify or to downsample.
 """
 
 from collections.abc import Iterator
@@ -19,7 +19,7 @@ from overfly.imaging.raster import BANDS, Raster, Shot
 
 _STRIP_PIXELS = 1 << 18
 _IMAGE_SHARE = 3 / 4
-"""Of a product's bytes. The overviews take the rest."""
+"""The full image's share of a product's bytes. The overviews take the rest."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,7 +28,7 @@ class StreamedCapture:
     chunks: Iterator[bytes]
 
     def parts(self, count: int) -> Iterator[bytes]:
-        """Cut as an output is cut into pieces."""
+        """Yield the capture's bytes, cut at the same places as an output's pieces."""
         drawn = bytearray()
         for index in range(count):
             size = self.size_bytes * (index + 1) // count - self.size_bytes * index // count
@@ -38,7 +38,7 @@ class StreamedCapture:
             yield part
 
 
-def expose(earth: Earth, shot: Shot, pixels: int, *, product: bool) -> StreamedCapture:
+def stream_capture(earth: Earth, shot: Shot, pixels: int, *, product: bool) -> StreamedCapture:
     thumbnail = photograph(earth, shot, 0)
     grid = (
         grid_over(thumbnail.area, round(pixels * _IMAGE_SHARE)) if product else thumbnail.grid.resized(pixels)
@@ -77,7 +77,7 @@ def _tiled(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
 
 
 def _window(grid: Grid, step: int, top: int, left: int, rows: int, columns: int) -> Grid:
-    """A part of the grid, in pixels that are `step` times as wide and as tall."""
+    """Return a part of the grid, in pixels that are `step` times as wide and as tall."""
     return Grid(
         columns,
         rows,

@@ -18,7 +18,7 @@ _Step = tuple[int, int]
 
 
 def resample(source: Raster, grid: Grid) -> Words:
-    """The source on another grid that starts on the same side of the antimeridian."""
+    """Return the source on another grid, which must start on the same side of the antimeridian."""
     canvas = blank(grid)
     _paint_window(canvas, grid, source, 0.0, (0, grid.height, 0, grid.width))
     return canvas
@@ -41,13 +41,13 @@ def paint(canvas: Words, grid: Grid, source: Raster) -> None:
 
 
 def _span(start: float, end: float, size: int) -> tuple[int, int]:
-    """The pixels whose centres lie between the two, or else the nearest one."""
+    """Return the range of pixels whose centres lie between the two positions, or else the nearest pixel."""
     first = min(max(math.ceil(start - 0.5), 0), size - 1)
     return first, min(max(math.ceil(end - 0.5), first + 1), size)
 
 
 def _paint_speck(canvas: Words, source: Raster, window: _Window) -> None:
-    """A source smaller than a pixel (its fellows are a continent away) shows as its mean colour."""
+    """Paint a source that is smaller than a pixel, as in a mosaic across a continent, in its mean colour."""
     data = source.pixels[source.has_data]
     if len(data):
         top, bottom, left, right = window
@@ -75,7 +75,7 @@ def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, wi
 
 @njit(cache=True)
 def _warp(canvas: Words, source: Words, window: _Window, first: _Step, across: _Step, down: _Step) -> None:
-    """Each row takes three loops, because the first and last vectorise only apart from the look-ups."""
+    """Resample one window. Each row takes three loops, because the arithmetic vectorises only apart from look-ups."""
     top, bottom, left, right = window
     height, width = source.shape
     flat, count = source.ravel(), right - left

@@ -32,5 +32,5 @@ class Snapshot(Struct, frozen=True):
 
 class SavedJob(Struct, frozen=True):
     cursor: int
-    """Of the job's latest change."""
+    """The cursor of the job's latest change."""
     history: JobHistory

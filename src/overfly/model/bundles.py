@@ -1,4 +1,4 @@
-"""The three things that cross a contact: data bundles of job data, control bundles, and custody signals."""
+"""The three kinds of bundle that cross a contact: data bundles, control bundles and custody signals."""
 
 from collections.abc import Callable
 
@@ -17,7 +17,7 @@ class Piece(Struct, frozen=True, array_like=True):
     lineage: dict[str, int]
     """The attempt of every step behind the output, its own included."""
     crc32c: int
-    """Of the piece's real bytes, taken where they were made."""
+    """The checksum of the piece's real bytes, computed where they were made."""
     expires_s: float
     """Six hours after the job's deadline: nothing in orbit is needed after that."""
 
@@ -27,10 +27,10 @@ class Piece(Struct, frozen=True, array_like=True):
 
 
 class SourceRoute(Struct, frozen=True, array_like=True):
-    """Where a piece is going. It rides with the piece, so relays need no orders."""
+    """Where a piece is going. It travels with the piece, so relays need no commands."""
 
     origin: str
-    """The holder that shipped it and keeps its own copy for as long as it is needed."""
+    """The holder that sent the piece, and that keeps its own copy for as long as it is needed."""
     destination: str
     """A satellite, or GROUND."""
     route: Route
@@ -38,10 +38,10 @@ class SourceRoute(Struct, frozen=True, array_like=True):
     needed_s: float
     issued_s: float
     detours: int = 0
-    """How often a holder has changed the route. Only a route that was never changed is booked."""
+    """How often a holder has changed the route. Only a route that was never changed has reservations."""
     avoid: tuple[str, ...] = ()
     spare: bool = False
-    """It is no plan's, so it has no booked room at its destination either."""
+    """Whether this is a spare copy. It is in no plan, so no room is reserved for it at its destination."""
 
 
 class DataBundle(Struct, frozen=True):
@@ -51,10 +51,10 @@ class DataBundle(Struct, frozen=True):
     sequence: int
     """The sender's number for this transfer, which the custody signal names."""
     read: Callable[[], bytes | None] | None = None
-    """In place of `data`, if the output is bulky: a whole window's pieces would not fit in memory."""
+    """Replaces `data` for a large output, since all the pieces queued for a contact would not fit in memory."""
 
     def loaded(self) -> "DataBundle":
-        """For the radio, when its turn has come. A piece that has gone since goes empty, and is refused."""
+        """Return the bundle with its data read. A piece that has since been deleted goes empty, and is refused."""
         return (
             DataBundle(self.piece, self.source_route, self.read() or b"", self.sequence)
             if self.read
@@ -76,7 +76,7 @@ class ControlBundle(Struct, frozen=True, array_like=True):
 
 
 class CustodySignal(Struct, frozen=True):
-    """Answers data bundles within their contact: durable here now, or not taken."""
+    """The answer to data bundles, within their contact: which are now durable here, and which were refused."""
 
     accepted: tuple[int, ...] = ()
     refused: tuple[int, ...] = ()

@@ -122,17 +122,17 @@ class Settings(Table, frozen=True):
     piece_mb: Positive = 250
     """The largest piece. The loader lowers it for fleets whose windows or stores are small."""
     open_guard_s: _Guard = 1
-    """Nothing is booked this early in a contact: both ends are waking up to it."""
+    """Nothing is reserved this early in a contact, while both ends are still setting it up."""
     close_guard_s: _Guard = 4
-    """Nothing is booked this late in a contact: a piece may be late, and its signal must get back."""
+    """Nothing is reserved this late in a contact: a piece may be late, and its signal must get back."""
     hop_guard_s: _Guard = 1
-    """From a bundle's arrival, or a step's end, until the next thing that is booked on it."""
+    """The time from a bundle's arrival, or a step's end, until the next reservation that depends on it."""
     step_guard_s: _Guard = 0.5
-    """A processor is booked this much longer than a step takes, and then to the next whole second."""
+    """A processor is reserved this much longer than a step takes, and then to the next whole second."""
     access_guard_s: _Guard = 3
-    """A capture is booked to end this long before its look does."""
+    """A capture is reserved to end this long before its access window does."""
     command_guard_s: _Guard = 15
-    """An order is planned to arrive this long before the first thing that it asks for."""
+    """A command is planned to arrive this long before the first thing that it asks for."""
     control_share: Annotated[float, Meta(ge=0.0001, le=0.9)] = 0.002
     """The share of each link that job data never gets. Control bundles and signals take more when they need it."""
     spare_storage_share: Annotated[float, Meta(ge=0, le=0.9)] = 0.1
@@ -145,7 +145,7 @@ class Settings(Table, frozen=True):
     """A GeoTIFF to cut captures from, in place of synthetic scenes. The loader makes the path absolute."""
 
     def is_large(self, output_mb: float) -> bool:
-        """Whether an output's real bytes are too many to hold in memory at once."""
+        """Return whether an output's real bytes are too many to hold in memory at once."""
         return output_mb > LARGE_REAL_MB * self.byte_scale
 
 
@@ -208,7 +208,7 @@ class Fleet(Struct, frozen=True, dict=True):
 
     @property
     def margin_share(self) -> float:
-        """Likewise for the control share."""
+        """What the contact plan and the size of a piece allow for the control share, generously as in `margin_s`."""
         return max(self.settings.control_share, _MARGIN_SHARE)
 
     def is_station(self, name: str) -> bool:

@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 
 class Future(Generic[T]):
-    """Settles once. Later results are ignored, so an answer and its timeout may race."""
+    """A result that is set once. Later results are ignored, so an answer and its timeout may race."""
 
     __slots__ = ("_callbacks", "_error", "_value", "done")
 
@@ -63,7 +63,7 @@ def spawn(coroutine: Coroutine[Any, Any, T]) -> Future[T]:
 
 
 def _advance(coroutine: Coroutine[Any, Any, T], outcome: Future[T]) -> None:
-    # Not a closure that names itself: that cycle would keep the result until the next collection.
+    # A closure that referred to itself would be a cycle, and keep the result until the next garbage collection.
     try:
         awaited = coroutine.send(None)
     except StopIteration as stop:

@@ -10,8 +10,10 @@ from overfly.model.messages import Run
 from overfly.model.plan import Plan
 
 Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage"]
-"""Why a plan was made. It is `improved` when good news, such as a satellite's return, allowed a sooner one,
-and `outage` when the old one needed a node during its planned outage."""
+"""Why a plan was made. It is `improved` when a change, such as a satellite's return, allowed an earlier delivery.
+
+It is `outage` when the old plan needed a node during its planned outage.
+"""
 
 
 class Revision(Struct, frozen=True):
@@ -36,9 +38,9 @@ class PlacedStep(Struct, frozen=True):
     start_s: float
     end_s: float
     size_mb: float
-    """Of its output."""
+    """The size of the step's output."""
     reported_end_s: float | None
-    """When its satellite said that it ended, or, once begun, that it would. None if no word has come."""
+    """When its satellite reported that it ended or would end, or None if no report has come."""
 
 
 class Leg(Struct, frozen=True):
@@ -63,7 +65,7 @@ class JobHistory(Struct, frozen=True):
     job: Job
     revisions: tuple[Revision, ...]
     tasks: tuple[PlacedStep, ...]
-    """Of the latest plan, like the transfers."""
+    """The steps of the latest plan. The transfers are also that plan's."""
     transfers: tuple[PlannedTransfer, ...]
 
 

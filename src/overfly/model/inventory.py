@@ -1,8 +1,8 @@
 """Checksums that tell whether a disk still has exactly the rows that were written to it.
 
-- Each row has a checksum of its shelf, key and label, so a wrong row gives itself away.
-- A missing row cannot. So the keys of each shelf are divided into short ranges, and the `Inventory` keeps the sum of
-  the checksums in each, in memory. A key is absent only if the rows around it add up.
+- Each row has a checksum of its shelf, key and label, so a wrong row is detected.
+- That cannot detect a missing row. So the keys of each shelf are divided into short ranges, and the `Inventory` keeps
+  the sum of the checksums in each, in memory. A key is absent only if the rows around it add up.
 - The sum of all checksums is stored with every commit, so the inventory itself can be checked at a start.
 
 A row's data is not covered. Pieces, products and archive segments carry checksums of their own from end to end.
@@ -49,7 +49,7 @@ class Row(NamedTuple):
 
 
 def damage_row(finding: str, kept: int) -> Row:
-    """The row that a salvaged disk has for its node."""
+    """Return the row that tells a node that its disk has been salvaged."""
     reason = f"The disk was damaged: {finding}. It has been set aside, and {kept} intact rows were kept."
     return Row.of(DAMAGE, DAMAGE, reason.encode())
 
@@ -70,7 +70,7 @@ class KeyRange:
 
 class Inventory:
     def __init__(self, rows: Iterable[Row], total: int) -> None:
-        """Take stock of a whole disk, in order of shelf and key. Raises `Damaged` unless it adds up to `total`."""
+        """Sum a whole disk's rows, given in order of shelf and key. Raise `Damaged` unless they add up to `total`."""
         self._shelves: dict[str, list[KeyRange]] = {}
         self.total = 0
         previous = None
@@ -87,7 +87,7 @@ class Inventory:
             raise Damaged("rows are missing")
 
     def starts(self) -> Iterator[tuple[str, str]]:
-        """The shelf and the first key of each range. Rows may be added and removed meanwhile."""
+        """Yield the shelf and the first key of each range. Rows may be added and removed meanwhile."""
         for shelf in list(self._shelves):
             start: str | None = ""
             while start is not None:
@@ -99,7 +99,7 @@ class Inventory:
         return ranges[bisect_right(ranges, key, key=_start_of) - 1]
 
     def add(self, row: Row) -> bool:
-        """Whether its range is now long enough for `confirm` to split it."""
+        """Count a row, and return whether its range is now long enough for `confirm` to split it."""
         keys = self.range_of(row.shelf, row.key)
         keys.rows += 1
         keys.total += row.checksum
@@ -117,7 +117,7 @@ class Inventory:
             ranges[place - 1].end = ranges.pop(place).end
 
     def confirm(self, shelf: str, keys: KeyRange, rows: Sequence[Row]) -> None:
-        """Raises `Damaged` unless these are exactly the rows of that range, in order."""
+        """Raise `Damaged` unless these are exactly the rows of that range, in order. Split the range if it is long."""
         if not all(row.is_intact() for row in rows):
             raise Damaged("a row does not match its checksum")
         if sum(row.checksum for row in rows) != keys.total or sorted(rows) != rows:

@@ -12,7 +12,7 @@ Status = Literal["accepted", "capturing", "processing", "downlinking", "delivere
 UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlinking")
 """Status moves only rightward through these, and then for good to one of the other three."""
 Limit = Literal["jobs", "capture_gb", "fair_share", "queue"]
-"""What an analyst can have too much of."""
+"""The limits that an analyst can reach."""
 
 
 class Step(Struct, frozen=True, omit_defaults=True):
@@ -54,7 +54,7 @@ class Job(Struct, frozen=True, dict=True):
 
 
 class Parts(Struct, frozen=True):
-    """How a bulky product is kept: in the pieces that it came in."""
+    """How a large product is stored: in the pieces that it arrived in."""
 
     count: int
     size_bytes: int
@@ -99,7 +99,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
 
 class Quote(Struct, frozen=True):
-    """What a job would get if it were submitted now. Nothing is booked, so a later answer may differ."""
+    """What a job would get if it were submitted now. Nothing is reserved, so a later answer may differ."""
 
     start_s: float
     due_s: float
@@ -109,7 +109,7 @@ class Quote(Struct, frozen=True):
     earliest_deadline_s: float
     """The shortest `deadline_s` with which this plan would be admitted."""
     satellites: tuple[str, ...]
-    """Those that would capture."""
+    """The satellites that would capture."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):
@@ -118,7 +118,7 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     reason: str
     status: Status | None = None
     job: JobRecord | None = None
-    """With `status`, if that is what rules the call out."""
+    """The job's record, given with `status` if that is what rules the call out."""
     refused: bool = False
     """True if the job does not fit, which leaves its key free."""
     earliest_deadline_s: float | None = None
@@ -136,6 +136,6 @@ class Answer(Struct, frozen=True):
     earliest_deadline_s: float | None = None
     """With a refusal: the shortest `deadline_s` that would have been admitted, if one is known."""
     body: bytes | None = None
-    """What is no record: a product or a part of one, an overview, or a segment of the archive."""
+    """Any content besides a record: a product or a part of one, an overview, or a segment of the archive."""
     quote: Quote | None = None
     limit: Limit | None = None

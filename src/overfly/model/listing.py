@@ -1,4 +1,4 @@
-"""Many jobs at once: a page of a list, and a stretch of the stream of changes."""
+"""The types for reading many jobs at once: a page of a list, and a batch from the stream of changes."""
 
 import math
 
@@ -28,6 +28,7 @@ class Query(Struct, frozen=True):
     limit: int = 100
 
     def admits(self, record: JobRecord) -> bool:
+        """Return whether the job passes every filter."""
         return (
             (not self.statuses or record.status in self.statuses)
             and self.priority in (None, record.priority)
@@ -40,7 +41,7 @@ class Page(Struct, frozen=True):
     jobs: tuple[JobRecord, ...]
     """Newest first."""
     next: str | None
-    """None on the last page. An earlier one may be short, or empty, if few jobs pass the filters."""
+    """The `after` for the next page, or None on the last. A page may be short or empty if few jobs match."""
     cursor: Cursor
     """The stream of changes goes on from here, at any site."""
 
@@ -56,16 +57,16 @@ class Changes(Struct, frozen=True):
     changes: tuple[Change, ...]
     """Oldest first. A job that changed several times may be here with only its latest."""
     cursor: int
-    """Where to go on from."""
+    """The cursor from which to continue."""
     more: bool
     """Whether there is more to read at once."""
 
 
 def place_at(submitted_s: float) -> str:
-    """Sorts later times first, and just before the places of the jobs of that millisecond."""
+    """Return a sort key that puts later times first, and comes just before the jobs of that millisecond."""
     return f"{_END_OF_TIME_MS - math.floor(min(max(submitted_s * 1000, 0), _END_OF_TIME_MS)):016d}"
 
 
 def place_of(record: JobRecord) -> str:
-    """Where a job stands in every list. It never changes, so paging neither skips a job nor repeats one."""
+    """Return a job's sort key in every list. It never changes, so paging neither skips a job nor repeats one."""
     return f"{place_at(record.submitted_s)}.{record.key}"

@@ -1,7 +1,8 @@
-"""What ground control and a satellite write to each other.
+"""The telecommands and the telemetry that ground control and a satellite exchange.
 
-Both sides send whole states, never changes: an order is all that one job wants of one satellite, and a report
-is all that the satellite has of it. So a control bundle may be lost, repeated or overtaken, and the next one mends it.
+Both sides send whole states, never changes. A command is everything that one job needs from one satellite, and a
+report is everything that the satellite has of that job. So a control bundle may be lost, repeated or overtaken, and
+the next one makes up for it.
 """
 
 from msgspec import Struct, msgpack
@@ -21,7 +22,7 @@ class Command(Struct, frozen=True, array_like=True):
     tasks: tuple[Task, ...]
     transfers: tuple[Transfer, ...]
     readers: dict[str, tuple[str, ...]]
-    """For the step of each task and of each of its inputs, all steps of the job that read it."""
+    """For the step of each task and of each of its inputs, all the job's steps that read it."""
     product: str
     expires_s: float
     blamed: dict[str, float]
@@ -34,7 +35,7 @@ class Holding(Struct, frozen=True, array_like=True):
 
 
 class Telecommand(Struct, frozen=True, array_like=True):
-    """A control bundle from the ground. One with nothing in it asks for a sign of life."""
+    """A message from ground control. An empty one asks for telemetry, as a sign of life."""
 
     command: Command | None = None
     ended: tuple[str, ...] = ()
@@ -49,18 +50,18 @@ DetourKey = tuple[Output, int, str, float]
 
 
 class Detour(Struct, frozen=True, array_like=True):
-    """A holder has sent a piece another way."""
+    """A report that a holder has rerouted a piece."""
 
     output: Output
     piece: int
     destination: str
     issued_s: float
-    """Of the transfer that it was part of."""
+    """When the transfer that the piece belongs to was planned."""
     at_s: float
     arrival_s: float | None
-    """None if the holder has found no way, and keeps it."""
+    """The new arrival time, or None if the holder has found no route and keeps the piece."""
     about: tuple[str, ...]
-    """Each peer that it has missed, since word of an earlier detour may be overtaken. The holder is the last."""
+    """Every peer that the piece has missed, since an earlier report may be overtaken. The holder comes last."""
     leaves_s: float = 0.0
     """When the holder will have passed it on."""
 
@@ -77,16 +78,18 @@ class Run(Struct, frozen=True, array_like=True):
 
 
 class StepError(Struct, frozen=True, array_like=True):
-    """A plug-in has failed. It is a function of its inputs, so it would fail again."""
+    """A plug-in's failure. A plug-in is a function of its inputs, so it would fail again."""
 
     output: Output
     why: str
 
 
 class Report(Struct, frozen=True, array_like=True):
+    """A satellite's state of one job."""
+
     job: str
     revision: int
-    """Of the order that the satellite has. 0 if it has none."""
+    """The revision of the command that the satellite has, or 0 if it has none."""
     on_plan: bool
     """False if something is overdue, dropped, lost or detoured here."""
     held: tuple[Holding, ...]
@@ -104,11 +107,11 @@ class MissedContact(Struct, frozen=True, array_like=True):
     peer: str
     at_s: float
     cut_until_s: float = 0
-    """The end of the window, if it had been up. Such a one stays dead, even if both its ends are well."""
+    """The end of the contact, if it had been up. It stays down until then, even if both its ends are well."""
 
 
 class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
-    """A control bundle to the ground."""
+    """A message from a satellite to ground control."""
 
     node: str
     boot_s: float
@@ -117,9 +120,9 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
     reports: tuple[Report, ...]
     missed_contacts: tuple[MissedContact, ...]
     damaged_s: float | None = None
-    """When it last found damage on its disk, if that is recent. Every control bundle says so, since any may be lost."""
+    """When it last found damage on its disk, if that is recent. All telemetry repeats it, since any may be lost."""
     crowded: bool = False
-    """What its store holds and what its tasks will add comes to more than plans may book."""
+    """Whether its store's contents and its coming outputs add up to more than plans may reserve."""
 
 
 encode = msgpack.Encoder().encode

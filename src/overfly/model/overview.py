@@ -12,12 +12,12 @@ class Failure(Struct, frozen=True):
     kind: str
     about: tuple[str, ...]
     jobs: tuple[str, ...]
-    """Those that it set back."""
+    """The jobs that it set back."""
     witness: str
     noticed_s: float
-    """By the witness."""
+    """When the witness noticed it."""
     heard_s: float
-    """By the ground."""
+    """When ground control heard of it."""
 
 
 class LinkLoad(Struct, frozen=True):
@@ -29,41 +29,41 @@ class LinkLoad(Struct, frozen=True):
     end_s: float
     mbps: float
     share: float
-    """Of its time, how much is booked."""
+    """The share of its time that is reserved."""
 
 
 class StoreLoad(Struct, frozen=True):
     satellite: str
     at_s: float
     share: float
-    """Of what plans may book, at its peak."""
+    """The peak of its reservations, as a share of what plans may reserve."""
 
 
 class Load(Struct, frozen=True):
-    """The fullest of each kind in the ledger, from now until `until_s`."""
+    """The most heavily reserved resources of each kind, from now until `until_s`."""
 
     until_s: float
     links: tuple[LinkLoad, ...]
     passes: tuple[LinkLoad, ...]
     stores: tuple[StoreLoad, ...]
     processors: float
-    """The share of the fleet's processor time that is booked."""
+    """The share of the fleet's processor time that is reserved."""
     carrying: tuple[tuple[int, int, float, float], ...]
-    """Contacts of the next minutes with data booked on them: sender and receiver by number, start and end."""
+    """Contacts of the next minutes with data reserved on them: sender and receiver by number, start and end."""
 
 
 class Overview(Struct, frozen=True):
     at_s: float
     leader: str
     since_s: float
-    """When it took office. What it has heard, and its failure log, go back that far."""
+    """When this site began to lead. Its telemetry and its failure log go back that far."""
     down: dict[str, float]
     """The nodes that are believed to be down, and since when."""
     suspected: tuple[str, ...]
-    """Those that only one witness has found silent."""
+    """The nodes with which only one witness has missed a contact."""
     heard_s: tuple[int | None, ...]
-    """For each node in the fleet's order: when it wrote the latest word that has come from it."""
+    """For each node in the fleet's order, when it sent the latest message that has arrived from it."""
     outages: tuple[PlannedOutage, ...]
     load: Load
     failures: tuple[Failure, ...]
-    """The latest, oldest first."""
+    """The latest entries of the failure log, oldest first."""

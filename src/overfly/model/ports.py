@@ -1,4 +1,4 @@
-"""All that a core asks of its driver, and all that a driver tells a core.
+"""The ports: everything that a core asks of its driver, and everything that a driver tells a core.
 
 A core is single-threaded. The driver never calls into it from inside one of the core's own calls.
 """
@@ -39,23 +39,24 @@ def sleep(clock: Clock, seconds: float) -> Future[None]:
     return woken
 
 
-_BREATH_WALL_S = 0.002
+_TURN_WALL_S = 0.002
 
 
 def next_turn(clock: Clock) -> Future[None]:
-    """Between two steps of a long piece of work, so that the rest of the node has its turn."""
-    return sleep(clock, _BREATH_WALL_S * clock.speed)
+    """Yield to the event loop between two steps of a long piece of work, so that the rest of the node can run."""
+    return sleep(clock, _TURN_WALL_S * clock.speed)
 
 
 def call_next_turn(clock: Clock, callback: Callable[[], None]) -> None:
-    clock.at(clock.now() + _BREATH_WALL_S * clock.speed, callback)
+    """Call back after yielding to the event loop, as `next_turn` does for a coroutine."""
+    clock.at(clock.now() + _TURN_WALL_S * clock.speed, callback)
 
 
 class Disk(Protocol):
     """Labelled blobs on named shelves. Reads see earlier writes; a crash keeps only what was synced.
 
     Keys and labels are as they were written, and none is left out: a driver that finds otherwise restarts the node.
-    It then has lost any number of its blobs, and finds a note on the shelf `DAMAGE`. A blob's data may be wrong or
+    It then has lost any number of its blobs, and finds a record on the shelf `DAMAGE`. A blob's data may be wrong or
     cut off at any time, so whoever stores data stores a checksum of it.
     """
 
@@ -64,7 +65,7 @@ class Disk(Protocol):
     def relabel(self, shelf: str, key: str, label: bytes) -> None: ...
 
     def move(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
-        """Without copying the data."""
+        """Move a blob and give it a new label, without copying its data."""
 
     def get(self, shelf: str, key: str) -> bytes | None: ...
 
@@ -73,7 +74,7 @@ class Disk(Protocol):
     def delete(self, shelf: str, key: str) -> None: ...
 
     def labels(self, shelf: str, after: str = "") -> Iterator[tuple[str, bytes]]:
-        """Keys greater than `after` with their labels, in order of key. Do not write while iterating."""
+        """Yield the keys greater than `after` with their labels, in order of key. Do not write while iterating."""
 
     def sync(self) -> None:
         """Return once every earlier write is durable."""
@@ -84,9 +85,9 @@ PRODUCTS = "products"
 """The two shelves that hold job data."""
 SPOOLS = "spools"
 PARTS = "parts"
-"""And two more if it is bulky: for a capture that is being made, and for the bytes of a product."""
+"""Two more shelves hold large outputs: a capture that is being written, and the parts of a product."""
 DAMAGE = "damage"
-"""After a salvage this shelf has one blob, under the same word as its key. Its label says what was wrong."""
+"""After a salvage this shelf has one blob, whose key is the shelf's name and whose label says what was wrong."""
 
 
 class Host(NodeClock, Protocol):
@@ -106,7 +107,7 @@ class Host(NodeClock, Protocol):
 
     @property
     def signing_key(self) -> bytes | None:
-        """For `dtn/signatures.py`. None in a simulation, and at a plain station."""
+        """The key for `dtn/signatures.py`. It is None in a simulation, and at a plain station."""
 
     def reject(self, service: str, caller: str, why: str, /) -> None:
         """Log that something was turned away."""
@@ -142,7 +143,7 @@ class Entry(Struct, frozen=True):
     key: str
     value: bytes
     revision: int
-    """Of the commit that last wrote it. Revisions rise across the whole store."""
+    """The revision of the commit that last wrote the entry. Revisions rise across the whole store."""
 
 
 class Records(Protocol):
@@ -151,20 +152,20 @@ class Records(Protocol):
     def get(self, key: str) -> Future[Entry | None]: ...
 
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-        """All as they were at one moment."""
+        """Return these entries, all as they were at one moment."""
 
     def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
-        """All entries under `prefix` that were written after that revision, as they were at one moment."""
+        """Return all entries under `prefix` that were written after that revision, as they were at one moment."""
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
-        """The first `limit` entries under `prefix` whose keys are greater than `after`, in order of key."""
+        """Return the first `limit` entries under `prefix` whose keys are greater than `after`, in order of key."""
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Future[int | None]:
         """Write all or nothing, if each key in `expect` is at that revision (0: absent).
 
-        Gives the new revision, or None if an expectation did not hold.
+        Return the new revision, or None if an expectation did not hold.
         """
 
 
@@ -172,7 +173,7 @@ class Planners(Protocol):
     """Planner workers, each with its own replica of the ledger. They hear of changes in order."""
 
     workers: int
-    """It changes as workers are borrowed from other sites, and given back."""
+    """The number of workers. It changes as workers are borrowed from other sites, and given back."""
 
     def reset(self) -> None:
         """Empty the replicas."""
@@ -181,7 +182,7 @@ class Planners(Protocol):
         """Make one change to every replica, as `Ledger.apply` does."""
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
-        """Repairs go first, then urgent jobs. Fails with `Unavailable` if the worker dies."""
+        """Plan a job: repairs go first, then urgent jobs. The future fails with `Unavailable` if the worker dies."""
 
 
 class PlugInCall(Struct, frozen=True):
@@ -213,8 +214,8 @@ class SatelliteHost(Host, Protocol):
 
 
 class StationHost(Host, Protocol):
-    def tell(self, station: str, note: bytes) -> None:
-        """Send over the terrestrial network, to itself as well. It may be lost, but never blocks."""
+    def tell(self, station: str, message: bytes) -> None:
+        """Send a message to any station, even this one. It may be lost, but the call never blocks."""
 
 
 class SiteHost(StationHost, Protocol):

@@ -1,4 +1,4 @@
-"""Who is asking. An analyst may touch the jobs that they submitted, and an operator everything."""
+"""The identity behind a request. An analyst may access the jobs that they submitted, and an operator everything."""
 
 from typing import Annotated, Literal
 
@@ -53,4 +53,4 @@ class Principal(Struct, frozen=True):
 
 
 FIRST_OPERATOR = Principal("", "operator")
-"""Holds the token that the fleet was started with. No other token can have the empty name."""
+"""The holder of the token that the fleet was started with. No other token can have the empty name."""

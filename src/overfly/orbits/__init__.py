@@ -1,1 +1,1 @@
-"""Propagation, looks, the standing contact plan and earliest arrival on it."""
+"""Orbit propagation, access windows, the standing contact plan, and earliest-arrival routes on that plan."""

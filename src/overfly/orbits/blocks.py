@@ -1,8 +1,8 @@
-"""Plans the contacts of one block of time, from the fleet alone and without the blocks before it.
+"""Plans the contacts of one block of time, from the fleet file alone and without the blocks before it.
 
-Contacts run across the borders between blocks, so the fleet is never unlinked all at once. The time around a
-border is planned by itself, and the contacts that span the border are kept: the *seam*. The blocks on both
-sides work out the same seam, and fit their contacts around it. A block owns the contacts that start in it.
+Contacts cross the boundaries between blocks, so that the fleet is never unlinked all at once. The time around a
+boundary is planned by itself, and only the contacts that span the boundary are kept. The blocks on both sides
+compute the same boundary contacts, and fit their own around them. A block owns the contacts that start in it.
 """
 
 import math
@@ -17,7 +17,7 @@ from overfly.orbits.earth import ground_point
 from overfly.orbits.encounters import stretches
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
 from overfly.orbits.kernel import Ints
-from overfly.orbits.recent import Recent
+from overfly.orbits.lru import LruCache
 from overfly.orbits.table import ContactTable, tabulate
 from overfly.orbits.terminals import ABSENT, COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
 from overfly.orbits.tuning import Tuning
@@ -26,11 +26,11 @@ from overfly.orbits.windows import Sight, screen, windows
 _TWO_HOURS_S = 7200
 _GRAZING_SPHERE_KM = 6378.135
 _SHELL_KM, _HORIZON_KM, _SPEED_KM_S = 7000, 5000, 7.5
-"""Of a typical low orbit: its radius, how far one satellite can see another, and how fast they part."""
+"""A typical low orbit's radius, how far one satellite in it can see another, and how fast they move apart."""
 
 
 class _Contacts(NamedTuple):
-    """Rows as in `timeline`, in ticks since the epoch."""
+    """Rows as in `terminals.py`, in ticks since the epoch."""
 
     crosslinks: Ints
     passes: Ints
@@ -51,20 +51,20 @@ class BlockPlanner:
         both = (self._crosslink_rules, self._pass_rules)
         self._footprint = max(rules.longest + rules.repoint for rules in both)
         self.longest_s = max(rules.longest for rules in both) * self._tick_s
-        # Long enough that the seams at its two ends cannot meet.
+        # A block is long enough that the boundary contacts at its two ends cannot overlap.
         self.block_s = _TWO_HOURS_S * math.ceil(4 * self._footprint * self._tick_s / _TWO_HOURS_S)
-        self._seams: Recent[int, _Contacts] = Recent(2)
+        self._boundaries: LruCache[int, _Contacts] = LruCache(2)
 
     def plan(self, block: int) -> ContactTable:
-        """Nothing starts before the epoch."""
+        """Return the contacts that start in this block. Blocks before the epoch are empty."""
         if block < 0:
             return self._table(_NONE)
         ticks = self.block_s // self._tick_s
-        before = self._seams.get(block * ticks, self._seam) if block else _NONE
-        after = self._seams.get((block + 1) * ticks, self._seam)
+        before = self._boundaries.get(block * ticks, self._boundary_contacts) if block else _NONE
+        after = self._boundaries.get((block + 1) * ticks, self._boundary_contacts)
         return self._table(_both(self._fill(block * ticks, ticks, _both(before, after)), after))
 
-    def _seam(self, border: int) -> _Contacts:
+    def _boundary_contacts(self, border: int) -> _Contacts:
         reach = self._footprint * 3 // 2
         around = self._fill(border - reach, 2 * reach, _NONE)
 
@@ -77,7 +77,7 @@ class BlockPlanner:
         )
 
     def _fill(self, first: int, ticks: int, fixed: _Contacts) -> _Contacts:
-        """Contacts that fit around the fixed ones and, repointing included, within these ticks."""
+        """Return contacts that fit around the fixed ones and lie within these ticks, repointing included."""
         ephemeris = self._propagator.ephemeris(first * self._tick_s, (first + ticks) * self._tick_s)
         shift = np.zeros(COLUMNS, np.int32)
         shift[[START, END]] = first
@@ -169,12 +169,12 @@ class BlockPlanner:
         return passes.Rules(*map(self._ticks, times_s))
 
     def _ticks(self, at_least_s: float) -> int:
-        """Never none: one contact of a pair must be over before their next begins."""
+        """Round a time up to ticks, and to at least one, since a pair's contact must end before their next starts."""
         return max(1, math.ceil(at_least_s / self._tick_s))
 
     @cached_property
     def _is_dense(self) -> bool:
-        """Whether a satellite has many others in reach throughout a slot, were they spread evenly."""
+        """Whether a satellite would have many others in range throughout a slot, if all were spread evenly."""
         if not self._fleet.crosslink.terminals:
             return False
         rules = self._crosslink_rules

@@ -1,13 +1,13 @@
-"""The standing contact plan: it follows from the fleet file alone, and rolls forward without end.
+"""The standing contact plan, which follows from the fleet file alone and extends without end.
 
-Every process works out the same plan, in blocks of time. Given a cache folder, the first to need a block or
-table writes it there, and all map that one file. Contact times are whole multiples of 5 s.
+Every process computes the same plan, in blocks of time. Given a cache folder, the first process that needs a block
+or a table writes it there, and all of them map that one file into memory.
 """
 
 import fcntl
 import hashlib
 from collections.abc import Iterator
-from functools import cache as once
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,23 +19,23 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.policy import Policy
 from overfly.orbits.blocks import BlockPlanner
-from overfly.orbits.recent import Recent
+from overfly.orbits.lru import LruCache
 from overfly.orbits.table import ContactTable, is_intact, join, map_table, senders, write_table
 from overfly.orbits.tuning import Tuning
 
-__all__ = ["FARTHEST_S", "ContactPlan", "ContactTable", "Outlook"]
+__all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
 
-FARTHEST_S = 86400
-"""No route is sought further ahead than this."""
+MAX_LOOKAHEAD_S = 86400
+"""A route search looks at most this far ahead."""
 
 _Span = tuple[int, int]
 """A first and a last block."""
 
 
-class Outlook(NamedTuple):
-    """A table that serves every search that starts from `from_s` and before `renew_s`, up to `until_s`."""
+class SearchTable(NamedTuple):
+    """A contact table that reaches to `until_s`, for searches that start from `from_s` and before `renew_s`."""
 
-    table: ContactTable
+    contacts: ContactTable
     from_s: float
     renew_s: float
     until_s: float
@@ -48,17 +48,17 @@ class ContactPlan:
         self._planner = BlockPlanner(fleet, tuning)
         self._block_s = self._planner.block_s
         self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
-        self._blocks: Recent[_Span, ContactTable] = Recent(48)
-        self._tables: Recent[_Span, ContactTable] = Recent(12)
+        self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
+        self._tables: LruCache[_Span, ContactTable] = LruCache(12)
 
     def prepare(self, start_s: float, end_s: float) -> None:
-        """Compute all that `of` and a `Router` can need at any time in the span, which is a day more."""
+        """Compute everything that `of` and a `Router` can need at any time in the span, which reaches a day further."""
         for block in range(int(start_s // self._block_s), int(end_s // self._block_s) + 1):
             self.near(block * self._block_s)
             self.far(block * self._block_s)
 
     def forget(self, before_s: float) -> None:
-        """Free the memory and files of what lies wholly before. It is made again if it is asked for."""
+        """Free the memory and the files of blocks that end before this time. They are recomputed if asked for."""
         kept = self._span(before_s, before_s)[0]
         self._blocks.drop(lambda span: span[1] < kept)
         self._tables.drop(lambda span: span[1] < kept)
@@ -68,13 +68,13 @@ class ContactPlan:
                     path.unlink(missing_ok=True)
 
     def discard_damaged(self) -> None:
-        """Remove the cached files that fail their checksums, before any is mapped. They are made again."""
+        """Delete the cached files that fail their checksums. Call this before any of them is mapped."""
         for path in self._folder.glob("*.table") if self._folder else ():
             if not is_intact(path):
                 path.unlink()
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
-        """The node's contacts that overlap the span, sorted by start."""
+        """Return the node's contacts that overlap the span, sorted by start."""
         names, index = self._fleet.names, self._fleet.index[node]
         first, last = self._span(start_s, end_s)
         contacts = []
@@ -89,7 +89,7 @@ class ContactPlan:
         return contacts
 
     def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
-        """Each contact that starts in the span, once and by start. In a pass the satellite comes first."""
+        """Yield each contact that starts in the span once, in order of start. In a pass the satellite comes first."""
         names = self._fleet.names
         for block in range(int(start_s // self._block_s), self._span(start_s, end_s)[1] + 1):
             table = self._block(block)
@@ -103,20 +103,21 @@ class ContactPlan:
                 yield names[a], names[b], opens_s, closes_s, mbps
 
     def table(self, start_s: float, end_s: float) -> ContactTable:
-        """Has every contact that overlaps the span, and some before and after."""
+        """Return a table with every contact that overlaps the span, and some before and after it."""
         return self._tables.get(self._span(start_s, end_s), self._load)
 
-    def near(self, at_s: float) -> Outlook:
-        """At least two hours ahead, which is enough for nearly every route."""
-        return self._outlook(at_s, self._block_s, self._block_s)
+    def near(self, at_s: float) -> SearchTable:
+        """Return a table that reaches at least two hours ahead, which is enough for nearly every route."""
+        return self._search_table(at_s, self._block_s, self._block_s)
 
-    def far(self, at_s: float) -> Outlook:
-        return self._outlook(at_s, 2 * self._block_s, FARTHEST_S)
+    def far(self, at_s: float) -> SearchTable:
+        """Return a table that reaches at least `MAX_LOOKAHEAD_S` ahead."""
+        return self._search_table(at_s, 2 * self._block_s, MAX_LOOKAHEAD_S)
 
-    def _outlook(self, at_s: float, period_s: float, ahead_s: float) -> Outlook:
+    def _search_table(self, at_s: float, period_s: float, ahead_s: float) -> SearchTable:
         from_s = float(at_s // period_s * period_s)
         until_s = from_s + period_s + ahead_s
-        return Outlook(self.table(from_s, until_s), from_s, from_s + period_s, until_s)
+        return SearchTable(self.table(from_s, until_s), from_s, from_s + period_s, until_s)
 
     def _span(self, start_s: float, end_s: float) -> _Span:
         first = max(0, int((start_s - self._planner.longest_s) // self._block_s))
@@ -148,14 +149,12 @@ class ContactPlan:
 
 
 def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:
-    """Of all that the plan depends on, this package's code included."""
-    return hashlib.sha256(
-        _code_digest() + msgspec.msgpack.encode((replace(fleet, policy=Policy()), tuning))
-    ).hexdigest()[:16]
+    """Return a hash of everything that the plan depends on, including this package's code."""
+    inputs = msgspec.msgpack.encode((replace(fleet, policy=Policy()), tuning))
+    return hashlib.sha256(_code_digest() + inputs).hexdigest()[:16]
 
 
-@once
+@lru_cache(maxsize=1)
 def _code_digest() -> bytes:
-    return hashlib.sha256(
-        b"".join(p.read_bytes() for p in sorted(Path(__file__).parent.glob("*.py")))
-    ).digest()
+    files = sorted(Path(__file__).parent.glob("*.py"))
+    return hashlib.sha256(b"".join(path.read_bytes() for path in files)).digest()

@@ -1,9 +1,10 @@
-"""Gives out terminal time in a sparse fleet: first to whichever crosslink moves the most data per second of it.
+"""Assigns crosslink terminals in a sparse fleet, greedily by the data that a link moves per second of terminal time.
 
-Each encounter waits in a queue at the worth of its best window. That worth can only fall as terminals are
-taken, so it is worked out again only when the encounter reaches the front. Strong links therefore get their
-best minutes, and weak ones what is left, which keeps sparse parts of the fleet connected. At the end, each
-crosslink spreads into idle time where that lets it carry more. A pair never has two crosslinks at once.
+Each encounter of two satellites waits in a queue at the value of its best window. That value can only fall as
+terminals are taken, so it is recomputed only when the encounter reaches the front (lazy greedy; Minoux, 1978).
+Strong links therefore get their best minutes, and weak ones get what is left, which keeps sparse parts of the fleet
+connected. Finally each crosslink is extended into idle time where it then carries more. A pair never has two
+crosslinks at once.
 """
 
 import heapq
@@ -24,8 +25,8 @@ from overfly.orbits.terminals import (
     START,
     A,
     B,
+    best_fit_lane,
     mark,
-    snuggest_lane,
 )
 
 # Between samples 10 s apart, gravity can add 6e-5 to a range, and a line of sight can dip 0.6 km.
@@ -33,13 +34,13 @@ _RANGE_MARGIN = 1.0002
 _RANGE_MARGIN_KM = 0.05
 _GRAZING_MARGIN_KM = 1.0
 _NEARLY_BEST = 0.97
-"""An encounter this close to the front of the queue is not sent back to wait."""
+"""An encounter whose value is at least this share of the best in the queue is taken without being requeued."""
 _CONTROL_BUNDLES_ONLY = 0.1
-"""What a crosslink is worth if no piece fits in it."""
+"""The share of its value that a crosslink keeps if no piece fits in it."""
 
 
 class Rules(NamedTuple):
-    """Times are in ticks."""
+    """The limits and costs for planning crosslinks. Times are in ticks."""
 
     shortest: int
     longest: int
@@ -50,7 +51,7 @@ class Rules(NamedTuple):
     extra_cost: float
     repeat_discount: float
     piece: float
-    """In Mbps times ticks."""
+    """The size of one piece, in Mbps times ticks."""
     reach_km: float
     """Beyond this a link is out of range, or too slow."""
     sphere_km: float
@@ -60,7 +61,7 @@ class Rules(NamedTuple):
 
 @kernel
 def assign(tracks: Floats, stretches: Ints, busy: Ints, rules: Rules) -> Ints:
-    """The crosslinks that it adds to `busy`."""
+    """Choose crosslinks, mark them in `busy`, and return them."""
     scratch = np.empty((2, tracks.shape[1]))
     contacts = np.empty((busy.size // (2 * (rules.shortest + rules.repoint)) + 1, COLUMNS), np.int32)
     count = 0
@@ -82,7 +83,7 @@ def assign(tracks: Floats, stretches: Ints, busy: Ints, rules: Rules) -> Ints:
                 worth *= rules.repeat_discount
             heapq.heappush(queue, (-worth, i))
 
-    # With time all but free of cost, the best window is the one that carries the most.
+    # With a huge fixed cost, length hardly counts, so the best window is the one that carries the most.
     for contact in contacts[:count]:
         mark(busy, contact, rules.repoint, False)
         first = max(contact[START] - rules.shortest, 0)
@@ -94,8 +95,8 @@ def assign(tracks: Floats, stretches: Ints, busy: Ints, rules: Rules) -> Ints:
 
 @kernel
 def _take(busy: Ints, rules: Rules, contact: Ints) -> None:
-    contact[LANE_A] = snuggest_lane(busy, contact[A], contact[START], contact[END] + rules.repoint)
-    contact[LANE_B] = snuggest_lane(busy, contact[B], contact[START], contact[END] + rules.repoint)
+    contact[LANE_A] = best_fit_lane(busy, contact[A], contact[START], contact[END] + rules.repoint)
+    contact[LANE_B] = best_fit_lane(busy, contact[B], contact[START], contact[END] + rules.repoint)
     mark(busy, contact, rules.repoint, True)
 
 
@@ -110,7 +111,7 @@ def _best_window(
     cost: float,
     scratch: Floats,
 ) -> float:
-    """Writes the pair's best free window from `first` to `last` into `contact`. Gives its worth, or 0."""
+    """Write the pair's best free window from `first` to `last` into `contact`, and return its value, or 0."""
     a, b = contact[A], contact[B]
     limit = min(last + rules.repoint, busy.shape[2])
     room, mbps = scratch[0], scratch[1]
@@ -143,7 +144,7 @@ def _best_window(
 def _narrow_room(
     busy: Ints, node: int, peer: int, first: int, limit: int, room: Floats, own: Floats
 ) -> float:
-    """Cuts `room[tick]` to how long one terminal of the node is free for this peer. Gives the most left."""
+    """Limit `room[tick]` to how long one of the node's terminals is free for this peer. Return the longest."""
     own[first:limit] = 0
     for lane in range(busy.shape[1]):
         run = 0
@@ -161,6 +162,7 @@ def _narrow_room(
 
 @kernel
 def rate_mbps(tracks: Floats, a: int, b: int, tick: int, rules: Rules) -> float:
+    """Return the rate of a crosslink between two satellites at one tick, or 0 if they cannot link."""
     x, y, z = tracks[a, tick, 0], tracks[a, tick, 1], tracks[a, tick, 2]
     dx, dy, dz = tracks[b, tick, 0] - x, tracks[b, tick, 1] - y, tracks[b, tick, 2] - z
     range2 = dx * dx + dy * dy + dz * dz

@@ -1,4 +1,4 @@
-"""The Earth as the contract has it: turned by GMST, with ground points on WGS84, and lit by the Sun."""
+"""The Earth as the contract defines it: rotated by GMST, with ground points on WGS84, and lit by the Sun."""
 
 import math
 from datetime import UTC, datetime
@@ -12,7 +12,7 @@ J2000_JD = 2451545.0
 _WGS84_RADIUS_KM = 6378.137
 _WGS84_ECCENTRICITY_2 = 6.69437999014e-3
 _SUN_MARGIN_DEG = 0.03
-"""The almanac's short formula for the Sun is good to about 0.01 degrees."""
+"""The Astronomical Almanac's low-precision formula for the Sun is good to about 0.01 degrees."""
 
 _Days = TypeVar("_Days", float, Floats)
 
@@ -35,7 +35,7 @@ def days_since_j2000(time: datetime) -> float:
 
 
 def gmst_rad(days: _Days) -> _Days:
-    """The 1982 formula that goes with SGP4, taking UTC for UT1."""
+    """Return Greenwich mean sidereal time by the IAU 1982 formula, as SGP4 does. UTC stands in for UT1."""
     centuries = days / 36525
     seconds = 67310.54841 + (8640184.812866 + (0.093104 - 6.2e-6 * centuries) * centuries) * centuries
     return (days % 1 + seconds / 86400) % 1 * math.tau
@@ -53,7 +53,7 @@ def sun_elevation_deg(up: Floats, days: Floats) -> Floats:
 
 
 def daylight(up: Floats, epoch: datetime, start_s: float, end_s: float, min_deg: float) -> Floats:
-    """Rows of (start_s, end_s) in which the Sun surely stands at least this high."""
+    """Return rows of (start_s, end_s) in which the Sun is certain to be at least this high."""
     times_s = np.arange(start_s // 60, end_s // 60 + 2) * 60.0
     spare = sun_elevation_deg(up, days_since_j2000(epoch) + times_s / 86400) - min_deg - _SUN_MARGIN_DEG
     lit = spare >= 0

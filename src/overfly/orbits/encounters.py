@@ -1,6 +1,6 @@
-"""Which pairs of satellites are worth a crosslink, and roughly when, without testing all pairs.
+"""Finds which pairs of satellites are candidates for a crosslink, and roughly when, without testing all pairs.
 
-Each minute, every satellite names the few others that stay nearest over the shortest contact. A grid of
+For each minute, every satellite lists the few others that stay nearest throughout the shortest contact. A grid of
 cubes finds them, so the work grows with the fleet and not with its square.
 """
 
@@ -13,13 +13,13 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 A, B, FIRST, LAST, ENCOUNTER = range(5)
 
-_LONGEST_STRETCH = 15
-"""Minutes. Two satellites may fly together for good; searching such an encounter whole would be slow."""
-_MOST_CELLS_ACROSS = 48
+_MAX_STRETCH = 15
+"""An encounter is searched in stretches of at most this many minutes, since two satellites may never part."""
+_MAX_CELLS_ACROSS = 48
 
 
 def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neighbours: int) -> Ints:
-    """Rows of (a, b, first tick, last tick, encounter). A long encounter comes as several stretches."""
+    """Return rows of (a, b, first tick, last tick, encounter). A long encounter has several rows."""
     count, ticks, _ = tracks.shape
     starts = range(0, ticks - shortest, minute)
     sightings = []
@@ -30,7 +30,7 @@ def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neigh
     keys = keys[np.diff(keys, prepend=-1) > 0]
     opens = np.diff(keys, prepend=-2) > 1
     encounter = np.cumsum(opens) - 1
-    first = np.flatnonzero((keys - keys[opens][encounter]) % _LONGEST_STRETCH == 0)
+    first = np.flatnonzero((keys - keys[opens][encounter]) % _MAX_STRETCH == 0)
     pair, step_of_first = np.divmod(keys[first], len(starts) + 1)
     steps = np.diff(first, append=len(keys))
     first_tick = np.maximum((step_of_first - 1) * minute, 0)
@@ -42,13 +42,13 @@ def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neigh
 
 @kernel
 def nearest_pairs(here: Floats, there: Floats, reach_km: float, neighbours: int) -> NDArray[np.int64]:
-    """Pairs as `a * count + b` with a < b, nearest by the greater of their ranges here and there."""
+    """Return each satellite's nearest pairs, as `a * count + b` with a < b, by the greater range at two times."""
     count = len(here)
     flying = np.flatnonzero(np.isfinite(here[:, 0] + there[:, 0]))
     extent_km = 1.0
     for s in flying:
         extent_km = max(extent_km, abs(here[s, 0]) + 1, abs(here[s, 1]) + 1, abs(here[s, 2]) + 1)
-    across = min(_MOST_CELLS_ACROSS, int(math.sqrt(count / neighbours)) + 1)
+    across = min(_MAX_CELLS_ACROSS, int(math.sqrt(count / neighbours)) + 1)
     cell_km = 2 * extent_km / across
 
     def cell(km: float) -> int:
@@ -95,7 +95,7 @@ def _range2(km: Floats, a: int, b: int) -> float:
 
 @kernel
 def _insert(range2: Floats, peer: NDArray[np.int64], r2: float, b: int) -> None:
-    """Keeps both sorted by range; the farthest drops out."""
+    """Insert a peer into both arrays, which stay sorted by range. The farthest peer drops out."""
     i = len(peer) - 1
     while i > 0 and range2[i - 1] > r2:
         range2[i], peer[i] = range2[i - 1], peer[i - 1]

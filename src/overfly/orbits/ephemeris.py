@@ -1,7 +1,7 @@
-"""Earth-fixed positions: SGP4 once a minute, and a cubic in between, which is good to a few metres.
+"""Earth-fixed positions of satellites: SGP4 once a minute, and cubic interpolation between, good to metres.
 
-Where SGP4 fails, as for a satellite that has decayed, the position is NaN. Every test of geometry is written
-so that NaN fails it, and such a satellite has no looks and no contacts.
+Where SGP4 fails, as it does for a satellite that has decayed, the position is NaN. Every geometric test is written
+so that NaN fails it, so such a satellite has no access windows and no contacts.
 """
 
 import math
@@ -25,7 +25,7 @@ _SGP4_ORIGIN_JD = 2433281.5
 class Ephemeris(NamedTuple):
     first_s: float
     km: Floats
-    """By knot, satellite and axis."""
+    """The positions, indexed by knot, satellite and axis."""
     top_km: Floats
     """Each satellite's greatest distance from the Earth's centre."""
 
@@ -36,7 +36,7 @@ class Propagator:
         self._orbits = SatrecArray([_satrec(elements) for elements in satellites])
 
     def positions_km(self, times_s: Floats) -> Floats:
-        """By time, satellite and axis."""
+        """Return the positions, indexed by time, satellite and axis."""
         days = self._epoch_days + times_s / 86400
         errors, teme_km, _ = self._orbits.sgp4(np.full_like(days, J2000_JD), days)
         teme_km[errors != 0] = np.nan
@@ -46,7 +46,7 @@ class Propagator:
         return np.ascontiguousarray(np.stack([cos * x + sin * y, cos * y - sin * x, z], axis=-1))
 
     def ephemeris(self, start_s: float, end_s: float) -> Ephemeris:
-        """Covers the span, with the knots to spare that interpolation needs."""
+        """Return an ephemeris for the span, with the extra knots at each end that interpolation needs."""
         times_s = np.arange(start_s // KNOT_S - 2, end_s // KNOT_S + 5) * float(KNOT_S)
         km = self.positions_km(times_s)
         too_fast = np.linalg.norm(km[1:] - km[:-1], axis=-1) > TOP_SPEED_KM_S * KNOT_S
@@ -56,7 +56,7 @@ class Propagator:
 
 
 class Orbit:
-    """One satellite at one time, which in arrays takes several times as long."""
+    """Propagates one satellite to one time, which is several times quicker than `Propagator` for that case."""
 
     def __init__(self, fleet: Fleet, elements: Elements) -> None:
         self._epoch_days = days_since_j2000(fleet.epoch)
@@ -106,7 +106,7 @@ def interpolate(km: Floats, satellite: int, since_first_s: float) -> tuple[float
 
 @kernel
 def tracks_km(km: Floats, since_first_s: float, step_s: float, steps: int) -> Floats:
-    """By satellite, step and axis."""
+    """Return interpolated positions at equal steps, indexed by satellite, step and axis."""
     tracks = np.empty((km.shape[1], steps, 3))
     for satellite in range(km.shape[1]):
         for step in range(steps):

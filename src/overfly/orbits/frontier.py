@@ -1,7 +1,7 @@
-"""The queue of a compiled search: a heap of nodes in arrays that are made once.
+"""The priority queue of a compiled search: an indexed binary heap of nodes, in arrays that are allocated once.
 
-A node is in it at most once, so it never grows and has no stale entries. It is about twice as quick as `heapq`
-is in compiled code. Of equal keys, the lower node comes first.
+A node is in it at most once, so it never grows and has no stale entries. In compiled code it is about twice as quick
+as `heapq`. Of two nodes with equal keys, the lower comes first.
 """
 
 import numpy as np
@@ -9,7 +9,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 Frontier = NDArray[np.int64]
-"""Row 0 is the heap. Row 1 has each node's place in it. Its owner keeps the size."""
+"""Row 0 is the heap, and row 1 has each node's position in it. The caller keeps track of the size."""
 
 _NODE_BITS = 22
 _NODE_MASK = (1 << _NODE_BITS) - 1
@@ -21,7 +21,7 @@ def new_frontier(nodes: int) -> Frontier:
 
 @njit(cache=True, inline="always")
 def offer(frontier: Frontier, size: int, node: int, key: int, is_in: bool) -> int:
-    """Adds the node, or lowers its key if it is in. Gives the new size."""
+    """Add the node, or lower its key if it is already in the heap. Return the new size."""
     entry, at = key << _NODE_BITS | node, frontier[1, node] if is_in else size
     while at:
         above = frontier[0, (at - 1) >> 1]
@@ -35,7 +35,7 @@ def offer(frontier: Frontier, size: int, node: int, key: int, is_in: bool) -> in
 
 @njit(cache=True, inline="always")
 def take(frontier: Frontier, size: int) -> tuple[int, int]:
-    """The first node, and the new size."""
+    """Remove the node with the lowest key. Return it, and the new size."""
     size -= 1
     first, entry = frontier[0, 0], frontier[0, size]
     at, child = 0, 1

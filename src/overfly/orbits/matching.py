@@ -1,7 +1,7 @@
-"""A heavy matching, found in time that grows only with the number of pairs.
+"""An approximate maximum-weight matching, found in time that grows only with the number of pairs.
 
-The best pairs are taken first. Then each other pair is tried: its two ends leave their mates, who each turn to
-the best that they can get. That stands if the whole is worth more.
+The best pairs are taken greedily. Then each other pair is tried: its two ends leave their mates, and each of those
+takes the best mate that it can still get. The change is kept if it raises the total weight.
 """
 
 import numpy as np
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from overfly.orbits.kernel import kernel
 
-_NOBODY = -1
+_UNMATCHED = -1
 _ROUNDS = 2
 
 Longs = NDArray[np.int64]
@@ -17,22 +17,22 @@ Longs = NDArray[np.int64]
 
 @kernel
 def match(nodes: int, pairs: Longs, worth: Longs) -> NDArray[np.bool_]:
-    """Which of the pairs are taken. One of no worth never is."""
-    # The last entry is nobody's, so that a node without a mate needs no case of its own.
-    mate, held = np.full(nodes + 1, _NOBODY), np.zeros(nodes + 1, np.int64)
+    """Return which of the pairs are in the matching. A pair of zero worth never is."""
+    # The last entry stands for no node, so that an unmatched node needs no special case.
+    mate, held = np.full(nodes + 1, _UNMATCHED), np.zeros(nodes + 1, np.int64)
     order = np.argsort(-worth, kind="mergesort")[: np.count_nonzero(worth)]
     first, own = _by_node(nodes, pairs, order)
 
     def join(i: int) -> None:
         for end in range(2):
             node = pairs[i, end]
-            mate[mate[node]], held[mate[node]] = _NOBODY, 0
+            mate[mate[node]], held[mate[node]] = _UNMATCHED, 0
             mate[node], held[node] = pairs[i, 1 - end], worth[i]
 
     def next_best(node: int, free: int, barred: tuple[int, int, int, int]) -> tuple[int, int, int]:
-        """The gain, pair and peer that are best for a node that has lost its mate."""
-        best = 0, _NOBODY, _NOBODY
-        if node != _NOBODY:
+        """Return the gain, pair and peer that are best for a node that has lost its mate."""
+        best = 0, _UNMATCHED, _UNMATCHED
+        if node != _UNMATCHED:
             for i in own[first[node] : first[node + 1]]:
                 if worth[i] <= best[0]:
                     break
@@ -43,7 +43,7 @@ def match(nodes: int, pairs: Longs, worth: Longs) -> NDArray[np.bool_]:
         return best
 
     for i in order:
-        if mate[pairs[i, 0]] == mate[pairs[i, 1]] == _NOBODY:
+        if mate[pairs[i, 0]] == mate[pairs[i, 1]] == _UNMATCHED:
             join(i)
     for _ in range(_ROUNDS):
         for i in order:
@@ -52,10 +52,10 @@ def match(nodes: int, pairs: Longs, worth: Longs) -> NDArray[np.bool_]:
             if c == b or 2 * worth[i] < min(held[a], held[b]):
                 continue
             gain_c, pair_c, peer = next_best(c, d, (a, b, a, b))
-            gain_d, pair_d, _ = next_best(_NOBODY if peer == d else d, _NOBODY, (a, b, c, peer))
+            gain_d, pair_d, _ = next_best(_UNMATCHED if peer == d else d, _UNMATCHED, (a, b, c, peer))
             if worth[i] + gain_c + gain_d > held[a] + held[b]:
                 for j in (i, pair_c, pair_d):
-                    if j != _NOBODY:
+                    if j != _UNMATCHED:
                         join(j)
     taken: NDArray[np.bool_] = mate[pairs[:, 0]] == pairs[:, 1]
     return taken
@@ -63,7 +63,7 @@ def match(nodes: int, pairs: Longs, worth: Longs) -> NDArray[np.bool_]:
 
 @kernel
 def _by_node(nodes: int, pairs: Longs, order: Longs) -> tuple[Longs, Longs]:
-    """A node's pairs are `own[first[node] : first[node + 1]]`, in the order given."""
+    """Index the pairs by node: a node's pairs are `own[first[node] : first[node + 1]]`, in the given order."""
     first = np.cumsum(np.bincount(pairs[order].ravel(), minlength=nodes + 1))
     own = np.empty(first[-1], np.int64)
     for i in order[::-1]:

@@ -1,7 +1,7 @@
-"""Gives out antenna time: in short turns, each to the satellite in sight that has waited longest.
+"""Assigns the stations' antennas in short turns, each to the visible satellite that has waited longest.
 
-Orders and products are small beside what a pass carries, so how often a satellite is heard counts for more
-than for how long. A pass then spreads into any time that nobody else has wanted.
+Commands and products are small compared with what a pass carries, so how often a satellite has a pass matters more
+than how long it lasts. Afterwards each pass is extended into any time that is still free.
 """
 
 import heapq
@@ -17,7 +17,7 @@ SATELLITE, STATION, FIRST, LAST = range(4)
 
 
 class Rules(NamedTuple):
-    """Times are in ticks."""
+    """The limits for planning passes. Times are in ticks."""
 
     shortest: int
     turn: int
@@ -28,9 +28,10 @@ class Rules(NamedTuple):
 
 @kernel
 def assign(windows: Ints, busy: Ints, links: Ints, rules: Rules) -> Ints:
-    """The passes that it adds to `busy`. The windows are sorted by their first tick.
+    """Choose passes from windows that are sorted by their first tick, mark them in `busy`, and return them.
 
-    `links` is the terminals' `busy`, or empty. A satellite that has heard through a crosslink has not waited.
+    `links` is the crosslink terminals' `busy`, or is empty. A satellite counts as having waited less if it is linked
+    to one that has had a pass recently.
     """
     passes, window_of = [], []
     heard = np.full(len(busy), -busy.shape[2])

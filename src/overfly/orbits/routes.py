@@ -1,8 +1,8 @@
-"""The earliest way from one node to another on the bare contact plan, whatever is booked on it.
+"""Finds the earliest route between two nodes on the contact plan, ignoring reservations (contact graph routing).
 
-A route honours the guard times and never passes through a station. Each hop is charged some seconds, so
-that of two ways that arrive about together the shorter wins. The next hours are searched first, and the rest
-of a day only if that fails.
+A route honours the guard times and never passes through a station. Each hop costs some extra seconds, so that of two
+routes that arrive at about the same time the shorter wins. The next few hours are searched first, and the rest of a
+day only if that fails.
 """
 
 import math
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.plan import CommandRoute, Hop, Route
-from overfly.orbits.contacts import FARTHEST_S, ContactPlan, Outlook
+from overfly.orbits.contacts import MAX_LOOKAHEAD_S, ContactPlan, SearchTable
 from overfly.orbits.frontier import new_frontier
 from overfly.orbits.kernel import Floats
 from overfly.orbits.search import (
@@ -32,16 +32,16 @@ from overfly.orbits.table import tabulate
 
 HOP_CHARGE_S = 15.0
 _FIRST_CONE_S, _LAST_CONE_S = 150, 2400
-"""A satellite that is further than this from the ground is in a fleet so sparse that all of it is searched."""
+"""The first and last spans that a cone is tried with. Beyond the last, the whole fleet is searched instead."""
 _NOBODY = np.empty(0, np.int64)
 
 
 class Reach:
-    """When a control bundle that leaves the ground now can be at each node."""
+    """The earliest arrival at every node of a control bundle that leaves the ground at one time."""
 
     def __init__(self, fleet: Fleet, arrival_s: Floats, labels: NDArray[np.int64], times: Floats) -> None:
         self.arrival_s = arrival_s
-        """By node. Infinite where there is no way."""
+        """The arrival time at each node, or infinity where there is no route."""
         self._fleet, self._labels, self._times = fleet, labels, times
 
     def command_route(self, name: str) -> CommandRoute | None:
@@ -52,7 +52,7 @@ class Reach:
 
 
 class _Labels:
-    """Where searches do their work. No route refers to it, so all the routers of a process share one."""
+    """The working memory of searches. No route refers to it, so all the routers of a process share one."""
 
     def __init__(self, nodes: int) -> None:
         self.numbers = np.zeros((nodes, COLUMNS), np.int64)
@@ -65,7 +65,7 @@ _shared_labels = lru_cache(maxsize=8)(_Labels)
 
 
 class Router:
-    """Not for use from several threads."""
+    """Searches the contact plan for routes. It is not thread-safe."""
 
     def __init__(self, fleet: Fleet, plan: ContactPlan, hop_charge_s: float = HOP_CHARGE_S) -> None:
         settings = fleet.settings
@@ -75,12 +75,12 @@ class Router:
         guards = (settings.open_guard_s, settings.close_guard_s, settings.hop_guard_s, hop_charge_s)
         self._guards = np.array(guards, np.float64)
         self._labels = _shared_labels(len(fleet.names))
-        self._near: Outlook | None = None
+        self._near: SearchTable | None = None
 
     def route(
         self, source: str, destination: str, at_s: float, size_mb: float = 0.0, avoid: Collection[str] = ()
     ) -> Route | None:
-        """The destination may be GROUND. The route is empty if the source is already there."""
+        """Return the earliest route to a node or to GROUND, or None. It is empty if the source is already there."""
         if destination in avoid and destination != source:
             return None
         goal = ANY_STATION if destination == GROUND else self._index[destination]
@@ -88,7 +88,7 @@ class Router:
         return None if node == UNREACHED else self._trace(node)[1]
 
     def to_satellite(self, name: str, at_s: float, avoid: Collection[str] = ()) -> CommandRoute | None:
-        """From whichever station gets a control bundle there first."""
+        """Return the route from whichever station gets a control bundle to this satellite first."""
         if name in avoid:
             return None
         node, avoided = self._index[name], self._numbers(avoid)
@@ -99,7 +99,7 @@ class Router:
         return None
 
     def from_ground(self, at_s: float, avoid: Collection[str] = (), until_s: float | None = None) -> Reach:
-        """To every satellite at once, leaving out those that cannot be reached by `until_s`."""
+        """Search from the ground to every satellite at once, leaving out those that cannot be reached by `until_s`."""
         labels, avoided = self._labels, self._numbers(avoid)
         self._search(ANY_STATION, EVERY_SATELLITE, at_s, math.inf if until_s is None else until_s, 0, avoided)
         settled = labels.numbers[:, MARK] == 2 * labels.searches + 1
@@ -114,15 +114,15 @@ class Router:
     def _trace(self, node: int) -> tuple[str, Route]:
         return _trace(self._fleet.names, self._labels.numbers, self._labels.times, node)
 
-    def _outlook(self, at_s: float) -> Outlook:
+    def _near_table(self, at_s: float) -> SearchTable:
         if self._near is None or not self._near.from_s <= at_s < self._near.renew_s:
             self._near = self._plan.near(at_s)
         return self._near
 
     def _search_cone(self, goal: int, at_s: float, avoided: NDArray[np.int64]) -> bool:
-        """Widens the goal's cone until it holds a station, and any way that might cost less than that one's."""
+        """Search within the goal's cone, widened until it holds the best route. Return whether that was found."""
         labels, span_s = self._labels, _FIRST_CONE_S
-        first, peer, start_s, end_s, _, _, longest_s = self._outlook(at_s).table
+        first, peer, start_s, end_s, _, _, longest_s = self._near_table(at_s).contacts
         while span_s <= _LAST_CONE_S:
             labels.searches += 1
             by_s = at_s + span_s
@@ -151,24 +151,24 @@ class Router:
         avoided: NDArray[np.int64],
         cone: int = 0,
     ) -> int:
-        labels, outlook = self._labels, self._outlook(at_s)
-        until_s = min(until_s, at_s + FARTHEST_S)
+        labels, table = self._labels, self._near_table(at_s)
+        until_s = min(until_s, at_s + MAX_LOOKAHEAD_S)
         while True:
             labels.searches += 1
-            first, peer, start_s, end_s, mbps, _, longest_s = outlook.table
-            limit_s, megabits = float(min(until_s, outlook.until_s)), size_mb * self._megabits_per_mb
+            first, peer, start_s, end_s, mbps, _, longest_s = table.contacts
+            limit_s, megabits = float(min(until_s, table.until_s)), size_mb * self._megabits_per_mb
             node = search(
                 first, peer, start_s, end_s, mbps, longest_s,
                 self._guards, self._satellites, avoided, labels.numbers, labels.times, labels.frontier,
                 labels.searches, source, goal, float(at_s), limit_s, megabits, cone,
             )  # fmt: skip
-            if node != UNREACHED or until_s <= outlook.until_s:
+            if node != UNREACHED or until_s <= table.until_s:
                 return node
-            outlook = self._plan.far(at_s)
+            table = self._plan.far(at_s)
 
 
 def _trace(names: tuple[str, ...], labels: NDArray[np.int64], times: Floats, node: int) -> tuple[str, Route]:
-    """Where the way to a node begins, and its hops."""
+    """Return the node at which the route to this node starts, and its hops."""
     hops = []
     _, parent, count, _, _ = labels[node].tolist()
     while count:

@@ -1,11 +1,11 @@
 """Dijkstra's search for the earliest arrival over a contact table.
 
-Nodes are settled in order of arrival plus a charge per hop. A settled node's contacts are read a few minutes
-at a time, and labels carry the number of the search that wrote them, so a search that ends early costs
-nothing for the time and the nodes that it never reached.
+Nodes are settled in order of arrival time plus a cost per hop. A settled node's contacts are read a few minutes at a
+time, and each label carries the number of the search that wrote it. So a search that ends early costs nothing for
+the times and nodes that it never reached.
 
-A search that starts from every station would still cover half the fleet before it met one satellite. So that
-satellite's *cone* is marked first, backward in time: the few nodes from which a control bundle could reach it soon.
+A search that starts from every station would cover half the fleet before it reached one particular satellite. So a
+backward search first marks that satellite's *cone*: the few nodes from which a control bundle could reach it soon.
 """
 
 import heapq
@@ -54,10 +54,10 @@ def search(
     megabits: float,
     cone: int,
 ) -> int:
-    """Gives the node at which it stopped, or UNREACHED.
+    """Search from the source to the goal, and return the node at which the search stopped, or UNREACHED.
 
-    Search `number` marks a node `2 * number` when it is reached, and one more once it is settled. Sources
-    have no hops. Unless `cone` is 0, the search keeps to the cone of that number.
+    Search `number` marks a node `2 * number` when it is reached, and one more once it is settled. Sources have no
+    hops. Unless `cone` is 0, the search keeps to the cone of that number.
     """
     reached, settled = 2 * number, 2 * number + 1
     wanted = satellites
@@ -138,9 +138,10 @@ def mark_cone(
     at_s: float,
     by_s: float,
 ) -> bool:
-    """Marks each node from which a control bundle can be at the goal by `by_s`, with the latest time to have it there.
+    """Mark each node from which a control bundle can reach the goal by `by_s`, with the latest time to be there.
 
-    True if a station is among them. A control bundle takes no time on the air, so a contact serves it either way.
+    Return whether a station is among them. A control bundle takes no airtime, so a contact serves it in either
+    direction.
     """
     for node in avoided:
         labels[node, CONE], times[node, LATEST_S] = number, np.inf

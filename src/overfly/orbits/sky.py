@@ -1,6 +1,7 @@
-"""Where satellites are, and when they can see a target.
+"""Computes where satellites are, and their access windows: the times when they can see a target.
 
-A look always lies inside the true one, by a fraction of a second. Nothing is computed until it is asked for.
+An access window always lies inside the true one, by a fraction of a second. Nothing is computed until it is asked
+for.
 """
 
 import math
@@ -15,13 +16,13 @@ from overfly.model.job import CAPTURE, Step
 from overfly.orbits.earth import daylight, ground_point
 from overfly.orbits.ephemeris import Ephemeris, Orbit, Propagator
 from overfly.orbits.kernel import Floats, Ints
-from overfly.orbits.recent import Recent
+from overfly.orbits.lru import LruCache
 from overfly.orbits.windows import Sight, Windows, screen, windows
 
 AccessWindows = Windows
 
 _NEAR_SIDE_DEG = 0.25
-"""Above the horizon, whether that is the ellipsoid's or a sphere's."""
+"""This elevation is above the horizon, whether that is the ellipsoid's or a sphere's."""
 _SHARED_SCREEN_KM = 150
 _HOUR_S = 3600
 
@@ -36,13 +37,13 @@ class Sky:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._sight = Sight(_NEAR_SIDE_DEG, fleet.satellite.max_off_nadir_deg)
-        self._alone: Recent[str, Orbit] = Recent(512)
-        self._hours: Recent[int, Ephemeris] = Recent(36)
-        self._spans: Recent[tuple[int, int], Ephemeris] = Recent(8)
+        self._orbits: LruCache[str, Orbit] = LruCache(512)
+        self._hours: LruCache[int, Ephemeris] = LruCache(36)
+        self._spans: LruCache[tuple[int, int], Ephemeris] = LruCache(8)
 
     def position_km(self, satellite: str, time_s: float) -> Floats:
-        """Earth-fixed. NaN if the satellite has decayed."""
-        return self._alone.get(satellite, self._orbit).position_km(time_s)
+        """Return the satellite's Earth-fixed position, which is NaN if it has decayed."""
+        return self._orbits.get(satellite, self._orbit).position_km(time_s)
 
     def view(self, satellite: str, lat: float, lon: float, time_s: float) -> View:
         position, point = self.position_km(satellite, time_s), ground_point(lat, lon)
@@ -56,11 +57,12 @@ class Sky:
     def access_windows(
         self, lat: float, lon: float, start_s: float, end_s: float, min_sun_elevation_deg: float | None = None
     ) -> AccessWindows:
-        """Cut to the span. A look may be too short for a capture."""
+        """Return one target's access windows, cut to the span. Some may be too short for a capture."""
         target = Step("", CAPTURE, lat=lat, lon=lon, min_sun_elevation_deg=min_sun_elevation_deg)
         return self.access_windows_of([target], start_s, end_s)[0]
 
     def access_windows_of(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:
+        """Return the access windows of each capture. Nearby targets share the coarse part of the search."""
         end_s = max(start_s, end_s)
         ephemeris = self.ephemeris(start_s, end_s)
         within_km = _SHARED_SCREEN_KM if len(targets) > 1 else 0
@@ -72,11 +74,11 @@ class Sky:
             if screened is None:
                 screened = screen(ephemeris, point, within_km, self._sight, start_s, end_s)
                 screens.append((point.km, screened))
-            looks = windows(ephemeris, screened, point, self._sight, start_s, end_s)
+            found_windows = windows(ephemeris, screened, point, self._sight, start_s, end_s)
             if target.min_sun_elevation_deg is not None:
                 lit = daylight(point.up, self._fleet.epoch, start_s, end_s, target.min_sun_elevation_deg)
-                looks = _cut(looks, lit)
-            found.append(looks)
+                found_windows = _cut(found_windows, lit)
+            found.append(found_windows)
         return found
 
     def _orbit(self, satellite: str) -> Orbit:
@@ -98,8 +100,10 @@ class Sky:
         return self._all.ephemeris(hour * _HOUR_S, (hour + 1) * _HOUR_S)
 
 
-def _cut(looks: AccessWindows, spans_s: Floats) -> AccessWindows:
-    start_s = np.maximum(looks.start_s, spans_s[:, :1])
-    end_s = np.minimum(looks.end_s, spans_s[:, 1:])
+def _cut(found_windows: AccessWindows, spans_s: Floats) -> AccessWindows:
+    start_s = np.maximum(found_windows.start_s, spans_s[:, :1])
+    end_s = np.minimum(found_windows.end_s, spans_s[:, 1:])
     kept = start_s < end_s
-    return AccessWindows(np.broadcast_to(looks.satellite, kept.shape)[kept], start_s[kept], end_s[kept])
+    return AccessWindows(
+        np.broadcast_to(found_windows.satellite, kept.shape)[kept], start_s[kept], end_s[kept]
+    )

@@ -1,16 +1,17 @@
-"""Gives out terminal time in a dense fleet: in short slots, each to the pairs that have most to tell each other.
+"""Assigns crosslink terminals in a dense fleet, in short slots, to the pairs that spread information fastest.
 
-Where there is always another peer to turn to, no terminal need be idle. Time is cut into equal slots, the same for
-the whole fleet, and each slot is one matching. A satellite's terminals are staggered, so that one holds a link
-while another repoints.
+In a dense fleet there is always another peer in range, so no terminal need be idle. Time is cut into equal slots,
+the same for the whole fleet, and each slot is one matching. A satellite's terminals are staggered, so that one holds
+a link while another repoints.
 
-A pair is worth its rate, times the *news* that it would pass on. Every satellite is taken to make news all the time.
-News fades with age, and on a link by the time that a tile would take to cross. So two that have lately been in
-touch, even through others, are worth less than strangers. A sweep forward in time knows what each has heard; a
-sweep backward knows whom each will reach. Sweeps alternate, and each also uses what the last one found: the best
-link gives fresh news to one who can take it somewhere new.
+A pair's value is its rate times the *freshness* that it would pass on, a measure like the age of information (Kaul,
+Yates and Gruteser, 2012). Every satellite is modelled as a source of information all the time. Freshness decays with
+time, and on a link by the time that a tile would take to cross. So two satellites that have recently been in
+contact, even through others, are worth less than two that have not. A sweep forward in time computes what each
+satellite has received, and a sweep backward whom it will reach. Sweeps alternate, and each uses what the last one
+found: the best link gives fresh information to a satellite that can take it somewhere new.
 
-News is counted in whole numbers, so that every host adds it up to the same, in whatever order.
+Freshness is an integer, so that every host gets the same sums in any order.
 """
 
 import math
@@ -27,28 +28,31 @@ from overfly.orbits.terminals import COLUMNS
 from overfly.orbits.tuning import Tuning
 
 _FRESH = 2**16 - 1
-_MOST_TOPICS = 512
-"""In a larger fleet, satellites share a topic, so that the work grows with the fleet and not with its square."""
+_MAX_SOURCES = 512
+"""In a larger fleet, satellites share a source, so that the work grows with the fleet and not with its square."""
 
-_News = NDArray[np.uint16]
+_Freshness = NDArray[np.uint16]
 
 
 class _Slot(NamedTuple):
-    """The arrays have a row for each pair that could be linked throughout."""
+    """One slot of one terminal. Its arrays have a row for each pair that could be linked throughout."""
 
     start: int
     lane: int
     pairs: Longs
     kbps: Longs
-    passed: _News
-    """The share of its freshness that news keeps on the way across."""
+    passed: _Freshness
+    """The share of its freshness that information keeps when it crosses the link."""
     gains: Longs
-    """The news that each end had for the other, in the last sweep."""
+    """The freshness that each end could give the other, in the last sweep."""
     taken: NDArray[np.bool_]
 
 
 def assign(tracks: Floats, first: int, busy: Ints, rules: Rules, tuning: Tuning) -> Ints:
-    """The crosslinks that it adds to `busy`, which starts at tick `first` and has only slots that overhang it."""
+    """Choose crosslinks, mark them in `busy`, and return them.
+
+    `busy` starts at tick `first`, and so far holds only the slots that overlap its two ends.
+    """
     satellites, terminals, ticks = busy.shape
     period = rules.slot + rules.repoint
     fading = tuning.fading_slots * period
@@ -64,10 +68,10 @@ def assign(tracks: Floats, first: int, busy: Ints, rules: Rules, tuning: Tuning)
     fixed = busy.copy()
     for sweep in range(tuning.sweeps):
         busy[:] = fixed
-        news = np.zeros((satellites, min(satellites, _MOST_TOPICS)), np.uint16)
+        freshness = np.zeros((satellites, min(satellites, _MAX_SOURCES)), np.uint16)
         for slot in reversed(slots) if sweep % 2 else slots:
-            _age(news, kept)
-            _fill(slot, busy, news, period, sweep == 0)
+            _age(freshness, kept)
+            _fill(slot, busy, freshness, period, sweep == 0)
     rows = [
         (a, b, slot.start, slot.start + rules.slot, slot.lane, slot.lane, kbps)
         for slot in slots
@@ -91,43 +95,46 @@ def _candidates(tracks: Floats, start: int, rules: Rules, neighbours: int) -> tu
 
 
 @kernel
-def _age(news: _News, kept: int) -> None:
-    for satellite, heard in enumerate(news):
-        for topic in range(len(heard)):
-            heard[topic] = _faded(heard[topic], kept)
+def _age(freshness: _Freshness, kept: int) -> None:
+    for satellite, heard in enumerate(freshness):
+        for source in range(len(heard)):
+            heard[source] = _faded(heard[source], kept)
         heard[satellite % len(heard)] = _FRESH
 
 
 @kernel
-def _fill(slot: _Slot, busy: Ints, news: _News, period: int, is_first: bool) -> None:
-    """Matches the slot's pairs, marks them busy, and lets them exchange news."""
+def _fill(slot: _Slot, busy: Ints, freshness: _Freshness, period: int, is_first: bool) -> None:
+    """Match the slot's pairs, mark them as busy, and let them exchange freshness."""
     worth, last = np.zeros(len(slot.pairs), np.int64), slot.start + period - 1
     for i in range(len(slot.pairs)):
         a, b = slot.pairs[i, 0], slot.pairs[i, 1]
-        to_a, to_b = _gain(news[a], news[b], slot.passed[i]), _gain(news[b], news[a], slot.passed[i])
-        told = to_a + to_b if is_first else math.sqrt(to_a * slot.gains[i, 1] + to_b * slot.gains[i, 0])
-        worth[i] = slot.kbps[i] * (1 + int(told))
+        to_a, to_b = (
+            _gain(freshness[a], freshness[b], slot.passed[i]),
+            _gain(freshness[b], freshness[a], slot.passed[i]),
+        )
+        gain = to_a + to_b if is_first else math.sqrt(to_a * slot.gains[i, 1] + to_b * slot.gains[i, 0])
+        worth[i] = slot.kbps[i] * (1 + int(gain))
         slot.gains[i, 0], slot.gains[i, 1] = to_a, to_b
         for lane in range(busy.shape[1]):  # A pair never has two crosslinks at once.
             if b in (busy[a, lane, slot.start], busy[a, lane, last]):
                 worth[i] = 0
-    slot.taken[:] = match(len(news), slot.pairs, worth)
+    slot.taken[:] = match(len(freshness), slot.pairs, worth)
     for taken in np.flatnonzero(slot.taken):
         a, b, passed = slot.pairs[taken, 0], slot.pairs[taken, 1], slot.passed[taken]
         busy[a, slot.lane, slot.start : last + 1], busy[b, slot.lane, slot.start : last + 1] = b, a
-        for topic in range(news.shape[1]):
-            at_a, at_b = news[a, topic], news[b, topic]
-            news[a, topic] = max(at_a, _faded(at_b, passed))
-            news[b, topic] = max(at_b, _faded(at_a, passed))
+        for source in range(freshness.shape[1]):
+            at_a, at_b = freshness[a, source], freshness[b, source]
+            freshness[a, source] = max(at_a, _faded(at_b, passed))
+            freshness[b, source] = max(at_b, _faded(at_a, passed))
 
 
 @kernel
-def _gain(listener: _News, teller: _News, passed: int) -> int:
-    """The narrow types let it take many topics in one instruction."""
+def _gain(receiver: _Freshness, sender: _Freshness, passed: int) -> int:
+    """Return the freshness that the receiver would gain. The narrow types let the compiler vectorise the loop."""
     gain = np.uint32(0)
-    for topic in range(len(listener)):
-        known = listener[topic]
-        gain = np.uint32(gain + np.uint16(max(_faded(teller[topic], passed), known) - known))
+    for source in range(len(receiver)):
+        known = receiver[source]
+        gain = np.uint32(gain + np.uint16(max(_faded(sender[source], passed), known) - known))
     return int(gain)
 
 

@@ -14,7 +14,7 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 
 class ContactTable(NamedTuple):
-    """Each contact once in either direction, grouped by sender, then sorted by start. Read-only."""
+    """Every contact once in each direction, grouped by sender and then sorted by start. It is read-only."""
 
     first: Ints
     """Node `n` sends in the rows from `first[n]` up to `first[n + 1]`."""
@@ -30,7 +30,7 @@ class ContactTable(NamedTuple):
 
 @kernel
 def first_row_from(start_s: Floats, low: int, high: int, time_s: float) -> int:
-    """The first of one sender's rows that starts at this time or later."""
+    """Return the first of one sender's rows that starts at this time or later."""
     while low < high:
         middle = (low + high) // 2
         if start_s[middle] < time_s:
@@ -47,7 +47,7 @@ def senders(table: ContactTable) -> Ints:
 def tabulate(
     nodes: int, sender: Ints, columns: Sequence[NDArray[np.generic]], longest_s: float
 ) -> ContactTable:
-    """From rows in order of start, with the columns peer, start_s, end_s, mbps and lane."""
+    """Build a table from rows in order of start, whose columns are peer, start_s, end_s, mbps and lane."""
     order = np.argsort(sender, kind="stable")
     peer, start_s, end_s, mbps, lane = (column[order] for column in columns)
     table = ContactTable(
@@ -59,21 +59,21 @@ def tabulate(
         lane.astype(np.int16),
         float(longest_s),
     )
-    # Like those that are mapped from a file, so that each kernel is compiled once.
+    # The columns are read-only like those mapped from a file, so that each kernel is compiled only once.
     for column in table[:6]:
         column.flags.writeable = False
     return table
 
 
 def join(tables: Sequence[ContactTable]) -> ContactTable:
-    """The tables follow each other in time."""
+    """Merge tables that follow each other in time."""
     sender = np.concatenate([senders(table) for table in tables])
     columns = [np.concatenate(parts) for parts in zip(*(table[1:6] for table in tables), strict=True)]
     return tabulate(len(tables[0].first) - 1, sender, columns, tables[0].longest_s)
 
 
 def write_table(table: ContactTable, path: Path) -> None:
-    """The file appears whole or not at all. Wider columns go first, to keep each aligned."""
+    """Write the table to a file, atomically. Wider columns go first, so that each is aligned."""
     draft = path.with_suffix(f".{os.getpid()}")
     head = np.array([len(table.first), len(table.peer), table.longest_s], np.float64)
     with draft.open("wb") as file:
@@ -88,7 +88,7 @@ def write_table(table: ContactTable, path: Path) -> None:
 
 
 def is_intact(path: Path) -> bool:
-    """Whether a table's file matches the checksum at its end. This reads all of it."""
+    """Return whether a table's file matches the checksum at its end. This reads the whole file."""
     data = memoryview(path.read_bytes())
     return len(data) > 4 and zlib.crc32(data[:-4]).to_bytes(4) == data[-4:]
 

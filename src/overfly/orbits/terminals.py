@@ -1,7 +1,8 @@
-"""Terminals, radios and antennas over a stretch of time, as the planners of crosslinks and passes see them.
+"""The occupancy of terminals, radios and antennas over a span of time, for the planners of crosslinks and passes.
 
-Time goes in whole ticks from the start of the stretch. A contact from `start` to `end` takes one lane at each
-end from `start` until it has repointed. `busy[node, lane, tick]` holds the peer, or FREE.
+A *lane* is one terminal, radio or antenna of a node. Time goes in whole ticks from the start of the span. A contact
+from `start` to `end` occupies one lane at each end, from `start` until it has repointed. `busy[node, lane, tick]`
+holds the peer, or FREE.
 """
 
 import numpy as np
@@ -33,8 +34,8 @@ def free_until(busy: Ints, node: int, lane: int, tick: int, limit: int) -> int:
 
 
 @kernel
-def snuggest_lane(busy: Ints, node: int, start: int, end: int) -> int:
-    """Of the lanes that are free throughout, the one with least idle time around, to keep long gaps whole."""
+def best_fit_lane(busy: Ints, node: int, start: int, end: int) -> int:
+    """Return the free lane with the least idle time around this span, so that long gaps stay whole."""
     best, least = -1, np.inf
     for lane in range(busy.shape[1]):
         if free_until(busy, node, lane, start, end) == end:

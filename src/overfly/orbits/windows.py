@@ -1,8 +1,8 @@
-"""When satellites are in sight of a point on the ground: the geometry behind both looks and passes.
+"""Finds when satellites are visible from a point on the ground, for both access windows and passes.
 
-A coarse screen by distance at each knot leaves the few minutes worth a closer look. These are sampled every
-5 s, skipping time in which the satellite is too far off, and the edges found by bisection.
-A window lies inside the true one; one under 5 s long may be missed.
+A coarse screen by distance at each knot leaves the few minutes that need a closer search. These are sampled every 5
+s, skipping time in which the satellite is too far away, and the edges are found by bisection. A window lies inside
+the true one, and one that is shorter than 5 s may be missed.
 """
 
 import math
@@ -16,14 +16,14 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 _SAMPLE_S = 5.0
 _STRIDE_S = 3 * _SAMPLE_S
-"""Skipped within a window: no orbit leaves sight and comes back so soon."""
+"""The step within a window. No satellite leaves view and comes back so soon."""
 _MARGIN_KM = 0.3
-"""Covers interpolation, and anyone who turns the Earth a little differently."""
+"""The margin for interpolation error, and for slightly different models of the Earth's rotation."""
 _FLATTENING_SLACK_KM = 60.0
 
 
 class Windows(NamedTuple):
-    """Sorted by start."""
+    """Windows of visibility, as parallel arrays that are sorted by start."""
 
     satellite: Ints
     start_s: Floats
@@ -31,7 +31,7 @@ class Windows(NamedTuple):
 
 
 class Sight(NamedTuple):
-    """What it takes to be in sight."""
+    """The angles within which a satellite and a ground point count as visible to each other."""
 
     min_elevation_deg: float
     max_off_nadir_deg: float = 180.0
@@ -44,7 +44,7 @@ class Sight(NamedTuple):
 def screen(
     ephemeris: Ephemeris, point: GroundPoint, within_km: float, sight: Sight, start_s: float, end_s: float
 ) -> Ints:
-    """Rows of (satellite, knot) around which any place within `within_km` of the point may be in sight."""
+    """Return rows of (satellite, knot) around which some place within `within_km` of the point may be visible."""
     first, last = (round((time_s - ephemeris.first_s) / KNOT_S) for time_s in (start_s, end_s))
     return _screen(ephemeris.km, ephemeris.top_km, point.km, float(within_km), *sight.cones, first, last)
 
@@ -58,7 +58,7 @@ def windows(
 
 @kernel
 def _farthest_km(top_km: float, point: Floats, sin_elevation: float, cos_off_nadir: float) -> float:
-    """No satellite of this height is in sight from further away."""
+    """Return the greatest range from which a satellite of this height can be visible."""
     earth_km = math.sqrt(point[0] ** 2 + point[1] ** 2 + point[2] ** 2) - 5
     slant = math.sqrt(top_km**2 - earth_km**2 * (1 - sin_elevation**2)) - earth_km * sin_elevation
     chord2 = earth_km**2 - top_km**2 * (1 - cos_off_nadir**2)

@@ -18,7 +18,7 @@ FULLEST = 6
 def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -> Load:
     """Return the fullest crosslinks, passes and stores of the next half hour."""
     satellites, names, until_s = len(fleet.satellites), fleet.names, now_s + AHEAD_S
-    table = contacts.near(now_s).table
+    table = contacts.near(now_s).contacts
     upward = table.first[satellites]
     rows = np.flatnonzero((table.end_s[:upward] > now_s) & (table.start_s[:upward] < until_s))
     sender = np.searchsorted(table.first, rows, "right") - 1

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from overfly.model.policy import PricePolicy
 from overfly.orbits.ephemeris import KNOT_S
-from overfly.orbits.recent import Recent
+from overfly.orbits.lru import LruCache
 from overfly.orbits.sky import Sky
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, BINS, Ints
@@ -48,8 +48,8 @@ class Prices(NamedTuple):
 class PriceForecaster:
     def __init__(self, sky: Sky, ledger: Ledger, policy: PricePolicy) -> None:
         self._sky, self._ledger, self._policy = sky, ledger, policy
-        self._chunks: Recent[int, Places] = Recent(8)
-        self._tracks: Recent[int, tuple[Places, Ints]] = Recent(2)
+        self._chunks: LruCache[int, Places] = LruCache(8)
+        self._tracks: LruCache[int, tuple[Places, Ints]] = LruCache(2)
 
     def prices(self, now_s: float) -> Prices:
         ledger, policy, now = self._ledger, self._policy, int(now_s // BIN_S)

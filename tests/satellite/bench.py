@@ -1,0 +1,135 @@
+"""A test bench for one satellite core: a fake host, fixed contacts, and a transcript of what the core does.
+
+The satellite, B, is in permanent contact with its neighbours A and C and with one station.
+"""
+
+import heapq
+import math
+from collections.abc import Callable
+from itertools import count
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.contact import Contact
+from overfly.model.fleet import GROUND, OpCost
+from overfly.model.messages import Report, Telecommand, decode_telemetry, encode
+from overfly.model.plan import Output
+from overfly.orbits.contacts import SearchTable
+from overfly.orbits.table import tabulate
+from overfly.satellite.core import SatelliteCore
+from overfly.simulation.disk import MemoryDisk
+from tests.dtn import samples
+from tests.dtn.samples import STATION, A, B, C
+
+STORE_MB = 1000
+FLEET = replace(
+    samples.FLEET,
+    satellite=replace(samples.FLEET.satellite, storage_mb=STORE_MB),
+    ops={"cloud_mask": OpCost(mb_per_s=10, output_ratio=0.5)},
+)
+CONTACTS = [Contact(peer, 0, 86_400, 100) for peer in (A, C, STATION)]
+
+
+class FixedContacts:
+    """Stands in for the contact plan."""
+
+    def of(self, *_: object) -> list[Contact]:
+        return CONTACTS
+
+    def near(self, at_s: float) -> SearchTable:
+        rows = np.array([(FLEET.index[c.peer], c.start_s, c.end_s, c.out_mbps, 0) for c in CONTACTS])
+        table = tabulate(len(FLEET.names), np.full(len(rows), FLEET.index[B]), list(rows.T), 86_400)
+        return SearchTable(table, 0, math.inf, math.inf)
+
+
+class Bench:
+    name, speed, signing_key, frozen_s = B, 1.0, None, 0.0
+
+    def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
+        self.disk, self._now_s = disk or MemoryDisk(), boot_s
+        self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._serial = count()
+        self._transcript: list[str] = []
+        self._unanswered: list[tuple[str, int]] = []
+        self.core = SatelliteCore(self, FLEET, FixedContacts())
+        self.core.start()
+        for contact in CONTACTS:
+            self.core.link_up(contact)
+        self.on_starting = self.until(boot_s + 5)
+
+    # What happens to the satellite. Each call returns what it did in answer.
+
+    def until(self, time_s: float) -> list[str]:
+        while self._timers and self._timers[0][0] <= time_s:
+            due_s, _, callback = heapq.heappop(self._timers)
+            self._now_s = max(self._now_s, due_s)
+            callback()
+        self._now_s = time_s
+        transcript, self._transcript = self._transcript, []
+        return transcript
+
+    def receives(self, peer: str, bundle: Bundle) -> list[str]:
+        """Deliver a bundle, and wait long enough for any telemetry that it causes."""
+        self.core.receive(peer, bundle)
+        return self.until(self._now_s + 3)
+
+    def is_told(self, *args: Any, **fields: Any) -> list[str]:
+        body = encode(Telecommand(*args, **fields))
+        return self.receives(STATION, ControlBundle(GROUND, B, math.inf, body))
+
+    def is_confirmed_by(self, peer: str) -> list[str]:
+        sequences = tuple(sequence for to, sequence in self._unanswered if to == peer)
+        return self.receives(peer, CustodySignal(accepted=sequences))
+
+    def is_frozen_for(self, seconds: float) -> list[str]:
+        self._now_s += seconds
+        self.frozen_s += seconds
+        return self.until(self._now_s + 3)
+
+    def restarted(self, disk: MemoryDisk | None = None) -> "Bench":
+        """Crash, and start again on the same disk unless another is given."""
+        return Bench(disk or self.disk.after_crash(), self._now_s)
+
+    # What the core asks of its host.
+
+    def now(self) -> float:
+        return self._now_s
+
+    def at(self, time_s: float, callback: Callable[[], None]) -> None:
+        heapq.heappush(self._timers, (time_s, next(self._serial), callback))
+
+    def store_deadline_s(self, closes_s: float) -> float:
+        return math.inf
+
+    def log(self, event: str, **fields: Any) -> None:
+        what = fields.get("kind") or fields.get("step") or fields.get("job")
+        self._transcript.append(f"{event} {what}" if what else event)
+
+    def transmit(self, peer: str, bundle: Bundle) -> None:
+        if isinstance(bundle, DataBundle):
+            self._unanswered.append((peer, bundle.sequence))
+            self._transcript.append(f"sent {bundle.piece.output.step} to {peer}")
+        elif isinstance(bundle, ControlBundle):
+            assert (peer, bundle.destination) == (STATION, GROUND)
+            self._transcript += map(_described, reports := decode_telemetry(bundle.body).reports)
+            self._transcript += [] if reports else ["telemetry with no report"]
+        elif bundle.accepted:
+            assert self.disk.after_crash().holds_pieces(), "confirmed before it was durable"
+            self._transcript.append(f"confirmed to {peer}")
+        else:
+            self._transcript.append(f"refused {peer}")
+
+
+def _described(report: Report) -> str:
+    lists: dict[str, list[Output]] = {
+        "ran": [run.output for run in report.runs],
+        "holds": [holding.output for holding in report.held],
+        "saved": list(report.saved),
+        "dropped": list(report.dropped),
+    }
+    parts = [f"{verb} {' '.join(o.step for o in outputs)}" for verb, outputs in lists.items() if outputs]
+    state = "on plan" if report.on_plan else "off plan"
+    return ", ".join([f"reported {report.job} at revision {report.revision}: {state}", *parts])

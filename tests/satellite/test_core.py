@@ -1,0 +1,211 @@
+"""The satellite core by example. Each test is a transcript: what the satellite is sent, and what it then does.
+
+The usual job captures at 100 s, masks the clouds at 120 s, and sends the result to the ground by way of C.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.dtn.store import cut
+from overfly.model.bundles import DataBundle, SourceRoute
+from overfly.model.fleet import GROUND
+from overfly.model.messages import Command
+from overfly.model.plan import Hop, Output, Target, Task, Transfer
+from overfly.satellite.core import REMIND_S, SWEEP_S
+from overfly.simulation.disk import MemoryDisk
+from tests.dtn.samples import STATION, A, B, C
+from tests.satellite.bench import STORE_MB, Bench
+
+EXPIRES_S = 9000
+TO_B, TO_C, DOWN = (Hop(node, opens_s=0, start_s=600, end_s=610) for node in (B, C, STATION))
+
+
+def capture(job: str = "port", at_s: float = 100, size_mb: float = 100, attempt: int = 1) -> Task:
+    target = Target(51.95, 4.14, until_s=at_s + 30)
+    return Task(Output(job, "cap", attempt), "capture", B, at_s, at_s + 15, size_mb, 0, target=target)
+
+
+CAP = capture()
+MASK = Task(Output("port", "mask", 1), "cloud_mask", B, 120, 130, 50, 0, inputs=(CAP.output,))
+SEND = Transfer(MASK.output, (0,), B, (TO_C, DOWN), needed_s=610, issued_s=0)
+
+
+def command(*tasks: Task, transfers: tuple[Transfer, ...] = (), revision: int = 1) -> Command:
+    readers = {"cap": ("mask",), "mask": ("out",)}
+    return Command(tasks[0].output.job, revision, tasks, transfers, readers, "mask", EXPIRES_S, blamed={})
+
+
+USUAL = command(CAP, MASK, transfers=(SEND,))
+ACCEPTED = ["ordered port", "reported port at revision 1: on plan"]
+CAPTURED = ["captured cap", "stored cap"]
+
+
+def relayed(job: str = "other", size_mb: float = 100) -> DataBundle:
+    """Return a piece that A sends to the ground by way of B and C."""
+    ((piece, data),) = cut(Output(job, "ortho", 1), b"pixels", 1, size_mb, {"ortho": 1}, EXPIRES_S)
+    return DataBundle(piece, SourceRoute(A, GROUND, (TO_B, TO_C, DOWN), 610, issued_s=1), data, sequence=1)
+
+
+def after_the_usual_job() -> Bench:
+    b = Bench()
+    b.is_told(USUAL)
+    b.until(140)
+    return b
+
+
+def test_a_command_is_run_in_its_slots_and_reported() -> None:
+    b = Bench()
+    assert b.on_starting == ["started"]
+    assert b.is_told(USUAL) == ACCEPTED
+    assert b.until(114) == []
+    assert b.until(118) == [*CAPTURED, "reported port at revision 1: on plan, ran cap, holds cap"]
+    assert b.until(129) == []
+    assert b.until(140) == [
+        "computed mask",
+        "stored mask",
+        f"sent mask to {C}",
+        "reported port at revision 1: on plan, ran cap mask, holds cap mask",
+    ]
+
+
+def test_an_empty_telecommand_is_answered_as_a_sign_of_life() -> None:
+    assert Bench().is_told() == ["telemetry with no report"]
+
+
+@pytest.mark.parametrize("disk", [None, MemoryDisk()], ids=["same disk", "erased disk"])
+def test_a_command_from_before_a_restart_is_refused_and_a_new_attempt_is_run(disk: MemoryDisk | None) -> None:
+    b = Bench().restarted(disk)
+    assert b.on_starting == ["started", "telemetry with no report"]
+    assert b.is_told(USUAL) == ["ordered port", "reported port at revision 1: off plan, dropped cap mask"]
+    assert b.until(200) == []
+    again = replace(capture(at_s=300, attempt=2), issued_s=200)
+    b.is_told(command(again, revision=2))
+    assert b.until(316) == CAPTURED
+
+
+def test_a_restarted_satellite_reports_what_it_kept_and_does_not_run_or_send_it_again() -> None:
+    b = after_the_usual_job().restarted()
+    assert b.on_starting == [
+        "started",
+        "kept cap",
+        "kept mask",
+        "reported port at revision 0: off plan, holds cap mask",
+    ]
+    assert b.is_told(USUAL) == [
+        "ordered port",
+        "reported port at revision 1: off plan, holds cap mask, dropped cap mask",
+    ]
+    assert b.until(700) == []
+
+
+def test_a_repeated_command_is_answered_but_nothing_is_run_or_sent_twice() -> None:
+    b = after_the_usual_job()
+    assert b.is_told(USUAL) == ["reported port at revision 1: on plan, ran cap mask, holds cap mask"]
+    assert b.is_told(replace(USUAL, revision=2)) == [
+        "ordered port",
+        "reported port at revision 2: on plan, ran cap mask, holds cap mask",
+    ]
+    assert b.until(700) == []
+
+
+@pytest.mark.parametrize("is_overtaken", [True, False], ids=["overtaken", "in order"])
+def test_only_the_latest_revision_of_a_command_is_run(is_overtaken: bool) -> None:
+    b, later = Bench(), command(capture(at_s=300, attempt=2), revision=2)
+    if is_overtaken:
+        b.is_told(later)
+        assert b.is_told(USUAL) == ["reported port at revision 2: on plan"]
+    else:
+        b.is_told(USUAL)
+        assert b.is_told(later) == ["ordered port", "reported port at revision 2: on plan"]
+    assert b.until(314) == []
+    assert b.until(316) == CAPTURED
+
+
+def test_a_capture_whose_command_comes_too_late_is_missed() -> None:
+    b = Bench()
+    b.until(116)  # Too little of the access window is left for a capture.
+    assert b.is_told(command(CAP)) == [
+        "ordered port",
+        "failure missed_access_window",
+        "reported port at revision 1: off plan, dropped cap",
+    ]
+
+
+def test_a_capture_that_a_pause_interrupts_is_spoiled() -> None:
+    b = Bench()
+    b.is_told(command(CAP))
+    b.until(105)
+    assert b.is_frozen_for(2) == []
+    assert b.until(120) == ["failure spoiled_capture", "reported port at revision 1: off plan, dropped cap"]
+
+
+def test_a_step_whose_input_is_late_is_reported_and_runs_when_the_input_comes() -> None:
+    maker = Bench()
+    maker.is_told(command(CAP))
+    maker.until(116)
+    (held,) = maker.core.store.of_job("port")
+    late = DataBundle(held.piece, SourceRoute(A, B, (TO_B,), 120, 1), maker.core.store.read(held), 1)
+
+    b = Bench()
+    assert b.is_told(command(MASK)) == ACCEPTED
+    assert b.until(200) == ["reported port at revision 1: off plan"]
+    assert b.receives(A, late) == ["stored cap", f"confirmed to {A}"]
+    assert b.until(211) == ["computed mask", "stored mask"]
+
+
+def test_a_full_store_drops_a_capture_and_refuses_a_piece_but_keeps_what_is_in_custody() -> None:
+    b = Bench()
+    b.receives(A, relayed(size_mb=STORE_MB - 50))
+    b.is_told(command(CAP))
+    assert b.until(119) == ["failure store_full", "reported port at revision 1: off plan, dropped cap"]
+    assert b.receives(A, relayed("third")) == [f"refused {A}"]
+    assert b.is_confirmed_by(C) == ["released ortho"]
+    assert b.receives(A, relayed("third")) == ["stored ortho", f"confirmed to {A}", f"sent ortho to {C}"]
+
+
+@pytest.mark.parametrize("revision", [1, 2], ids=["on plan", "replanned"])
+def test_a_full_store_evicts_for_a_job_on_plan_only_from_a_job_that_is_not(revision: int) -> None:
+    b = Bench()
+    b.is_told(command(capture("first", at_s=20, size_mb=STORE_MB - 50), revision=revision))
+    b.is_told(command(CAP))
+    b.until(99)
+    assert b.until(116) == (["released cap", *CAPTURED] if revision == 2 else ["failure store_full"])
+
+
+def test_a_relay_needs_no_command_and_releases_a_piece_once_the_next_holder_has_it() -> None:
+    b = Bench()
+    assert b.receives(A, relayed()) == ["stored ortho", f"confirmed to {A}", f"sent ortho to {C}"]
+    assert b.until(100) == []
+    assert b.is_confirmed_by(C) == ["released ortho"]
+
+
+def test_an_input_is_released_only_once_its_reader_is_saved_and_the_origin_keeps_its_copy() -> None:
+    b = after_the_usual_job()
+    assert b.until(500) == []
+    assert b.is_confirmed_by(C) == ["saved mask", "released cap"]
+    assert b.is_told(USUAL) == ["reported port at revision 1: on plan, ran cap mask, holds mask, saved mask"]
+
+
+def test_the_end_of_a_job_releases_its_data_and_later_commands_and_pieces_are_refused() -> None:
+    b = after_the_usual_job()
+    assert b.is_told(ended=("port",)) == ["released cap", "released mask"]
+    assert b.is_told(replace(USUAL, revision=2)) == []
+    assert b.receives(A, relayed("port")) == [f"refused {A}"]
+    assert b.core.jobs() == []
+
+
+def test_the_end_of_a_job_stops_its_running_task() -> None:
+    b = Bench()
+    b.is_told(USUAL)
+    b.until(105)
+    assert b.is_told(ended=("port",)) == []
+    assert b.until(EXPIRES_S) == []
+
+
+def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() -> None:
+    b = after_the_usual_job()
+    b.is_confirmed_by(C)
+    reminder = "reported port at revision 1: on plan, ran cap mask, holds mask, saved mask"
+    assert b.until(140 + REMIND_S + SWEEP_S) == [reminder]
+    assert set(b.until(EXPIRES_S)) == {reminder}
+    assert b.until(EXPIRES_S + SWEEP_S) == ["released mask"]

@@ -102,7 +102,7 @@ def test_a_camera_that_turns_past_the_limb_sees_only_the_near_side():
 def test_nearby_tiles_get_the_access_windows_they_would_get_alone():
     sky = Sky(kestrel())
     tiles = [Step(str(i), CAPTURE, lat=10 + 0.43 * i, lon=20 - 0.4 * i) for i in range(8)]
-    for tile, together in zip(tiles, sky.access_accessof(tiles, 100, 30_000), strict=True):
+    for tile, together in zip(tiles, sky.access_windows_of(tiles, 100, 30_000), strict=True):
         assert all(map(np.array_equal, together, sky.access_windows(tile.lat, tile.lon, 100, 30_000)))
 
 

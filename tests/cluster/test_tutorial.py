@@ -34,7 +34,7 @@ def test_the_tutorial_ends_with_the_products_that_it_promises(tmp_path: Path) ->
         text=True,
     )
     assert run.returncode == 0, run.stdout + run.stderr
-    assert "Nothing was booked" in run.stdout and "never-mind: cancelled" in run.stdout
+    assert "Nothing is reserved" in run.stdout and "never-mind: cancelled" in run.stdout
 
     items = sorted((tmp_path / "out/products").glob("*.json"))
     assert [item.stem.split("-")[0] for item in items] == ["mosaic", "port", "port"]

@@ -4,14 +4,14 @@ from fastapi import APIRouter, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY
-from overfly.api.replies import as_http_errors, as_json
+from overfly.api.replies import as_http_errors, as_json, respond
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of, unpack
 from overfly.ground.site import SiteCore
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
-from overfly.model.errors import NotFound
 from overfly.model.future import spawn
+from overfly.model.job import Answer
 from overfly.model.listing import Change
 from overfly.security.tokens import Tokens
 
@@ -29,7 +29,8 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
     async def segment(number: int) -> Response:
         """Get the jobs in one segment of the archive, counted from 1."""
         with as_http_errors():
-            return as_json(200, await awaited(spawn(_segment(site, number))))
+            found = await awaited(spawn(_segment(site, number)))
+        return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
     return routes
 
@@ -49,10 +50,10 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
     return Snapshot(site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens)
 
 
-async def _segment(site: SiteCore, number: int) -> list[SavedJob]:
+async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:
     count = head_of(await site.host.records.get(HEAD)).count
     if not 1 <= number <= count:
-        raise NotFound(f"there is no segment {number}; the archive has {count}")
+        return Answer(404, reason=f"there is no segment {number}; the archive has {count}")
     await site.archive.catch_up(number)
     segment = await site.archive.segment(number)
     return [SavedJob(filed.revision, unpack(filed.history)) for filed in segment.jobs]

@@ -1,0 +1,50 @@
+# Rebuilding the planner and ground control on seven concepts
+
+**The problem.** The packages were well layered, but the changes that come next were not local. By a count of the files that
+each would touch, slew needed 9, a battery about 10, and sizes for each output 15. The ledger did not know whose booking was
+whose, so repair recognised its own rows by node and time. `Office` had 15 fields and was used 117 times. About 130 tuning
+constants lay in the modules that used them. And the names were our own (porter, desk, strand, toll), so a reader from the
+field needed a glossary of 96 lines.
+
+## One step, proved by the event log
+
+A simulated run logs the same bytes in every process, so the log can prove that a change did nothing. That made one large
+step safer than many small ones with tests in between: the tests check the promises, but the log checks every decision.
+
+The step is from `7708da8` to `3c4c150`. The three slices are the reference day's 803 jobs from 12:00 to 13:30, played to their
+end with `overfly simulate`.
+
+| faults | events | before and after |
+|---|---|---|
+| none | 121,406 | the same, byte for byte |
+| the 94 of the reference churn in those hours | 143,109 | the same, byte for byte |
+| 165 of eight kinds | 178,096 | the same, byte for byte |
+
+The price was that the order of timers, the sizes of messages and the order of floating-point sums all had to be kept. Reworded
+messages and renamed fields came in later commits. The log proves nothing about `runtime/`, which the tests on real processes cover.
+
+## The choices
+
+| concept | chosen | considered, and why not |
+|---|---|---|
+| Resource | a table of kinds in `resources/catalog.py`. Each has a stable id, and a number that means something only in one process | Objects with methods cannot be used in the compiled kernels, where most of the planner's time goes. |
+| Reservation | a row with its step and purpose, packed for each job together with the ids that it uses | Storing numbers is smaller, but one more satellite in the fleet file would then change the meaning of every stored plan. |
+| Artifact | one type that knows an output's size, pieces and readers | |
+| Capabilities | one record for each node, stations included | Step durations are still the same for the whole fleet, since the fleet file cannot yet say otherwise. |
+| Plan change | a list of plans that is checked, reserved and written as one, and conflicts if any of its jobs has moved on | A lock for each job would make a planner worker's speed matter to the leader. |
+| Job controller | a state machine without input or output, and a runner that carries out its actions | One coroutine for each job, as before, is shorter. But its state was where it happened to wait, so only a whole fleet could test it. |
+| Policy | one frozen type, which the fleet file's `[policy]` table can set | |
+
+Two parts of the design were left out, because nothing would use them yet: set-up time between two uses of an exclusive
+resource, and a stock that refills. They come with slew and power. Likewise the committer and the records take changes of
+several jobs, and are tested with them, but the planner still proposes one plan at a time. Second copies still have five
+makers, since giving them one changes behaviour.
+
+## What went wrong
+
+- The runner first handed ready-made coroutines to the leader's term. That gave "coroutine already executing" errors when the
+  garbage collector closed them. The term now takes a function, and makes the coroutine itself.
+- Renaming by pattern was quick and unsafe. *Order* and *roll* are also plain English, and the contract's own names must stay.
+  The type checker found the broken code, but only reading found the broken sentences.
+- We expected the new structure to be smaller at once. It was 750 lines of code larger, mostly in named events and actions and
+  in the policy.

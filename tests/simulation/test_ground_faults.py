@@ -216,8 +216,8 @@ def test_no_plan_is_committed_ahead_of_a_repair_whose_slots_it_may_have_taken(tm
 
 
 def test_a_cancelled_job_keeps_its_slots_until_its_satellites_can_have_heard(tmp_path: Path) -> None:
-    bulky = [job(f"j{i}", ("cap", "capture"), size_mb=1500, deadline_s=20000) for i in range(4)]
-    stage = Stage(tmp_path, *bulky, shape="slow")
+    large = [job(f"j{i}", ("cap", "capture"), size_mb=1500, deadline_s=20000) for i in range(4)]
+    stage = Stage(tmp_path, *large, shape="slow")
     stage.until("stored", job="j0", **{"from": stage.until("captured", job="j0")["node"]})
     assert stage.ask(stage.leader(), "cancel", "j0").code == 200
     stage.run(10)

@@ -49,10 +49,10 @@ def test_a_capture_that_is_cut_short_leaves_no_spool(tmp_path: Path) -> None:
     assert shelves(stage, SPOOLS) == set()
 
 
-def test_a_slow_host_ships_its_capture_late_and_does_not_take_it_again(
+def test_a_slow_host_sends_its_capture_late_and_does_not_take_it_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.model.ports._BREATH_WALL_S", 0.1)
+    monkeypatch.setattr("overfly.model.ports.TURN_WALL_S", 0.1)
     stage = Stage(tmp_path, job("a", ("cap", "capture")))
     stage.until("delivered")
     (captured,) = stage.all("captured")

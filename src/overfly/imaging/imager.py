@@ -58,7 +58,7 @@ class Imager:
     """Makes outputs. `size_mb` is an output's modelled size, and with `product` its bytes are the final GeoTIFF."""
 
     def __init__(self, fleet: Fleet, stand_ins: Collection[str] | None = None) -> None:
-        """`stand_ins` names the operations that have one. By default, those that are not installed here."""
+        """Use stand-ins for the operations in `stand_ins`, or by default for those that are not installed."""
         self._stand_ins = not_installed(fleet.ops) if stand_ins is None else stand_ins
         self._pixels_per_mb = 1e6 / fleet.settings.byte_scale / BANDS
         self._settings = fleet.settings

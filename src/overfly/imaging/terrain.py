@@ -70,7 +70,7 @@ def _render(grid: Grid, time_s: float, *, cloudy: bool) -> Words:
 
 
 def _palette() -> Words:
-    """Rows 0 to 31: the ground by moisture and height, with the shore at column 32. Row 32: crops."""
+    """Build the colours: rows 0 to 31 by moisture and height, with the shore at column 32; row 32 for crops."""
     dry, grass, wood = (_ramp(_WATER | land) for land in (_DRY, _GRASS, _WOOD))
     rows = [_ramp({0: d, 10: g, 17: g, 21: w, 31: w}) for d, g, w in zip(dry, grass, wood, strict=True)]
     colours = np.array([*zip(*rows, strict=True), _CROPS * 8], np.uint8)
@@ -91,7 +91,7 @@ _PALETTE = _palette()
 
 @njit(cache=True)
 def _draw(out: Words, xs: tuple[int, int, int], ys: tuple[int, int, int], time_s: int, cloudy: bool) -> None:
-    """`xs` and `ys`: the first pixel's place, and the steps per column and row, with 16 more bits."""
+    """Render the terrain. `xs` and `ys` have the first pixel's place and the steps per column and row, times 2**16."""
     for row in range(out.shape[0]):
         for column in range(out.shape[1]):
             x = xs[0] + column * xs[1] + row * xs[2] >> 16

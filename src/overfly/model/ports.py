@@ -39,17 +39,17 @@ def sleep(clock: Clock, seconds: float) -> Future[None]:
     return woken
 
 
-_TURN_WALL_S = 0.002
+TURN_WALL_S = 0.002
 
 
 def next_turn(clock: Clock) -> Future[None]:
     """Yield to the event loop between two steps of a long piece of work, so that the rest of the node can run."""
-    return sleep(clock, _TURN_WALL_S * clock.speed)
+    return sleep(clock, TURN_WALL_S * clock.speed)
 
 
 def call_next_turn(clock: Clock, callback: Callable[[], None]) -> None:
     """Call back after yielding to the event loop, as `next_turn` does for a coroutine."""
-    clock.at(clock.now() + _TURN_WALL_S * clock.speed, callback)
+    clock.at(clock.now() + TURN_WALL_S * clock.speed, callback)
 
 
 class Disk(Protocol):
@@ -130,7 +130,7 @@ class Node(Protocol):
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:
-        """The contact is over. `unsent` has what the peer's radio has not acknowledged.
+        """Handle the end of a contact. `unsent` has what the peer's radio has not acknowledged.
 
         It is `broken` if it never came up, or went silent before its end. If it comes up after being
         reported as never having done so, `link_up` and a second `link_down` follow.

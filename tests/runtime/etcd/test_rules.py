@@ -109,3 +109,16 @@ def test_the_membership_never_falls_below_four_of_five(
 @pytest.mark.parametrize("sites", range(1, 8))
 def test_the_least_quorum_is_a_majority_of_the_sites(sites: int) -> None:
     assert rules.min_voters(sites) <= sites < 2 * (rules.min_voters(sites) // 2 + 1)
+
+
+def test_the_cluster_is_steady_only_while_every_site_votes_with_a_quorum() -> None:
+    steady = {site: voter(f"{site}1", quorate=True) for site in "abc"}
+    assert rules.is_steady(steady, 3)
+    assert not rules.is_steady({site: steady[site] for site in "ab"}, 3)
+    for changed in (
+        voter("c1"),
+        voter("c2", quorate=True),
+        idle(),
+        replace(steady["c"], members=members("a1 c1")),
+    ):
+        assert not rules.is_steady(steady | {"c": changed}, 3)

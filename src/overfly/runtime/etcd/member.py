@@ -33,6 +33,8 @@ from overfly.security.identity import Identity
 
 STEP_S = 0.05
 WATCH_EVERY_S = 0.1
+STEADY_WATCH_STEPS = 5
+"""While the cluster is steady, etcd is checked only once in this many steps. A check is a Raft round of all sites."""
 JOINER_TIMEOUT_S = 0.25
 CHECK_TIMEOUT_S = 1.0
 HOPELESS_FOR_S = 1.0
@@ -243,7 +245,10 @@ class Member:
                 self._log("etcd_standing_down", outlook=outlook)
                 self._doubtful_for_s *= 2 if outlook == "doubtful" else 1
                 return
-            await asyncio.sleep(WATCH_EVERY_S)
+            for _ in range(STEADY_WATCH_STEPS):
+                await asyncio.sleep(WATCH_EVERY_S)
+                if not (etcd.running and rules.is_steady(self._statuses, len(self._sites))):
+                    break
         await self._report_death(etcd)
 
     async def _report_death(self, etcd: EtcdProcess) -> None:

@@ -141,6 +141,15 @@ def claim_holds(me: str, before: Statuses, after: Statuses) -> bool:
     )
 
 
+def is_steady(statuses: Statuses, sites: int) -> bool:
+    """Return whether every site answers and has a quorum, and all agree that the members are exactly theirs."""
+    labels = {status.label for status in statuses.values()}
+    return len(statuses) == sites and all(
+        status.quorate and {member.label for member in status.members} == labels
+        for status in statuses.values()
+    )
+
+
 def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtful", "hopeless"]:
     """Judge whether a running member can regain a quorum. It stands down soon if hopeless, and late if doubtful."""
     mine = statuses[me]

@@ -50,3 +50,17 @@ a message between sites are the same. Messages between stations, which the cores
   failed plan, so a bad request is refused instead of being retried for ever.
 - An area's JSON may hold integers that MessagePack cannot, so it travels as JSON inside its message.
 - It did not make the code shorter: declaring each message takes about the lines that the six formats did.
+
+## The processor time that authentication added
+
+Putting etcd's peers behind mutual TLS made a small run dearer: 60 jobs on `examples/small.toml` at speed 120. The first guess was
+imports in each node. Sampling every process showed that nearly all of the rise was in the API processes, which carry Raft's
+traffic through their tunnels. Each site checked its member ten times a second with a linearizable read, which is a Raft round
+of all sites. Now it does so twice a second while every site votes and has a quorum, and as before otherwise (`rules.is_steady`).
+
+| CPU-seconds, one run each on a busy machine | all | API processes | etcd |
+|---|---|---|---|
+| `1170729`, before TLS | 116 | 37 | 27 |
+| with TLS | 137 | 53 | 28 |
+| with `aio/rpc.py` | 138 | 54 | 33 |
+| with fewer checks | 117 | 41 | 21 |

@@ -19,6 +19,7 @@ import httpx
 import psutil
 import pytest
 
+from overfly.aio.rpc import encode
 from overfly.client import Client
 from overfly.model.principal import Principal
 from overfly.runtime.launch.local import raise_file_limit
@@ -142,6 +143,13 @@ def test_only_a_sites_own_api_process_is_heard_at_its_relay_socket(fleet: Fleet,
     line.connect(path)
     assert answer_to(line, framed(makes_a_folder)) == b""
     assert not (tmp_path / "unpickled").exists()
+
+    # A well-formed request that claims an operator's token gets no answer either.
+    scope = {"type": "http", "method": "GET", "path": "/v1/jobs", "query_string": b"", "headers": []}
+    impostor = socket.socket(socket.AF_UNIX)
+    impostor.settimeout(30)
+    impostor.connect(path)
+    assert answer_to(impostor, framed(encode(scope | {"holder": Principal("eve", "operator")}))) == b""
 
 
 @pytest.mark.parametrize("service", ["api", "terrestrial"])

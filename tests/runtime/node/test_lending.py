@@ -1,4 +1,4 @@
-"""Two sites' ends of a loan, over real sockets. The borrower has no worker of its own, so it is always strained."""
+"""Two sites' ends of a loan, over real sockets. The borrower has no worker of its own, so it always borrows."""
 
 import asyncio
 import socket

@@ -88,7 +88,7 @@ def _commit_in(request: bytes) -> bytes | None:
 
 
 def _has_more(file: BinaryIO) -> bool:
-    """Whether anything was written past this point. etcd fills a new file with zeros."""
+    """Return whether anything was written past this point. etcd fills a new file with zeros."""
     return any(block != bytes(len(block)) for block in iter(lambda: file.read(1 << 20), b""))
 
 

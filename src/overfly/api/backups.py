@@ -1,15 +1,18 @@
 """Serves the snapshot and the archive that `overfly backup` reads. Any site can answer without asking the leader."""
 
+from collections.abc import Awaitable
+
 from fastapi import APIRouter, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY
-from overfly.api.replies import as_http_errors, as_json, respond
+from overfly.api.replies import as_json, respond
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of, unpack
 from overfly.ground.site import SiteCore
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
+from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.listing import Change
@@ -22,17 +25,26 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
     @routes.get("")
     async def snapshot() -> Response:
         """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
-        with as_http_errors(UNSURE.reason):
-            return as_json(200, await awaited(spawn(_snapshot(site, await tokens.hashes()))))
+        try:
+            hashes = await tokens.hashes()
+        except Unavailable:
+            return respond(UNSURE)
+        return await awaited(spawn(_answer(_snapshot(site, hashes))))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
         """Get the jobs in one segment of the archive, counted from 1."""
-        with as_http_errors():
-            found = await awaited(spawn(_segment(site, number)))
-        return respond(found) if isinstance(found, Answer) else as_json(200, found)
+        return await awaited(spawn(_answer(_segment(site, number))))
 
     return routes
+
+
+async def _answer(reading: Awaitable[object]) -> Response:
+    try:
+        found = await reading
+    except Unavailable as error:
+        return respond(Answer(503, reason=str(error)))
+    return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
 async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:

@@ -124,3 +124,14 @@ def test_a_fault_during_a_plug_ins_step_does_not_fail_its_job(
     stage.strike(kind, node, for_s=300)
     stage.keeps_every_promise()
     assert stage.record("a").status == "delivered"
+
+
+@pytest.mark.parametrize("overrun_s", [2 * 3600, 24 * 3600])
+def test_a_job_whose_plug_in_hangs_is_seldom_planned_again_and_fails_for_that_reason(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, overrun_s: float
+) -> None:
+    """The time limit is in wall time, so at a high speed it can outlast the job."""
+    stage, _ = beside_a_slow_plug_in(tmp_path, monkeypatch, lambda *_: 1 / 0, overrun_s)
+    assert [problem for problem in stage.judge().problems if not problem.startswith("calm:")] == []
+    assert stage.record("a").reason.startswith("step own: the plug-in for change")
+    assert len(stage.all("replanned", job="a")) <= 9

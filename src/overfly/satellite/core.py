@@ -5,6 +5,7 @@ run. After a restart it refuses any attempt that was first planned before it sta
 already.
 """
 
+import math
 from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from overfly.imaging.imager import Imager
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
+    EXPIRY_S,
     ON_TIME_S,
     Command,
     Detour,
@@ -50,6 +52,8 @@ MAX_SINGLE_COPY_S = 3600
 """A piece that may be the only copy for longer gets a spare unasked, as ground control may not know of it."""
 NEAR_GROUND_S = 600
 """A satellite whose telemetry takes longer than this to get down leaves spares without waiting for a repair."""
+MIN_OVERRUN_S = 1800
+"""A plug-in that has overrun its step by less than this is never stopped for its job's lateness."""
 ERROR_CHARACTERS = 300
 TELEMETRY_DELAY_S = 2
 """Telemetry waits this long, so that events that come together leave in one control bundle."""
@@ -376,7 +380,7 @@ class SatelliteCore(Agent):
         assignment.reported_s = self.host.now()
         soon_s = self.host.now() + ON_TIME_S
         runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
-        runs += self._camera.runs(job) + self._processor.runs(job)
+        runs += self._camera.runs(job) + self._processor.runs(job, self._last_useful_s(job))
         return Report(
             job,
             revision=assignment.command.revision if assignment.command else 0,
@@ -395,6 +399,22 @@ class SatelliteCore(Agent):
         unsent = {job for job, a in self._assignments.items() if now_s > a.send_by_s + ON_TIME_S}
         return unsent | self._processor.late_jobs()
 
+    def _stop_hopeless_plug_ins(self) -> None:
+        """Fail each plug-in that has overrun for so long that ground control will soon give its job up.
+
+        Its time limit is in wall time, which at a high speed can outlast the job. The job's reason must name it.
+        """
+        for execution in list(self._processor.overrunning.values()):
+            task = execution.task
+            if self.host.now() > max(self._last_useful_s(task.output.job), execution.end_s + MIN_OVERRUN_S):
+                self._processor.abandon(execution)
+                self.failed(task, f"the plug-in for {task.op} was still running hours after the deadline")
+
+    def _last_useful_s(self, job: str) -> float:
+        """Return the last end of a step that leaves time for a repair before ground control gives the job up."""
+        command, policy = self._assignment(job).command, self.fleet.policy.repair
+        return command.expires_s - EXPIRY_S + policy.grace_s - policy.keep_trying_s if command else math.inf
+
     def _sweep(self, count: int) -> None:
         """Do the periodic work, which catches up on whatever a lost control bundle or a pause has left undone."""
         now_s = self.host.now()
@@ -402,6 +422,7 @@ class SatelliteCore(Agent):
         if count % SWEEPS_PER_SCRUB == 0:
             self.store.scrub()
             self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
+        self._stop_hopeless_plug_ins()
         overdue = self._overdue()
         remind_s = CROWDED_REMIND_S if self._is_crowded() else REMIND_S
         for job in self.jobs():

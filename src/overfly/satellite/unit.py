@@ -10,6 +10,7 @@ A plug-in runs in another process, and may need longer than its task's slot. The
 next one, and ends when the plug-in does.
 """
 
+import math
 from collections.abc import Callable
 from typing import Protocol
 
@@ -75,7 +76,7 @@ class Unit:
         wanted = {task.output: task for task in tasks}
         for execution in self._under_way(job):
             if wanted.pop(execution.task.output, None) is None:
-                self._abandon(execution)
+                self.abandon(execution)
         for output in [o for o in self.pending if o.job == job and o not in wanted]:
             del self.pending[output]
         for task in wanted.values():
@@ -90,23 +91,26 @@ class Unit:
         """Stop the running task and queue it again. It has made nothing, so it still runs at most once."""
         if self.running is not None:
             task = self.running.task
-            self._abandon(self.running)
+            self.abandon(self.running)
             self._schedule(task)
 
     def is_idle_for(self, job: str) -> bool:
         return not self._under_way(job) and all(output.job != job for output in self.pending)
 
-    def runs(self, job: str) -> list[Run]:
+    def runs(self, job: str, latest_s: float = math.inf) -> list[Run]:
         """Return the job's executions that are under way, each with its expected end.
 
-        One that overruns is expected to overrun by as much again, so that ground control does not replan its job too
-        often.
+        Ground control replans the job whenever that end moves. So the overrun that is expected of a plug-in stays the
+        same until it has passed, and is then doubled, up to `latest_s`.
         """
-        now_s = self._host.now()
-        return [
-            Run(e.task.output, e.end_s if e is self.running else now_s + max(ON_TIME_S, now_s - e.end_s))
-            for e in self._under_way(job)
-        ]
+        now_s, runs = self._host.now(), []
+        for execution in self._under_way(job):
+            end_s = execution.end_s
+            if execution is not self.running:
+                doublings = math.ceil(math.log2(max(1, (now_s - end_s) / ON_TIME_S)))
+                end_s = max(now_s + ON_TIME_S, min(end_s + ON_TIME_S * 2**doublings, latest_s))
+            runs.append(Run(execution.task.output, end_s))
+        return runs
 
     def late_jobs(self) -> set[str]:
         now_s = self._host.now()
@@ -134,7 +138,8 @@ class Unit:
     def _under_way(self, job: str) -> list[Execution]:
         return [e for e in (self.running, *self.overrunning.values()) if e and e.task.output.job == job]
 
-    def _abandon(self, execution: Execution) -> None:
+    def abandon(self, execution: Execution) -> None:
+        """Stop an execution that is under way."""
         if self.running is execution:
             self.running = None
         else:

@@ -40,5 +40,10 @@ On real processes at speed 120, with 60 jobs, 242 pauses and reboots, and the de
 slept, spun or segfaulted failed with that reason, the other 56 were delivered on time, and every promise held. The three
 that hung were planned again 12 to 22 times before they failed, since the ground cannot tell a hung step from a slow one.
 
+That was because each report moved the step's expected end. It now stays until it has passed, and then doubles. In a simulation
+of a two-hour hang, that took the job from 67 new plans to 7. A hang of a day, as a time limit allows at a high speed,
+ended with a reason that did not name the step, which the check refused. The satellite now fails such a plug-in an hour before
+ground control would give the job up.
+
 A wrong guess: the monitor first counted only its own waits as time asleep. Looking for descendants reads all of `/proc`,
 so on a busy host a limit of 10 s took 14 to 16. It now counts the whole of each tick, up to 0.3 s.

@@ -1,5 +1,6 @@
 """An operation of the user's own that raises, or takes longer than its step may."""
 
+import math
 from importlib.metadata import EntryPoint, EntryPoints
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from overfly.imaging.operations import Operation, mosaic
 from overfly.imaging.registry import BUILT_IN, GROUP
 from overfly.model.errors import OverflyError
 from overfly.model.future import Future
+from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import PlugInCall
 from overfly.traffic.faults import Kind
 from tests.simulation.stage import Stage, chain, job
@@ -134,4 +136,5 @@ def test_a_job_whose_plug_in_hangs_is_seldom_planned_again_and_fails_for_that_re
     stage, _ = beside_a_slow_plug_in(tmp_path, monkeypatch, lambda *_: 1 / 0, overrun_s)
     assert [problem for problem in stage.judge().problems if not problem.startswith("calm:")] == []
     assert stage.record("a").reason.startswith("step own: the plug-in for change")
-    assert len(stage.all("replanned", job="a")) <= 9
+    hung_s = stage.record("a").ended_s - stage.all("failure", kind="overrun")[0]["t"]
+    assert len(stage.all("replanned", job="a")) <= math.log2(hung_s / ON_TIME_S)  # Once for each doubling.

@@ -81,3 +81,42 @@ def test_data_that_overstays_after_a_fault_does_not_make_an_untouched_job_late(t
     assert worker in stage.holders("a", "cap")  # It was to be gone long before.
     assert stage.keeps_every_promise().figures["late"] == 0
     assert not stage.all("replanned", job="b")
+
+
+def beside_saved_data_that_overstays(folder: Path, size_mb: float) -> Stage:
+    """Job a loses a capture, so its other one waits on the satellite on which b later captures this much."""
+    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), lon=20)
+    waits["steps"][1] |= {"lat": 20, "lon": 80, "size_mb": 300}
+    untouched = job("b", ("cap", "capture"), size_mb=size_mb, lon=170, not_before_s=2500, deadline_s=700)
+    stage = Stage(folder, waits, untouched, shape="tight", gap_s=10)
+    stage.run(260)
+    far = next(task for task in stage.plan("a").tasks if task.output.step == "far")
+    assert far.node not in stage.plan("b").nodes()
+    stage.run(far.start_s - stage.now_s - 1)
+    stage.strike("dropout", far.node)
+    stage.until("replanned", job="a")
+    capture = stage.plan("b").tasks[0]
+    assert stage.all("saved", job="a", step="cap") and capture.node in stage.holders("a", "cap")
+    assert stage.plan("a").delivery_s > capture.end_s
+    return stage
+
+
+@pytest.mark.parametrize("leader_changes", [False, True])
+def test_a_job_that_was_set_back_is_given_up_if_its_saved_data_would_make_an_untouched_job_late(
+    tmp_path: Path, leader_changes: bool
+) -> None:
+    stage = beside_saved_data_that_overstays(tmp_path, size_mb=3000)
+    capture = stage.plan("b").tasks[0]
+    if leader_changes:
+        stage.strike("reboot", stage.leader(), for_s=60)
+    stage.keeps_every_promise()
+    assert not stage.all("failure", jobs=["b"]) and not stage.all("replanned", job="b")
+    assert stage.record("b").status == "delivered"
+    assert f"storage on {capture.node}" in stage.record("a").reason
+    assert stage.record("a").ended_s > capture.start_s - 900  # It had its chance to finish.
+
+
+def test_a_job_that_was_set_back_carries_on_if_an_untouched_job_fits_beside_it(tmp_path: Path) -> None:
+    stage = beside_saved_data_that_overstays(tmp_path, size_mb=2300)
+    figures = stage.keeps_every_promise().figures
+    assert (figures["delivered"], figures["late"]) == (2, 0)

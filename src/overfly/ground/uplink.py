@@ -1,5 +1,6 @@
 """Routes telecommands from ground control to satellites, and predicts when their answers will be back."""
 
+import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -33,6 +34,11 @@ class CommandRouter:
             avoid = avoid.union(crossed)
             way = self._router.to_satellite(satellite, now_s, avoid)
         return way or quickest
+
+    def arrival_s(self, satellite: str, sent_s: float) -> float:
+        """Return when a telecommand that is sent at this time would reach the satellite."""
+        way = self._router.to_satellite(satellite, sent_s, self._state.to_avoid() - {satellite})
+        return way.route[-1].end_s if way else math.inf
 
     def awaited(self, satellite: str, way: CommandRoute | None) -> Awaited:
         """Work out from the contact plan when a telecommand that was sent this way should have been answered."""

@@ -238,6 +238,8 @@ class RepairPolicy(Table, frozen=True):
     """If no repair is found, the next search is this much later."""
     hold_s: Number = 3600
     """While no repair is found, the job's storage stays reserved at least this far ahead."""
+    overbooking_check_s: Count = 120
+    """While a repaired job overbooks a store, ground control checks this often whether another job will lack room."""
     keep_trying_s: Number = 3600
     """If no repair is found, the job is given up this long after its deadline, or after the first failed search."""
     grace_s: Number = 4 * _HOUR_S

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Reservations
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import Resources
+from overfly.resources.catalog import STORE, Resources
 from overfly.resources.timelines import BIN_S, BINS, Ints, Rows
 
 MAX_RESERVATIONS = 1 << 17
@@ -114,6 +114,17 @@ class Ledger:
             )
             for resource, start_s, end_s, parts, purpose, step, _ in self.unpack(reservations).tolist()
         ]
+
+    def overbooked_stores(self, reservations: Reservations, from_s: float) -> list[int]:
+        """Return the nodes whose stores are overbooked, at some time from then on, while these hold data there."""
+        rows, stores = self.unpack(reservations), self.resources.first[STORE]
+        sunk = rows[(rows[:, tl.FLAGS] & tl.SUNK > 0) & np.isin(rows[:, tl.RESOURCE], stores)]
+        overbooked = {
+            int(self.resources.node[store])
+            for store, start_s, end_s, *_ in sunk[sunk[:, tl.END] > from_s].tolist()
+            if not tl.has_room(self.timelines.level, store, max(start_s, int(from_s)), end_s, 0)
+        }
+        return sorted(overbooked)
 
     def processor_load(self, start_s: float, end_s: float) -> float:
         """Return the share of the fleet's processor time that is reserved in this span."""

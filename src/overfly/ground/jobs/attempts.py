@@ -85,14 +85,19 @@ class Attempts:
                 self._spares_asked_s[node] = now_s
         return tuple(alone)
 
-    def to_free(self, report: Report, plan: Plan) -> tuple[Output, ...]:
-        """Return the outputs in a satellite's report that the job no longer needs, and count them as deleted."""
+    def needed(self, plan: Plan) -> set[Output]:
+        """Return the outputs that must be kept: those with a reader that is not saved, and the replaced attempts."""
         needed = {plan.tasks[-1].output}
         for task in reversed(plan.tasks):
             if task.output in needed and task.output not in self._telemetry.saved:
                 needed.update(task.inputs)
-        unneeded = self._superseded.union(task.output for task in plan.tasks) - needed
-        outputs = tuple(holding.output for holding in report.held if holding.output in unneeded)
+        return needed | self._replaced
+
+    def to_free(self, node: str, plan: Plan) -> tuple[Output, ...]:
+        """Return the outputs that a satellite has reported and the job no longer needs, and count them as deleted."""
+        unneeded = self._superseded.union(task.output for task in plan.tasks) - self.needed(plan)
+        report = self._telemetry.satellites.get(node)
+        outputs = tuple(output for output in report.held if output in unneeded) if report else ()
         self._telemetry.freed.update(outputs)
         return outputs
 

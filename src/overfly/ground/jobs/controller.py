@@ -28,7 +28,7 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.history import Revision
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Telecommand
-from overfly.model.plan import Plan, PlanRequest
+from overfly.model.plan import Output, Plan, PlanRequest
 
 
 class State(Enum):
@@ -93,11 +93,29 @@ class JobController:
             fleet_state, self.telemetry, self._attempts, self._setbacks, live.plan, planners_are_behind
         )
         self._is_cancelled = False
+        self._must_vacate: str | None = None
+        """The satellite whose store another job needs, if that is a reason to give this one up."""
         self._has_news = False
         """Whether an event has come since the last evaluation began."""
         self._timer = 0
         """The serial number of the only timer that counts."""
         self._asked: act.RequestPlan | None = None
+
+    @property
+    def is_set_back(self) -> bool:
+        return self._setbacks.latest is not None
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the job needs a repair and none has been found."""
+        return self._replanner.is_stalled
+
+    @property
+    def is_ending(self) -> bool:
+        return bool(self.record.ended or self._is_cancelled or self._must_vacate)
+
+    def needed_outputs(self) -> set[Output]:
+        return self._attempts.needed(self.live.plan)
 
     def handle(self, event: events.Event) -> list[act.Action]:
         match self.state, event:
@@ -150,6 +168,11 @@ class JobController:
                 self._replanner.node_changed(event.node)
             case events.OutageAnnounced():
                 self._replanner.check_outages(self.live.plan)
+            case events.StoreOverbooked(must_end=False):
+                self._free_unneeded(event.node)
+                return False
+            case events.StoreOverbooked():
+                self._must_vacate = event.node
             case events.CancelRequested():
                 self._is_cancelled = True
             case _:
@@ -163,12 +186,15 @@ class JobController:
         self._commands.confirmed(node, report.revision)
         if spares := self._attempts.spares_wanted(node, report, plan, is_stalled=self._replanner.is_stalled):
             self._commands.send(node, Telecommand(spare=spares))
-        # A job that was set back holds storage that others have reserved, so it gives up what it no longer needs.
-        is_in_the_way = event.telemetry.crowded and (plan.revision > 1 or self.telemetry.missed)
-        if is_in_the_way and (unneeded := self._attempts.to_free(report, plan)):
-            self._commands.send(node, Telecommand(unneeded=unneeded))
+        if event.telemetry.crowded and (plan.revision > 1 or self.telemetry.missed):
+            self._free_unneeded(node)
         self._replanner.reported(event, plan)
         return True
+
+    def _free_unneeded(self, node: str) -> None:
+        """Have a satellite delete what the job no longer needs. After a setback, that takes other jobs' storage."""
+        if unneeded := self._attempts.to_free(node, self.live.plan):
+            self._commands.send(node, Telecommand(unneeded=unneeded))
 
     # While the job is under way
 
@@ -191,6 +217,8 @@ class JobController:
         elif is_down:
             self._collection.pursue()
             self._wait()
+        elif self._must_vacate:
+            self._decide(GiveUp(f"its data took storage on {self._must_vacate} that was another job's"))
         elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
             self._setbacks.log("plug_in_failed", [failed.node], self.live)
             self._end(

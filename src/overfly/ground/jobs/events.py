@@ -31,6 +31,14 @@ class OutageAnnounced(Struct):
     """An operator has announced an outage of a node that the job depends on."""
 
 
+class StoreOverbooked(Struct):
+    """The job's data overbooks this satellite's store: see `overbooking.py`."""
+
+    node: str
+    must_end: bool
+    """Whether another job will find no room there unless this one is given up now."""
+
+
 class CancelRequested(Struct):
     pass
 
@@ -59,6 +67,7 @@ Event = (
     | StationReport
     | NodeChanged
     | OutageAnnounced
+    | StoreOverbooked
     | CancelRequested
     | TimerFired
     | Planned

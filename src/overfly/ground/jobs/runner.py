@@ -1,5 +1,6 @@
 """Runs the controllers of all live jobs: passes them their events, and carries out their actions."""
 
+import math
 from functools import partial
 
 from overfly.ground.committer import Committer
@@ -9,6 +10,7 @@ from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.failure_log import FailureLog
+from overfly.ground.jobs.overbooking import first_shortage_s
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Uplinks
@@ -48,6 +50,9 @@ class JobRunner:
             live,
             is_logged=is_logged,
         )
+        if live.plan.revision > 1:
+            settled_s = self._state.now_s + self._state.wall(self._state.fleet.policy.repair.settle_wall_s)
+            self._host.at(settled_s, partial(self._watch_stores, controller, live))
         return controller
 
     def under_way(self, key: str) -> JobController | None:
@@ -128,7 +133,30 @@ class JobRunner:
         if live is not controller.live:
             self._dependents.add(record.key, live.relied_on)
             self._planners.note_saved(record.key)
+            self._host.at(self._state.now_s, partial(self._watch_stores, controller, live))
         self.handle(controller, events.Saved(record, live))
+
+    def _watch_stores(self, controller: JobController, live: LiveJob) -> None:
+        """Tell a repaired job of the stores that it overbooks, at intervals, for as long as it has this plan."""
+        state, router = self._state, self._uplinks.router
+        if not state.term.is_open or controller.live is not live or controller.is_ending:
+            return
+        every_s = state.fleet.policy.repair.overbooking_check_s
+        next_s = state.now_s + every_s
+        nodes = self._committer.ledger.overbooked_stores(live.plan.reservations, state.now_s)
+        for node in (state.fleet.names[number] for number in nodes):
+            if node not in state.detector.down:
+                jobs = (self.controllers[key] for key in self._dependents.jobs(node))
+                shortage_s = first_shortage_s(state, node, controller, jobs)
+                # One interval is to spare, for writing the job's end and for a telecommand that has to detour.
+                is_last_chance = (
+                    shortage_s < math.inf and router.arrival_s(node, next_s + every_s) >= shortage_s
+                )
+                self.handle(
+                    controller, events.StoreOverbooked(node, is_last_chance and controller.is_set_back)
+                )
+        if nodes:
+            self._host.at(next_s, partial(self._watch_stores, controller, live))
 
     async def _close(self, key: str) -> None:
         await self._writer.close(key)

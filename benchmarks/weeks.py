@@ -53,8 +53,8 @@ def reachable_kb(roots: Iterable[object]) -> float:
 
 
 def stored_kb(machines: Iterable[Machine], is_counted: Callable[[str], bool]) -> float:
-    shelves = (blobs for m in machines for shelf, blobs in m.disk._shelves.items() if is_counted(shelf))
-    return sum(len(key) + len(label) + len(data) for s in shelves for key, (label, data) in s.items()) / 1000
+    buckets = (blobs for m in machines for bucket, blobs in m.disk._buckets.items() if is_counted(bucket))
+    return sum(len(key) + len(label) + len(data) for s in buckets for key, (label, data) in s.items()) / 1000
 
 
 def sample(world: World) -> dict[str, float]:
@@ -73,9 +73,9 @@ def sample(world: World) -> dict[str, float]:
         "records: keys": len(records),
         "records: kB": sum(len(entry.key) + len(entry.value) for entry in records) / 1000,
         "disk: satellites, kB each": stored_kb(satellites, lambda _: True) / len(satellites),
-        "disk: pieces at stations, kB": stored_kb(stations, lambda shelf: shelf == PIECES),
-        ARCHIVE: stored_kb(stations, lambda shelf: shelf not in (PIECES, PRODUCTS)) / len(fleet.sites),
-        PRODUCT: stored_kb(stations, lambda shelf: shelf == PRODUCTS),
+        "disk: pieces at stations, kB": stored_kb(stations, lambda bucket: bucket == PIECES),
+        ARCHIVE: stored_kb(stations, lambda bucket: bucket not in (PIECES, PRODUCTS)) / len(fleet.sites),
+        PRODUCT: stored_kb(stations, lambda bucket: bucket == PRODUCTS),
     }
 
 

@@ -94,7 +94,7 @@ def flip(path: Path, offset: int) -> None:
 
 
 def flip_key_in_index(database: Path) -> None:
-    """In the index, a key follows its shelf and is followed by a row's number, and not by a label."""
+    """In the index, a key follows its bucket and is followed by a row's number, and not by a label."""
     data, entry = database.read_bytes(), b"archived by key" + KEY.encode()
     pages = (start for start in range(0, len(data), 1024) if data[start] == 0x0A)  # The leaves of an index.
     found = [offset for start in pages if (offset := data.find(entry, start, start + 1024)) > 0]
@@ -113,7 +113,7 @@ def test_a_flipped_bit_in_the_index_of_the_archive_changes_no_answer(stopped: St
         # And again, while the site runs. Its own scrub finds that, whether or not anyone asks.
         database = stopped.node(site) / "disk.sqlite"
         with closing(sqlite3.connect(database, timeout=PATIENCE_WALL_S)) as db, db:
-            db.execute("UPDATE blobs SET key = 'rotterdal' WHERE shelf = 'archived by key'")
+            db.execute("UPDATE blobs SET key = 'rotterdal' WHERE bucket = 'archived by key'")
         answers_as_before(fleet, stopped)
         eventually(lambda: len(stopped.alarms()) == 2, fleet.launcher)
 

@@ -120,12 +120,12 @@ def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Pa
     disk = stage.world.machines[site].disk
 
     def blobs() -> list[tuple[str, str, bytes, bytes]]:
-        shelves = ("segments", PRODUCTS)
-        return [(s, key, label, disk.get(s, key)) for s in shelves for key, label in disk.labels(s)]
+        buckets = ("segments", PRODUCTS)
+        return [(s, key, label, disk.get(s, key)) for s in buckets for key, label in disk.labels(s)]
 
     whole = blobs()
-    for shelf, key, label, data in whole:
-        disk.put(shelf, key, label, data[:-1] + bytes([data[-1] ^ 1]))
+    for bucket, key, label, data in whole:
+        disk.put(bucket, key, label, data[:-1] + bytes([data[-1] ^ 1]))
     stage.run(scrubber.ROUND_S + 300)
     assert blobs() == whole
 

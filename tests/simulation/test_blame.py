@@ -325,7 +325,7 @@ def test_product_sites_that_are_blamed_for_a_delivery_are_asked_once_more(
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
     controller = stage.ground_control.jobs.controllers["a"]
-    if is_held_up:  # The product was due before this leader took office.
+    if is_held_up:  # The product was due before this leader was elected.
         controller.live = replace(controller.live, plan=replace(controller.live.plan, delivery_s=0))
     whole = Arrival(controller.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
 

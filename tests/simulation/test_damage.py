@@ -11,13 +11,13 @@ from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import at_desk, until_archived
 
 
-def restart_without(stage: Stage, node: str, shelf: str) -> None:
-    """As after a salvage that could keep no row of that shelf."""
+def restart_without(stage: Stage, node: str, bucket: str) -> None:
+    """As after a salvage that could keep no row of that bucket."""
     disk = stage.world.machines[node].disk
-    keys = [key for key, _ in disk.labels(shelf)]
+    keys = [key for key, _ in disk.labels(bucket)]
     assert keys
     for key in keys:
-        disk.delete(shelf, key)
+        disk.delete(bucket, key)
     disk.put(*damage_row("rows are missing", 0)[:3], b"")
     disk.sync()
     stage.strike("reboot", node, for_s=20)
@@ -28,19 +28,19 @@ def alarms_at_the_leader(stage: Stage) -> list[tuple[str, ...]]:
     return [entry.about for entry in failures.entries if entry.kind == "damaged"]
 
 
-@pytest.mark.parametrize("shelf", ["archived by key", "archived by place", "segments", PRODUCTS])
-def test_a_site_gets_back_whatever_a_salvage_left_out(tmp_path: Path, shelf: str) -> None:
+@pytest.mark.parametrize("bucket", ["archived by key", "archived by place", "segments", PRODUCTS])
+def test_a_site_gets_back_whatever_a_salvage_left_out(tmp_path: Path, bucket: str) -> None:
     stage = Stage(tmp_path, chain())
     until_archived(stage)
     site = stage.world.machines[stage.leader()].core.membership.product_sites("a")[0]
-    before = list(stage.world.machines[site].disk.labels(shelf))
-    restart_without(stage, site, shelf)
+    before = list(stage.world.machines[site].disk.labels(bucket))
+    restart_without(stage, site, bucket)
     while (answer := stage.ask(site, "status", "a")) is None or answer.code == 503:
         stage.run(1)
     assert answer.record == stage.record("a")
     assert at_desk(stage, site, "list_jobs", Query()).jobs == (stage.record("a"),)
     stage.run(1800)
-    assert list(stage.world.machines[site].disk.labels(shelf)) == before
+    assert list(stage.world.machines[site].disk.labels(bucket)) == before
     assert alarms_at_the_leader(stage) == [(site,)]
 
 

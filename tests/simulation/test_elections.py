@@ -37,7 +37,7 @@ def admits(stage: Stage) -> bool:
 
 
 @pytest.mark.parametrize("needs_wall_s", [6, 28, 60])
-def test_a_winner_that_is_slow_to_take_office_is_not_deposed(
+def test_a_winner_that_is_slow_to_take_over_is_not_deposed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, needs_wall_s: float
 ) -> None:
     stage, recover = led(tmp_path), Leader.recover
@@ -78,7 +78,7 @@ def test_a_winner_that_cannot_go_on_is_replaced_as_promptly_as_a_leader(
         stage.run(WALL_S / 4)
     if mishap == "isolate":
         stage.isolate(winner, for_s=3000)
-    elif mishap == "no records":  # It is still heard, as when its porter is frozen.
+    elif mishap == "no records":  # It is still heard, as when its API process is frozen.
         end_s = stage.now_s + 3000
         monkeypatch.setattr(cluster, "answers", lambda s: (s != winner or stage.now_s > end_s) and answers(s))
     else:

@@ -19,10 +19,10 @@ from tests.simulation.stage import SUBMITTED_S, Stage, chain, job
 from tests.swarm.trial import Trial
 
 CROWD = [chain(f"j{i}", deadline_s=20000) for i in range(12)]
-"""They compete for the same satellites, so a forgotten booking would be made twice."""
+"""They compete for the same satellites, so a forgotten reservation would be made twice."""
 
 
-def shelves(stage: Stage, key: str) -> set[str]:
+def holders_of(stage: Stage, key: str) -> set[str]:
     machines = stage.world.machines
     return {name for name, machine in machines.items() if machine.alive and machine.disk.get(PRODUCTS, key)}
 
@@ -91,9 +91,9 @@ def test_a_lost_copy_of_a_product_is_made_again(tmp_path: Path, shape: str, kind
     stage = Stage(tmp_path, chain(), shape=shape)
     stage.until("delivered")
     stage.run(600)
-    stage.strike(kind, min(shelves(stage, "a") - {stage.leader()}))
+    stage.strike(kind, min(holders_of(stage, "a") - {stage.leader()}))
     stage.until("stored", job="a")
-    assert len(shelves(stage, "a")) >= 2
+    assert len(holders_of(stage, "a")) >= 2
     assert stage.keeps_every_promise().figures["product_copies_remade"] == 1
 
 
@@ -104,7 +104,7 @@ def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
     stage = Stage(tmp_path, chain())
     stage.until("archived")
     stage.run(600)
-    holders = sorted(shelves(stage, "a"))
+    holders = sorted(holders_of(stage, "a"))
     site = min(set(stage.world.fleet.sites) - set(holders))
     stage.strike("dropout", *holders, for_s=for_s)
     stage.run(3 * ROUND_S)
@@ -131,7 +131,7 @@ def test_a_site_never_holds_a_product_and_a_piece_of_it(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("delivered")
     stage.run(600)
-    machine, delivery = stage.world.machines[min(shelves(stage, "a"))], stage.record("a").delivery
+    machine, delivery = stage.world.machines[min(holders_of(stage, "a"))], stage.record("a").delivery
     data = machine.disk.get(PRODUCTS, "a")
     late = cut(output_of("a", delivery), data, 2, delivery.size_mb, {}, 9000)[0]
     machine.core.handle(Forward("singapore", *late))
@@ -161,19 +161,19 @@ def test_a_rolled_back_site_keeps_its_pieces_until_the_product_has_two_copies(tm
     stage.inject(Fault(stage.now_s + 1500, "rollback", product_site, for_s=1, age_s=1500))
     stage.until("kept", node=product_site)
     stage.keeps_every_promise()
-    assert product_site in shelves(stage, "a")
+    assert product_site in holders_of(stage, "a")
 
 
 def test_a_site_fetches_a_lost_product_as_soon_as_it_can_read_the_records(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("delivered")
     stage.run(3000)
-    first, second = sorted(shelves(stage, "a"))
+    first, second = sorted(holders_of(stage, "a"))
     stage.inject(Fault(stage.now_s, "rollback", first, for_s=20, age_s=6000))
     stage.run(800)
     stage.strike("dropout", second, for_s=20)
     stage.run(1500)
-    assert shelves(stage, "a") == {first, second}
+    assert holders_of(stage, "a") == {first, second}
     stage.keeps_every_promise()
 
 

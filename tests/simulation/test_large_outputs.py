@@ -14,8 +14,8 @@ def all_is_large(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
 
 
-def shelves(stage: Stage, shelf: str) -> set[str]:
-    return {name for name, m in stage.world.machines.items() if m.alive and any(m.disk.labels(shelf))}
+def holders_of(stage: Stage, bucket: str) -> set[str]:
+    return {name for name, m in stage.world.machines.items() if m.alive and any(m.disk.labels(bucket))}
 
 
 def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path: Path) -> None:
@@ -34,7 +34,7 @@ def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path:
     lost = stage.until("released", node=second, why="corrupt")
     stage.until("stored", node=second, job=lost["job"])
     stage.keeps_every_promise()
-    assert {first, second} <= shelves(stage, PARTS)
+    assert {first, second} <= holders_of(stage, PARTS)
 
 
 def test_a_capture_that_is_cut_short_leaves_no_spool(tmp_path: Path) -> None:
@@ -42,11 +42,11 @@ def test_a_capture_that_is_cut_short_leaves_no_spool(tmp_path: Path) -> None:
     stage.until("booked")
     capture = next(task for task in stage.plan("a").tasks if task.target)
     stage.run(capture.start_s + 5 - stage.now_s)
-    assert shelves(stage, SPOOLS) == {capture.node}
+    assert holders_of(stage, SPOOLS) == {capture.node}
     stage.world.machines[capture.node].disk.sync()
     stage.strike("reboot", capture.node, for_s=60)
     assert stage.keeps_every_promise().figures["delivered"] == 1
-    assert shelves(stage, SPOOLS) == set()
+    assert holders_of(stage, SPOOLS) == set()
 
 
 def test_a_slow_host_sends_its_capture_late_and_does_not_take_it_again(

@@ -18,7 +18,7 @@ EVE = Principal("eve", "analyst", Quota(jobs=10**6, capture_gb=10**6))
 """Only her fair share holds her back."""
 
 
-class Desks(Stage):
+class Services(Stage):
     def __init__(self, folder: Path, shape: str = "five-sites") -> None:
         super().__init__(folder, chain("first"), shape=shape)
         self.until("booked")
@@ -26,8 +26,8 @@ class Desks(Stage):
     def send(self, who: Principal, jobs: list[Json], call: str = "submit") -> list[Future[Any]]:
         """All at once, spread over the sites that are up."""
         machines = [self.world.machines[site] for site in self.world.fleet.sites]
-        desks = [machine.core.service for machine in machines if machine.alive]
-        return [getattr(desks[i % len(desks)], call)(job, who) for i, job in enumerate(jobs)]
+        services = [machine.core.service for machine in machines if machine.alive]
+        return [getattr(services[i % len(services)], call)(job, who) for i, job in enumerate(jobs)]
 
     def hear(self, asked: list[Future[Any]]) -> list[Any]:
         while not all(future.done for future in asked):
@@ -53,7 +53,7 @@ def later(prefix: str, count: int, **more: object) -> list[Json]:
 
 
 def test_a_quota_holds_against_requests_that_come_together_at_all_sites(tmp_path: Path) -> None:
-    stage, eve = Desks(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
+    stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
     jobs = later("e", 30)
     answers = stage.submit(eve, jobs)
     assert outcomes(answers) == {201: 5, "jobs": 25}
@@ -73,7 +73,7 @@ def test_a_quota_holds_against_requests_that_come_together_at_all_sites(tmp_path
 
 
 def test_a_quota_of_data_counts_every_capture_until_its_job_is_delivered(tmp_path: Path) -> None:
-    stage, eve = Desks(tmp_path), Principal("eve", "analyst", Quota(capture_gb=3))
+    stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(capture_gb=3))
     assert outcomes(stage.submit(eve, chains("e", 4, size_mb=1200))) == {201: 2, "capture_gb": 2}
     [too_large] = stage.submit(eve, [chain("large", size_mb=3001)])
     assert "Split the job" in too_large.reason
@@ -84,7 +84,7 @@ def test_a_quota_of_data_counts_every_capture_until_its_job_is_delivered(tmp_pat
 
 @pytest.mark.parametrize("after_s", [1, 4.5, 5, 9, 60])
 def test_a_quota_holds_when_the_leader_dies_in_a_burst(tmp_path: Path, after_s: float) -> None:
-    stage, eve = Desks(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
+    stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
     stage.send(eve, later("e", 20))
     stage.run(after_s)
     stage.strike("kill", stage.leader(), for_s=10_000)
@@ -117,14 +117,14 @@ def snapshots(count: int) -> list[Json]:
 def test_a_greedy_analyst_leaves_room_for_a_modest_one(
     tmp_path: Path, greedy: list[Json], modest: list[Json], short: str
 ) -> None:
-    stage = Desks(tmp_path / "analyst", "dense")
+    stage = Services(tmp_path / "analyst", "dense")
     answers = stage.submit(EVE, greedy)
     reasons = [answer.reason for answer in answers if answer.limit == "fair_share"]
     assert outcomes(answers)[201] >= 10 and short in reasons[0]
     assert outcomes(stage.submit(ADA, modest)) == {201: 10}
 
     # An operator has no limits, so the same flood is admitted until the fleet is full.
-    stage = Desks(tmp_path / "operator", "dense")
+    stage = Services(tmp_path / "operator", "dense")
     unlimited = outcomes(stage.submit(FIRST_OPERATOR, greedy))
     assert "fair_share" not in unlimited and unlimited[201] > 2 * outcomes(answers)[201]
 
@@ -132,14 +132,14 @@ def test_a_greedy_analyst_leaves_room_for_a_modest_one(
 def test_an_analyst_who_has_had_her_share_of_one_place_can_order_another_place_or_time(
     tmp_path: Path,
 ) -> None:
-    stage = Desks(tmp_path, "dense")
+    stage = Services(tmp_path, "dense")
     assert "fair_share" in outcomes(stage.submit(EVE, snapshots(60)))
     others = [chain("elsewhere", size_mb=1, lon=20), chain("later", size_mb=1, not_before_s=20_000)]
     assert outcomes(stage.submit(EVE, others)) == {201: 2}
 
 
 def test_a_flood_waits_for_the_planners_behind_a_modest_analysts_job(tmp_path: Path) -> None:
-    stage = Desks(tmp_path)
+    stage = Services(tmp_path)
     flood = stage.send(EVE, chains("e", 260, deadline_s=1, priority="urgent"))
     stage.run(1)
     assert outcomes(stage.submit(ADA, [chain("modest")])) == {201: 1}
@@ -148,7 +148,7 @@ def test_a_flood_waits_for_the_planners_behind_a_modest_analysts_job(tmp_path: P
 
 
 def test_floods_of_dry_runs_leave_room_for_other_peoples(tmp_path: Path) -> None:
-    stage = Desks(tmp_path)
+    stage = Services(tmp_path)
     for who in (EVE, Principal("mallory", "analyst")):
         stage.send(who, chains("e", 50), "quote")
     stage.run(1)

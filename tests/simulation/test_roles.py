@@ -18,7 +18,7 @@ def test_an_analyst_learns_only_that_anothers_key_is_taken(tmp_path: Path) -> No
             stage.world.timeline.run_until(stage.now_s + STEP_S)
         return future.result()
 
-    # Both pass their desks before either is admitted, so it is the leader that has to tell them apart.
+    # Both pass their sites' checks before either is admitted, so it is the leader that has to tell them apart.
     racing = {ADA: here.submit(chain("race"), ADA), EVE: here.submit(chain("race"), EVE)}
     assert {answer(future).code for future in racing.values()} == {201, 409}
 

@@ -154,9 +154,9 @@ class Store:
         self._disk.sync()
         self._log_runs("stored", added, **{"from": None})
 
-    def move_out(self, held: Held, shelf: str, key: str, label: bytes) -> None:
-        """Move a piece's bytes to another shelf of the disk, without copying them or logging a release."""
-        self._disk.move(PIECES, held.key, shelf, key, label)
+    def move_out(self, held: Held, bucket: str, key: str, label: bytes) -> None:
+        """Move a piece's bytes to another bucket of the disk, without copying them or logging a release."""
+        self._disk.move(PIECES, held.key, bucket, key, label)
         self.remove([held])
 
     def relabel(self, held: Held) -> None:
@@ -200,7 +200,7 @@ class Store:
         self.remove(leaving)
 
     def remove(self, pieces: Iterable[Held]) -> None:
-        """Delete pieces without logging it, because they were logged as released or have moved to another shelf."""
+        """Delete pieces without logging it, because they were logged as released or have moved to another bucket."""
         for held in pieces:
             piece = held.piece
             outputs = self.jobs[piece.output.job]

@@ -1,7 +1,7 @@
 """Checksums that tell whether a disk still has exactly the rows that were written to it.
 
-- Each row has a checksum of its shelf, key and label, so a wrong row is detected.
-- That cannot detect a missing row. So the keys of each shelf are divided into short ranges, and the `Inventory` keeps
+- Each row has a checksum of its bucket, key and label, so a wrong row is detected.
+- That cannot detect a missing row. So the keys of each bucket are divided into short ranges, and the `Inventory` keeps
   the sum of the checksums in each, in memory. A key is absent only if the rows around it add up.
 - The sum of all checksums is stored with every commit, so the inventory itself can be checked at a start.
 
@@ -33,7 +33,7 @@ class Damaged(Exception):
 class Row(NamedTuple):
     """All of a blob but its data. Until `is_intact` has said so, its fields may hold anything."""
 
-    shelf: str
+    bucket: str
     key: str
     label: bytes
     file: str | None
@@ -41,8 +41,8 @@ class Row(NamedTuple):
     checksum: int
 
     @classmethod
-    def of(cls, shelf: str, key: str, label: bytes, file: str | None = None) -> Self:
-        return cls(shelf, key, label, file, _checksum((shelf, key, label, file)))
+    def of(cls, bucket: str, key: str, label: bytes, file: str | None = None) -> Self:
+        return cls(bucket, key, label, file, _checksum((bucket, key, label, file)))
 
     def is_intact(self) -> bool:
         return self.checksum == _checksum(self[:4])
@@ -60,7 +60,7 @@ def _checksum(fields: tuple[object, ...]) -> int:
 
 @dataclass(slots=True)
 class KeyRange:
-    """The keys of one shelf from `start` up to, but not including, `end`."""
+    """The keys of one bucket from `start` up to, but not including, `end`."""
 
     start: str = ""
     end: str | None = None
@@ -70,53 +70,53 @@ class KeyRange:
 
 class Inventory:
     def __init__(self, rows: Iterable[Row], total: int) -> None:
-        """Sum a whole disk's rows, given in order of shelf and key. Raise `Damaged` unless they add up to `total`."""
-        self._shelves: dict[str, list[KeyRange]] = {}
+        """Sum a whole disk's rows, given in order of bucket and key. Raise `Damaged` unless they add up to `total`."""
+        self._buckets: dict[str, list[KeyRange]] = {}
         self.total = 0
         previous = None
         for row in rows:
             if not row.is_intact() or (previous is not None and row[:2] <= previous):
                 raise Damaged("a row does not match its checksum")
             previous = row[:2]
-            last = self.range_of(row.shelf, row.key)
+            last = self.range_of(row.bucket, row.key)
             if last.rows == RANGE_ROWS:
                 last.end = row.key
-                self._shelves[row.shelf].append(KeyRange(row.key))
+                self._buckets[row.bucket].append(KeyRange(row.key))
             self.add(row)
         if self.total != total:
             raise Damaged("rows are missing")
 
     def starts(self) -> Iterator[tuple[str, str]]:
-        """Yield the shelf and the first key of each range. Rows may be added and removed meanwhile."""
-        for shelf in list(self._shelves):
+        """Yield the bucket and the first key of each range. Rows may be added and removed meanwhile."""
+        for bucket in list(self._buckets):
             start: str | None = ""
             while start is not None:
-                yield shelf, start
-                start = self.range_of(shelf, start).end
+                yield bucket, start
+                start = self.range_of(bucket, start).end
 
-    def range_of(self, shelf: str, key: str) -> KeyRange:
-        ranges = self._shelves.get(shelf) or self._shelves.setdefault(shelf, [KeyRange()])
+    def range_of(self, bucket: str, key: str) -> KeyRange:
+        ranges = self._buckets.get(bucket) or self._buckets.setdefault(bucket, [KeyRange()])
         return ranges[bisect_right(ranges, key, key=_start_of) - 1]
 
     def add(self, row: Row) -> bool:
         """Count a row, and return whether its range is now long enough for `confirm` to split it."""
-        keys = self.range_of(row.shelf, row.key)
+        keys = self.range_of(row.bucket, row.key)
         keys.rows += 1
         keys.total += row.checksum
         self.total += row.checksum
         return keys.rows >= 2 * RANGE_ROWS
 
     def remove(self, row: Row) -> None:
-        keys = self.range_of(row.shelf, row.key)
+        keys = self.range_of(row.bucket, row.key)
         keys.rows -= 1
         keys.total -= row.checksum
         self.total -= row.checksum
         if keys.start and not (keys.rows or keys.total):
-            ranges = self._shelves[row.shelf]
+            ranges = self._buckets[row.bucket]
             place = bisect_right(ranges, row.key, key=_start_of) - 1
             ranges[place - 1].end = ranges.pop(place).end
 
-    def confirm(self, shelf: str, keys: KeyRange, rows: Sequence[Row]) -> None:
+    def confirm(self, bucket: str, keys: KeyRange, rows: Sequence[Row]) -> None:
         """Raise `Damaged` unless these are exactly the rows of that range, in order. Split the range if it is long."""
         if not all(row.is_intact() for row in rows):
             raise Damaged("a row does not match its checksum")
@@ -126,5 +126,5 @@ class Inventory:
             upper = rows[RANGE_ROWS:]
             split = KeyRange(upper[0].key, keys.end, len(upper), sum(row.checksum for row in upper))
             keys.end, keys.rows, keys.total = split.start, RANGE_ROWS, keys.total - split.total
-            ranges = self._shelves[shelf]
+            ranges = self._buckets[bucket]
             ranges.insert(bisect_right(ranges, split.start, key=_start_of), split)

@@ -1,4 +1,4 @@
-"""The policy: every tuning value of the planner and of ground control, with its default and its meaning.
+"""The policy: the tuning values of the planner and of ground control, each with its default and its meaning.
 
 The fleet carries one, as `fleet.policy`, from the optional `[policy]` table of its file. The
 defaults were measured on Kestrel, and `journal/` has the figures.
@@ -129,7 +129,7 @@ class TransferPolicy(Table, frozen=True):
     release_s: Count = 30
     """A holder may take this long, after a piece has left, to hear that it arrived and delete it."""
     linger_s: Count = 1200
-    """Copies keep their storage at least this long after the delivery, while word of the job's end travels."""
+    """Copies keep their storage at least this long after the delivery, until their holders are told of it."""
     backup_gain_s: Count = 1200
     """A backup is planned only if it saves the output this much sooner than the plan would anyway."""
     product_grace_s: Count = 60
@@ -198,7 +198,7 @@ class DetectionPolicy(Table, frozen=True):
     """How ground control finds out that a node is down, or that a command was lost."""
 
     notice_s: Number = 20
-    """A node needs up to this long to notice that a contact has gone silent."""
+    """A node needs up to this long to notice that a contact carries nothing."""
     lone_witness_misses: Count = 3
     """This many missed contacts show that a node is down even if one witness saw them all, as in a sparse fleet."""
     probe_gap_s: Number = 300

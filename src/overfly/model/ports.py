@@ -53,27 +53,27 @@ def call_next_turn(clock: Clock, callback: Callable[[], None]) -> None:
 
 
 class Disk(Protocol):
-    """Labelled blobs on named shelves. Reads see earlier writes; a crash keeps only what was synced.
+    """Labelled blobs in named buckets. Reads see earlier writes; a crash keeps only what was synced.
 
     Keys and labels are as they were written, and none is left out: a driver that finds otherwise restarts the node.
-    It then has lost any number of its blobs, and finds a record on the shelf `DAMAGE`. A blob's data may be wrong or
+    It then has lost any number of its blobs, and finds a record in the bucket `DAMAGE`. A blob's data may be wrong or
     cut off at any time, so whoever stores data stores a checksum of it.
     """
 
-    def put(self, shelf: str, key: str, label: bytes, data: bytes) -> None: ...
+    def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None: ...
 
-    def relabel(self, shelf: str, key: str, label: bytes) -> None: ...
+    def relabel(self, bucket: str, key: str, label: bytes) -> None: ...
 
-    def move(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
+    def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
         """Move a blob and give it a new label, without copying its data."""
 
-    def get(self, shelf: str, key: str) -> bytes | None: ...
+    def get(self, bucket: str, key: str) -> bytes | None: ...
 
-    def label(self, shelf: str, key: str) -> bytes | None: ...
+    def label(self, bucket: str, key: str) -> bytes | None: ...
 
-    def delete(self, shelf: str, key: str) -> None: ...
+    def delete(self, bucket: str, key: str) -> None: ...
 
-    def labels(self, shelf: str, after: str = "") -> Iterator[tuple[str, bytes]]:
+    def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
         """Yield the keys greater than `after` with their labels, in order of key. Do not write while iterating."""
 
     def sync(self) -> None:
@@ -82,12 +82,12 @@ class Disk(Protocol):
 
 PIECES = "pieces"
 PRODUCTS = "products"
-"""The two shelves that hold job data."""
+"""The two buckets that hold job data."""
 SPOOLS = "spools"
 PARTS = "parts"
-"""Two more shelves hold large outputs: a capture that is being written, and the parts of a product."""
+"""Two more buckets hold large outputs: a capture that is being written, and the parts of a product."""
 DAMAGE = "damage"
-"""After a salvage this shelf has one blob, whose key is the shelf's name and whose label says what was wrong."""
+"""After a salvage this bucket has one blob, whose key is the bucket's name and whose label says what was wrong."""
 
 
 class Host(NodeClock, Protocol):

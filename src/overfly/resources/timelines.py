@@ -34,7 +34,7 @@ CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND = ra
 """What a reservation is for. An intermediate output is one that only its own tile pipeline reads."""
 
 UNTIL_JOB_ENDS = 1
-"""A flag: the reservation lasts until word of the job's end has come, so it moves with the delivery."""
+"""A flag: the reservation lasts until its node is told that the job has ended, so it moves with the delivery."""
 SUNK = 2
 """A flag: these bytes are in the store already, or on their way, so they count whether or not they fit."""
 

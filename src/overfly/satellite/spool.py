@@ -1,7 +1,7 @@
 """Writes a large capture to the disk while it is being taken, one piece on each turn of the event loop.
 
-The pieces stay on a shelf of their own until all are written and the capture has succeeded. So the store never holds
-part of a capture, and whatever is on that shelf when the node starts can be deleted.
+The pieces stay in a bucket of their own until all are written and the capture has succeeded. So the store never holds
+part of a capture, and whatever is in that bucket when the node starts can be deleted.
 """
 
 from collections.abc import Callable
@@ -24,7 +24,7 @@ class Spool:
         self._wanted = wanted
         self._on_done: Callable[[], None] | None = None
         self.crcs: dict[str, int] = {}
-        """The checksum of each piece that has been written, by its key on the shelf."""
+        """The checksum of each piece that has been written, by its key in the bucket."""
         call_next_turn(host, self._work)
 
     @property

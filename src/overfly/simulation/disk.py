@@ -12,50 +12,50 @@ _Blob = tuple[bytes, bytes]
 
 class MemoryDisk:
     def __init__(self) -> None:
-        self._shelves: defaultdict[str, dict[str, _Blob]] = defaultdict(dict)
+        self._buckets: defaultdict[str, dict[str, _Blob]] = defaultdict(dict)
         self._undo: list[tuple[str, str, _Blob | None]] = []
 
-    def put(self, shelf: str, key: str, label: bytes, data: bytes) -> None:
-        blobs = self._shelves[shelf]
-        self._undo.append((shelf, key, blobs.get(key)))
+    def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None:
+        blobs = self._buckets[bucket]
+        self._undo.append((bucket, key, blobs.get(key)))
         blobs[key] = label, data
 
-    def relabel(self, shelf: str, key: str, label: bytes) -> None:
-        self.put(shelf, key, label, self._shelves[shelf][key][1])
+    def relabel(self, bucket: str, key: str, label: bytes) -> None:
+        self.put(bucket, key, label, self._buckets[bucket][key][1])
 
-    def move(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
-        self.put(to_shelf, to_key, label, self._shelves[shelf][key][1])
-        self.delete(shelf, key)
+    def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
+        self.put(to_bucket, to_key, label, self._buckets[bucket][key][1])
+        self.delete(bucket, key)
 
-    def get(self, shelf: str, key: str) -> bytes | None:
-        blob = self._shelves[shelf].get(key)
+    def get(self, bucket: str, key: str) -> bytes | None:
+        blob = self._buckets[bucket].get(key)
         return blob[1] if blob else None
 
-    def label(self, shelf: str, key: str) -> bytes | None:
-        blob = self._shelves[shelf].get(key)
+    def label(self, bucket: str, key: str) -> bytes | None:
+        blob = self._buckets[bucket].get(key)
         return blob[0] if blob else None
 
-    def delete(self, shelf: str, key: str) -> None:
-        self._undo.append((shelf, key, self._shelves[shelf].pop(key, None)))
+    def delete(self, bucket: str, key: str) -> None:
+        self._undo.append((bucket, key, self._buckets[bucket].pop(key, None)))
 
-    def labels(self, shelf: str, after: str = "") -> Iterator[tuple[str, bytes]]:
-        return ((key, label) for key, (label, _) in sorted(self._shelves[shelf].items()) if key > after)
+    def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
+        return ((key, label) for key, (label, _) in sorted(self._buckets[bucket].items()) if key > after)
 
     def sync(self) -> None:
         self._undo.clear()
 
     def holds_pieces(self) -> bool:
-        return bool(self._shelves[PIECES])
+        return bool(self._buckets[PIECES])
 
     def after_crash(self) -> "MemoryDisk":
         """Return a copy that holds only the synced writes."""
         disk = MemoryDisk()
-        disk._shelves.update((shelf, dict(blobs)) for shelf, blobs in self._shelves.items())
-        for shelf, key, blob in reversed(self._undo):
+        disk._buckets.update((bucket, dict(blobs)) for bucket, blobs in self._buckets.items())
+        for bucket, key, blob in reversed(self._undo):
             if blob is None:
-                disk._shelves[shelf].pop(key, None)
+                disk._buckets[bucket].pop(key, None)
             else:
-                disk._shelves[shelf][key] = blob
+                disk._buckets[bucket][key] = blob
         return disk
 
     def after_damage(self, rng: Random) -> "MemoryDisk":
@@ -64,8 +64,8 @@ class MemoryDisk:
         The rows pass through the checksums of a real disk, and are salvaged by the same rule.
         """
         stored = [
-            (Row.of(shelf, key, label), data)
-            for shelf, blobs in sorted(self._shelves.items())
+            (Row.of(bucket, key, label), data)
+            for bucket, blobs in sorted(self._buckets.items())
             for key, (label, data) in sorted(blobs.items())
         ]
         total = sum(row.checksum for row, _ in stored)
@@ -79,26 +79,26 @@ class MemoryDisk:
             stored.append((damage_row(str(finding), len(stored)), b""))
         disk = MemoryDisk()
         for row, data in stored:
-            disk._shelves[row.shelf][row.key] = row.label, data
+            disk._buckets[row.bucket][row.key] = row.label, data
         return disk
 
     def corrupt(self, rng: Random) -> bool:
         """Flip a byte in one piece of job data. Return False if the disk holds none."""
         places = [
-            (s, key) for s in (PIECES, PRODUCTS, PARTS) for key, (_, data) in self._shelves[s].items() if data
+            (s, key) for s in (PIECES, PRODUCTS, PARTS) for key, (_, data) in self._buckets[s].items() if data
         ]
         if not places:
             return False
-        shelf, key = rng.choice(places)
-        label, data = self._shelves[shelf][key]
-        self._shelves[shelf][key] = label, _flipped(data, rng)
+        bucket, key = rng.choice(places)
+        label, data = self._buckets[bucket][key]
+        self._buckets[bucket][key] = label, _flipped(data, rng)
         return True
 
 
 def _damage_row(stored: list[tuple[Row, bytes]], rng: Random) -> None:
-    """Damage a random row. Every shelf is equally likely to be hit, however few rows it has."""
-    shelf = rng.choice(sorted({row.shelf for row, _ in stored}))
-    place = rng.choice([place for place, (row, _) in enumerate(stored) if row.shelf == shelf])
+    """Damage a random row. Every bucket is equally likely to be hit, however few rows it has."""
+    bucket = rng.choice(sorted({row.bucket for row, _ in stored}))
+    place = rng.choice([place for place, (row, _) in enumerate(stored) if row.bucket == bucket])
     row, data = stored[place]
     match rng.choice(("key", "label", "data", "cut", "row", "page")):
         case "key":

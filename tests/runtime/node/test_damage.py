@@ -16,7 +16,7 @@ from overfly.model.ports import DAMAGE
 from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk
 
 Written = dict[tuple[str, str], bytes]
-SHELVES = ("jobs", "products")
+BUCKETS = ("jobs", "products")
 KEYS = [f"key-{number:04d}" for number in range(200)]
 
 
@@ -24,14 +24,14 @@ def fill(disk: SqliteDisk, chance: random.Random) -> Written:
     """Some of it ends up in the database, and some only in the log."""
     written: Written = {}
     for number in range(400):
-        shelf, key = chance.choice(SHELVES), chance.choice(KEYS)
-        if (shelf, key) in written and chance.random() < 0.5:
-            disk.delete(shelf, key)
-            del written[shelf, key]
+        bucket, key = chance.choice(BUCKETS), chance.choice(KEYS)
+        if (bucket, key) in written and chance.random() < 0.5:
+            disk.delete(bucket, key)
+            del written[bucket, key]
         else:
-            written[shelf, key] = label = f"label of {shelf} {key}".encode()
+            written[bucket, key] = label = f"label of {bucket} {key}".encode()
             disk.put(
-                shelf, key, label, bytes(LARGE_BYTES + 1 if number % 200 == 0 else chance.randrange(1500))
+                bucket, key, label, bytes(LARGE_BYTES + 1 if number % 200 == 0 else chance.randrange(1500))
             )
         if number == 300:
             disk.scrub()
@@ -42,8 +42,8 @@ def fill(disk: SqliteDisk, chance: random.Random) -> Written:
 
 
 def labels_of(disk: SqliteDisk) -> Written:
-    listed = {(shelf, key): label for shelf in SHELVES for key, label in disk.labels(shelf)}
-    looked_up = {(shelf, key): disk.label(shelf, key) for shelf in SHELVES for key in KEYS}
+    listed = {(bucket, key): label for bucket in BUCKETS for key, label in disk.labels(bucket)}
+    looked_up = {(bucket, key): disk.label(bucket, key) for bucket in BUCKETS for key in KEYS}
     assert listed == {place: label for place, label in looked_up.items() if label is not None}
     return listed
 
@@ -109,8 +109,8 @@ def test_damage_to_a_running_disk_changes_no_answer(tmp_path: Path) -> None:
             damage(
                 folder, chance, but="disk.sqlite-shm"
             )  # Cutting a mapped file is a kill, of the test as well.
-            for (shelf, key), label in written.items():
-                assert onlooker.label(shelf, key) in (label, None), seed
+            for (bucket, key), label in written.items():
+                assert onlooker.label(bucket, key) in (label, None), seed
             try:
                 assert labels_of(disk) == written, seed
                 disk.scrub()

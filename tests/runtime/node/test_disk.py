@@ -93,9 +93,9 @@ def test_a_copy_of_a_disk_in_use_has_just_what_was_synced(tmp_path: Path, size: 
 
 def test_an_onlooker_sees_a_label_once_it_is_synced(tmp_path: Path) -> None:
     onlooker = DiskReader(tmp_path / "node")
-    assert onlooker.label("shelf", "key") is None
+    assert onlooker.label("bucket", "key") is None
     disk = SqliteDisk(tmp_path / "node")
-    disk.put("shelf", "key", b"label", b"")
-    assert onlooker.label("shelf", "key") is None
+    disk.put("bucket", "key", b"label", b"")
+    assert onlooker.label("bucket", "key") is None
     disk.sync()
-    assert onlooker.label("shelf", "key") == b"label"
+    assert onlooker.label("bucket", "key") == b"label"

@@ -1,7 +1,7 @@
 """The delivered products at one station. They stay for good: nothing here deletes one that is intact.
 
 A small product is one blob. A large one stays in the parts that it arrived in, and is never read all at once. Its
-entry on the shelf of products is written after its parts, so parts without an entry belong to a copy that was cut
+entry in the bucket of products is written after its parts, so parts without an entry belong to a copy that was cut
 short, and the next copy overwrites them.
 
 A station never holds both a product and pieces of it. The event log counts bytes, so releasing either would deny both.

@@ -144,7 +144,7 @@ class Archive:
 
     def newest_first(self, owner: str | None, after: str) -> Iterator[tuple[str, JobRecord]]:
         """Yield the archived jobs after that place in the list, each with its own place."""
-        for place, label in self._disk.labels(_shelf_of(owner), after):
+        for place, label in self._disk.labels(_bucket_of(owner), after):
             yield place, decode_record(label)
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
@@ -187,8 +187,8 @@ def _write_segment(disk: Disk, segment: Segment) -> None:
     for job in segment.jobs:
         record = job.record
         disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record)), b"")
-        for shelf in (_shelf_of(None), _shelf_of(record.owner)):
-            disk.put(shelf, place_of(record), encode(record), b"")
+        for bucket in (_bucket_of(None), _bucket_of(record.owner)):
+            disk.put(bucket, place_of(record), encode(record), b"")
     summary = _Summary(segment.jobs[-1].revision, tuple(job.record.key for job in segment.jobs))
     disk.put(_SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
@@ -211,5 +211,5 @@ def _name(number: int) -> str:
     return f"{number:010d}"
 
 
-def _shelf_of(owner: str | None) -> str:
+def _bucket_of(owner: str | None) -> str:
     return _BY_PLACE if owner is None else f"{_BY_PLACE} for {owner}"

@@ -45,7 +45,7 @@ class Problem:
             np.int64
         )
         """By satellite: the earliest time at which this plan can ask anything new of it."""
-        # Word of the job's end will take about as long to arrive as a command does now.
+        # The command that ends the job will take about as long to arrive as a command does now.
         delays_s = np.sort(arrival_s[np.isfinite(arrival_s)]) - self.now_s
         slow_s = delays_s[len(delays_s) * 19 // 20] if len(delays_s) else 0
         self.linger_s = max(self.policy.transfers.linger_s, int(1.5 * slow_s))

@@ -17,10 +17,10 @@ SET_ASIDE = "damaged"
 
 PAGE_BYTES = 1024
 """A commit writes half a dozen pages however little it holds, so they are small."""
-ROW = "shelf, key, label, file, checksum"
+ROW = "bucket, key, label, file, checksum"
 TABLES = (
-    "CREATE TABLE blobs (shelf TEXT, key TEXT, label BLOB, file TEXT, checksum INT, data BLOB,"
-    " PRIMARY KEY (shelf, key))",
+    "CREATE TABLE blobs (bucket TEXT, key TEXT, label BLOB, file TEXT, checksum INT, data BLOB,"
+    " PRIMARY KEY (bucket, key))",
     "CREATE TABLE totals (commits INT, checksum TEXT)",
 )
 _SETTINGS = f"""

@@ -54,7 +54,7 @@ _SCRUB_RANGES = 32
 """How many key ranges one step of a scrub reads. It then takes a few milliseconds."""
 _PAGES_PER_SCRUB = 4096
 """The structure is checked once in as many steps of a scrub as the database has multiples of this."""
-_ONE = "FROM blobs WHERE shelf = ? AND key = ?"
+_ONE = "FROM blobs WHERE bucket = ? AND key = ?"
 
 
 def _raise(finding: str) -> NoReturn:
@@ -84,32 +84,32 @@ class SqliteDisk:
         """The count of commits when the log was last emptied by a scrub."""
         self._structure = _StructureCheck(folder)
 
-    def put(self, shelf: str, key: str, label: bytes, data: bytes) -> None:
+    def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None:
         file = None
         if len(data) > LARGE_BYTES:
             file = secrets.token_hex(16)
             write_durably(self._files / file, data)
-        row = Row.of(shelf, key, label, file)
+        row = Row.of(bucket, key, label, file)
         with self._guarded():
-            self._forget(shelf, key)
+            self._forget(bucket, key)
             self._db.execute(
                 "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, None if file else data)
             )
             self._enter(row)
 
-    def relabel(self, shelf: str, key: str, label: bytes) -> None:
-        self._rewrite(shelf, key, shelf, key, label)
+    def relabel(self, bucket: str, key: str, label: bytes) -> None:
+        self._rewrite(bucket, key, bucket, key, label)
 
-    def move(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
-        self.delete(to_shelf, to_key)
-        self._rewrite(shelf, key, to_shelf, to_key, label)
+    def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
+        self.delete(to_bucket, to_key)
+        self._rewrite(bucket, key, to_bucket, to_key, label)
 
-    def get(self, shelf: str, key: str) -> bytes | None:
+    def get(self, bucket: str, key: str) -> bytes | None:
         with self._guarded():
-            if (row := self._find(shelf, key)) is None:
+            if (row := self._find(bucket, key)) is None:
                 return None
             if row.file is None:
-                found = self._db.execute(f"SELECT CAST(data AS BLOB) {_ONE}", (shelf, key)).fetchone()
+                found = self._db.execute(f"SELECT CAST(data AS BLOB) {_ONE}", (bucket, key)).fetchone()
                 return found[0] if found and found[0] else b""
         try:
             return (self._files / row.file).read_bytes()
@@ -118,24 +118,24 @@ class SqliteDisk:
                 raise
             return b""
 
-    def label(self, shelf: str, key: str) -> bytes | None:
+    def label(self, bucket: str, key: str) -> bytes | None:
         with self._guarded():
-            row = self._find(shelf, key)
+            row = self._find(bucket, key)
         return row.label if row else None
 
-    def delete(self, shelf: str, key: str) -> None:
+    def delete(self, bucket: str, key: str) -> None:
         with self._guarded():
-            if self._forget(shelf, key):
-                self._db.execute(f"DELETE {_ONE}", (shelf, key))
+            if self._forget(bucket, key):
+                self._db.execute(f"DELETE {_ONE}", (bucket, key))
 
-    def labels(self, shelf: str, after: str = "") -> Iterator[tuple[str, bytes]]:
+    def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
         # A range at a time. A cursor that is left half read would keep the log from being reused.
         start: str | None = after
         while start is not None:
-            keys, low = self._inventory.range_of(shelf, start), start
+            keys, low = self._inventory.range_of(bucket, start), start
             start = keys.end
             with self._guarded():
-                rows = self._read(self._db, shelf, keys)
+                rows = self._read(self._db, bucket, keys)
             yield from ((row.key, row.label) for row in rows if row.key > after and row.key >= low)
 
     def sync(self) -> None:
@@ -167,8 +167,8 @@ class SqliteDisk:
                 if not (step := list(islice(self._to_scrub, _SCRUB_RANGES))):
                     self._to_scrub = self._inventory.starts()
                     step = list(islice(self._to_scrub, _SCRUB_RANGES))
-                for shelf, start in step:
-                    self._read(db, shelf, self._inventory.range_of(shelf, start))
+                for bucket, start in step:
+                    self._read(db, bucket, self._inventory.range_of(bucket, start))
             self._structure.step()
 
     def close(self) -> None:
@@ -184,43 +184,43 @@ class SqliteDisk:
         except (Damaged, *ERRORS) as error:
             self._stop(_note_damage(self._folder, error))
 
-    def _find(self, shelf: str, key: str) -> Row | None:
+    def _find(self, bucket: str, key: str) -> Row | None:
         """Return a verified row, or None only if there really is no such row."""
-        row = _row_at(self._db, shelf, key)
+        row = _row_at(self._db, bucket, key)
         if row is None:
-            neighbours = self._read(self._db, shelf, self._inventory.range_of(shelf, key))
+            neighbours = self._read(self._db, bucket, self._inventory.range_of(bucket, key))
             if any(neighbour.key == key for neighbour in neighbours):
                 raise Damaged("its index has lost a row")
         return row
 
-    def _read(self, db: sqlite3.Connection, shelf: str, keys: KeyRange) -> list[Row]:
+    def _read(self, db: sqlite3.Connection, bucket: str, keys: KeyRange) -> list[Row]:
         below, ends = ("", ()) if keys.end is None else ("AND key < ?", (keys.end,))
-        query = f"SELECT {ROW} FROM blobs WHERE shelf = ? AND key >= ? {below} ORDER BY key LIMIT ?"
-        rows = list(map(Row._make, db.execute(query, (shelf, keys.start, *ends, keys.rows + 1))))
-        self._inventory.confirm(shelf, keys, rows)
+        query = f"SELECT {ROW} FROM blobs WHERE bucket = ? AND key >= ? {below} ORDER BY key LIMIT ?"
+        rows = list(map(Row._make, db.execute(query, (bucket, keys.start, *ends, keys.rows + 1))))
+        self._inventory.confirm(bucket, keys, rows)
         return rows
 
     def _enter(self, row: Row) -> None:
         if self._inventory.add(row):
-            self._read(self._db, row.shelf, self._inventory.range_of(row.shelf, row.key))
+            self._read(self._db, row.bucket, self._inventory.range_of(row.bucket, row.key))
 
-    def _forget(self, shelf: str, key: str) -> bool:
+    def _forget(self, bucket: str, key: str) -> bool:
         """Take a row out of the inventory, and return whether there was one.
 
         A row that damage hides stays in the inventory, so the next read finds it missing.
         """
-        if (row := _row_at(self._db, shelf, key)) is not None:
+        if (row := _row_at(self._db, bucket, key)) is not None:
             self._inventory.remove(row)
             if row.file is not None:
                 self._unnamed.append(row.file)
         return row is not None
 
-    def _rewrite(self, shelf: str, key: str, to_shelf: str, to_key: str, label: bytes) -> None:
-        query = "UPDATE blobs SET shelf = ?, key = ?, label = ?, file = ?, checksum = ? WHERE shelf = ? AND key = ?"
+    def _rewrite(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
+        query = "UPDATE blobs SET bucket = ?, key = ?, label = ?, file = ?, checksum = ? WHERE bucket = ? AND key = ?"
         with self._guarded():
-            if (old := self._find(shelf, key)) is not None:
-                new = Row.of(to_shelf, to_key, label, old.file)
-                self._db.execute(query, (*new, shelf, key))
+            if (old := self._find(bucket, key)) is not None:
+                new = Row.of(to_bucket, to_key, label, old.file)
+                self._db.execute(query, (*new, bucket, key))
                 self._inventory.remove(old)
                 self._enter(new)
 
@@ -303,7 +303,7 @@ def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
         commits, total = _totals_of(db) if tables or files else (0, 0)
         if commits < int.from_bytes(counter[:8]):
             raise Damaged("its latest writes are missing")
-        rows = db.execute(f"SELECT {ROW} FROM blobs ORDER BY shelf, key") if tables else ()
+        rows = db.execute(f"SELECT {ROW} FROM blobs ORDER BY bucket, key") if tables else ()
         inventory = Inventory(map(noting_file, rows), total)
         if named - files != {None}:
             raise Damaged("the file of a blob is missing")
@@ -319,11 +319,11 @@ def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:
     raise Damaged("its tables are garbled")
 
 
-def _row_at(db: sqlite3.Connection, shelf: str, key: str) -> Row | None:
-    if (fields := db.execute(f"SELECT {ROW} {_ONE}", (shelf, key)).fetchone()) is None:
+def _row_at(db: sqlite3.Connection, bucket: str, key: str) -> Row | None:
+    if (fields := db.execute(f"SELECT {ROW} {_ONE}", (bucket, key)).fetchone()) is None:
         return None
     row = Row._make(fields)
-    if row[:2] != (shelf, key) or not row.is_intact():
+    if row[:2] != (bucket, key) or not row.is_intact():
         raise Damaged("a row does not match its checksum")
     return row
 
@@ -346,38 +346,38 @@ class DiskReader:
         self._folder = folder
         self._db: sqlite3.Connection | None = None
 
-    def label(self, shelf: str, key: str) -> bytes | None:
+    def label(self, bucket: str, key: str) -> bytes | None:
         """Return a label, or None if it is absent, or if the disk is missing, damaged or locked."""
         try:
             self._db = self._db or visit(self._folder)
-            row = _row_at(self._db, shelf, key)
+            row = _row_at(self._db, bucket, key)
         except (Damaged, *ERRORS):
             self._db = None  # The node will put a new database in its place.
             return None
         return row.label if row else None
 
 
-def holds(folder: Path, shelf: str) -> bool:
-    """Return whether a disk has anything synced on a shelf. A disk that is locked counts as having something."""
+def holds(folder: Path, bucket: str) -> bool:
+    """Return whether a disk has anything synced in a bucket. A disk that is locked counts as having something."""
     if not (folder / DATABASE).exists():
         return False
     try:
         with closing(visit(folder)) as db:
-            return db.execute("SELECT 1 FROM blobs WHERE shelf = ?", (shelf,)).fetchone() is not None
+            return db.execute("SELECT 1 FROM blobs WHERE bucket = ?", (bucket,)).fetchone() is not None
     except ERRORS as error:
         # A plain SQLITE_ERROR means that the node was killed before it had made its table.
         return getattr(error, "sqlite_errorcode", 0) != sqlite3.SQLITE_ERROR
 
 
-def corrupt(folder: Path, shelves: Sequence[str], chance: random.Random) -> bool:
-    """Flip bytes in one blob on these shelves. Return False if there is none, or the node is in the middle of a
+def corrupt(folder: Path, buckets: Sequence[str], chance: random.Random) -> bool:
+    """Flip bytes in one blob in these buckets. Return False if there is none, or the node is in the middle of a
     write.
     """
-    query = "SELECT rowid FROM blobs WHERE shelf = ? AND (file IS NOT NULL OR length(data) > 0)"
+    query = "SELECT rowid FROM blobs WHERE bucket = ? AND (file IS NOT NULL OR length(data) > 0)"
     try:
         with closing(visit(folder, "rw")) as db:
             db.execute("BEGIN IMMEDIATE")
-            rows = [row for shelf in shelves for (row,) in db.execute(query, (shelf,))]
+            rows = [row for bucket in buckets for (row,) in db.execute(query, (bucket,))]
             if not rows:
                 return False
             row = chance.choice(rows)

@@ -37,7 +37,7 @@ _FILES = (DATABASE, WAL, WAL_INDEX)
 
 
 def salvage(folder: Path, finding: str) -> None:
-    """Rebuild a damaged disk. The new one records on its `DAMAGE` shelf what was found, for its node to act on."""
+    """Rebuild a damaged disk. The new one records in its `DAMAGE` bucket what was found, for its node to act on."""
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
     (aside / BLOBS).mkdir(mode=0o700, parents=True)
@@ -49,7 +49,7 @@ def salvage(folder: Path, finding: str) -> None:
         _mend_first_page(aside / DATABASE)
         with closing(visit(aside)) as old:
             _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
-        (kept,) = new.execute("SELECT count(*) FROM blobs WHERE shelf != ?", (DAMAGE,)).fetchone()
+        (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
         _fill(new, [(damage_row(finding, kept), b"")])
         unnamed = files - {file for (file,) in new.execute("SELECT file FROM blobs")}
     for name in unnamed:
@@ -100,7 +100,7 @@ def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[tuple[Row, b
     most = sum((folder / name).stat().st_size for name in _FILES if (folder / name).exists())
     list(_until_damage(db, "PRAGMA writable_schema = ON"))  # Or SQLite will not read a file that was cut off.
     numbers: set[int] = set()
-    for order in ("rowid", "rowid DESC", "shelf, key", "shelf DESC, key DESC"):
+    for order in ("rowid", "rowid DESC", "bucket, key", "bucket DESC, key DESC"):
         scan = _until_damage(db, f"SELECT rowid FROM blobs ORDER BY {order}")
         numbers.update(number for (number,) in islice(scan, most) if isinstance(number, int))
     for number in sorted(numbers):

@@ -1,1 +1,1 @@
-"""The words of the system as frozen types: fleet, job, plan, messages, and what a node asks of its host."""
+"""The types that all packages share: the fleet, jobs, plans, messages, and a node's interfaces to its host."""

@@ -6,17 +6,20 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 Holders = dict[int, int]
-"""The nodes that hold one piece, by number, and the time from which each has it."""
+"""The holders of one piece: maps each node's index to the time from which it has the piece."""
 
 
 class Artifact(Struct, frozen=True):
-    """Make one with `Fleet.artifact`, which cuts an output into the same equal pieces on every node."""
+    """A step's output, divided into equal pieces.
+
+    Create it with `Fleet.artifact`, so that all nodes divide it alike.
+    """
 
     size_mb: float
     piece_count: int
     readers: tuple[str, ...] = ()
     holders: Sequence[Holders] = ()
-    """One entry for each piece. It is empty where nobody tracks the holders."""
+    """The holders of each piece, in order of piece. It is empty if the holders are not being tracked."""
 
     @property
     def pieces(self) -> range:
@@ -43,7 +46,10 @@ class Artifact(Struct, frozen=True):
         return [piece for piece, holders in enumerate(self.holders) if node not in holders]
 
     def grouped(self, pieces: Iterable[int]) -> list[tuple[list[int], Holders]]:
-        """Group pieces that have the same holders from the same times. The group that exists soonest is first."""
+        """Group `pieces` that have identical holders and times.
+
+        Return (pieces, holders) pairs, earliest available first.
+        """
         groups: dict[tuple[tuple[int, int], ...], list[int]] = {}
         for piece in pieces:
             groups.setdefault(tuple(sorted(self.holders[piece].items())), []).append(piece)

@@ -1,4 +1,4 @@
-"""What a control site hands to `overfly backup`."""
+"""The types of the data that a control site sends to `overfly backup`."""
 
 from datetime import datetime
 
@@ -11,7 +11,7 @@ from overfly.model.principal import Principal
 
 
 class TokenHash(Struct, frozen=True):
-    """All that the fleet keeps of a token."""
+    """An API token as the fleet stores it: its hash and its holder, but not the token itself."""
 
     sha256: str
     holder: Principal
@@ -24,7 +24,7 @@ class Snapshot(Struct, frozen=True):
     epoch: datetime
     now_s: float
     segments: int
-    """How many segments the archive had. They never change, so they can be fetched later."""
+    """How many segments the archive had at the snapshot. Segments never change, so they can be fetched later."""
     jobs: tuple[Change, ...]
     outages: tuple[PlannedOutage, ...]
     tokens: tuple[TokenHash, ...]

@@ -8,18 +8,18 @@ from overfly.model.plan import Output, Route
 
 
 class Piece(Struct, frozen=True, array_like=True):
-    """The label on one of the `count` equal parts of an output."""
+    """The metadata of one piece: which output it belongs to, and which of that output's `count` equal parts it is."""
 
     output: Output
     index: int
     count: int
     output_mb: float
     lineage: dict[str, int]
-    """The attempt of every step behind the output, its own included."""
+    """The attempt number of the step that made the output, and of every step that it depends on."""
     crc32c: int
-    """The checksum of the piece's real bytes, computed where they were made."""
+    """The checksum of the piece's real bytes, computed by the satellite that produced them."""
     expires_s: float
-    """Six hours after the job's deadline: nothing in orbit is needed after that."""
+    """When satellites may discard the piece, which is six hours after its job's deadline."""
 
     @property
     def size_mb(self) -> float:
@@ -41,7 +41,7 @@ class SourceRoute(Struct, frozen=True, array_like=True):
     """How often a holder has changed the route. Only a route that was never changed has reservations."""
     avoid: tuple[str, ...] = ()
     spare: bool = False
-    """Whether this is a spare copy. It is in no plan, so no room is reserved for it at its destination."""
+    """Whether the piece is a spare copy. Spares are not planned, so their destination has no storage reserved."""
 
 
 class DataBundle(Struct, frozen=True):
@@ -49,12 +49,18 @@ class DataBundle(Struct, frozen=True):
     source_route: SourceRoute
     data: bytes
     sequence: int
-    """The sender's number for this transfer, which the custody signal names."""
+    """The sequence number that the sender gave this bundle. The receiver's custody signal refers to it."""
     read: Callable[[], bytes | None] | None = None
-    """Replaces `data` for a large output, since all the pieces queued for a contact would not fit in memory."""
+    """For a large output, a function that reads the piece's bytes, in place of `data`.
+
+    All the pieces queued for a contact would not fit in memory together.
+    """
 
     def loaded(self) -> "DataBundle":
-        """Return the bundle with its data read. A piece that has since been deleted goes empty, and is refused."""
+        """Return the bundle with `data` read from disk.
+
+        If the piece has been deleted meanwhile, `data` is empty and the receiver will refuse it.
+        """
         return (
             DataBundle(self.piece, self.source_route, self.read() or b"", self.sequence)
             if self.read
@@ -71,12 +77,15 @@ class ControlBundle(Struct, frozen=True, array_like=True):
     expires_s: float
     body: bytes
     route: Route = ()
-    """The hops still to go. On the air, the first is the one being crossed."""
+    """The hops still to go. During transmission, the first is the one being crossed."""
     avoid: tuple[str, ...] = ()
 
 
 class CustodySignal(Struct, frozen=True):
-    """The answer to data bundles, within their contact: which are now durable here, and which were refused."""
+    """The receiver's acknowledgement of data bundles, sent in the same contact.
+
+    It lists the sequence numbers of those that it has stored durably, and of those that it has refused.
+    """
 
     accepted: tuple[int, ...] = ()
     refused: tuple[int, ...] = ()

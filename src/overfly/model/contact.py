@@ -8,4 +8,4 @@ class Contact(Struct, frozen=True, gc=False):
     start_s: float
     end_s: float
     out_mbps: float
-    """The rate towards the peer. It differs from the rate back only in a pass."""
+    """The data rate towards the peer. The rate from the peer is the same, except in a ground pass."""

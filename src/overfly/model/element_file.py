@@ -18,7 +18,7 @@ from overfly.model.fields import Positive, convert, shown
 from overfly.model.fleet import Elements
 
 _ALPHA_5 = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ"
-"""The first character of a catalogue number counts ten thousands."""
+"""The Alpha-5 alphabet. The index of a catalogue number's first character gives its ten thousands."""
 _Angle = Annotated[float, Meta(ge=-360, le=360)]
 
 
@@ -37,7 +37,7 @@ class _Omm(Struct):
 
 
 def parse_elements(text: str, path: Path) -> tuple[Elements, ...]:
-    """Parse the text of an element file in either format. `path` only names it in errors."""
+    """Parse TLE or OMM JSON text into each satellite's elements. `path` is used only in error messages."""
     is_json = text.lstrip().startswith(("[", "{"))
     satellites = _parse_omm(text, path) if is_json else _parse_tle(text, path)
     if not satellites:

@@ -1,4 +1,4 @@
-"""The file that tells clients where a fleet is."""
+"""The format of `endpoints.json`, which gives clients the URLs of a fleet's API and a token for it."""
 
 from msgspec import Struct
 

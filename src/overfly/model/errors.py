@@ -2,7 +2,7 @@
 
 
 class OverflyError(Exception):
-    """Shown as it is, without a traceback. The message names the place and the fix."""
+    """An error that is shown to the user without a traceback. Its message says what is wrong and how to fix it."""
 
 
 class InputError(OverflyError):
@@ -10,7 +10,7 @@ class InputError(OverflyError):
 
 
 class Refused(OverflyError):
-    """The job does not fit, its key is taken, or it has ended in a way that rules the call out."""
+    """A request was refused: the job cannot be admitted, its key is taken, or its status does not allow the call."""
 
     def __init__(self, reason: str, earliest_deadline_s: float | None = None) -> None:
         super().__init__(reason)
@@ -22,8 +22,8 @@ class NotFound(OverflyError):
 
 
 class NoAnswer(OverflyError):
-    """No site could answer in time. A submission that ends so may have been admitted: send it again."""
+    """No control site answered in time. A submission may have been admitted anyway, and is safe to send again."""
 
 
 class Unavailable(Exception):
-    """No answer could be had in time. A write that ends so may or may not have happened."""
+    """A service, such as the replicated store, did not answer in time. A write may or may not have taken effect."""

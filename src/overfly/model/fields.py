@@ -19,7 +19,7 @@ from overfly.model.errors import InputError
 
 MAX_NAME_CHARS = 256
 LARGEST = 1e300
-"""The upper limit of a number that has no other. It keeps out infinity, and any limit keeps out NaN."""
+"""The upper bound for numbers that have no natural one. Having a bound makes msgspec reject infinity and NaN."""
 
 Positive = Annotated[float, Meta(gt=0, le=LARGEST)]
 NonNegative = Annotated[float, Meta(ge=0, le=LARGEST)]
@@ -31,7 +31,7 @@ ZonedTime = Annotated[datetime, Meta(tz=True)]
 _S = TypeVar("_S", bound=Struct)
 _REJECTED = (msgspec.ValidationError, UnicodeError)
 _NATIVE = (datetime, date, time)
-"""TOML has these types of its own, so a string is never read as one."""
+"""The types that TOML has natively. msgspec is told not to convert a string into one of them."""
 
 
 class Table(Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,19 +55,22 @@ def convert(raw: object, kind: type[_S], place: str) -> _S:
 
 
 def check_typos(raw: dict[str, object], keys: Collection[str], place: str) -> None:
-    """Reject a key that is nearly one of `keys`, in an object that may also carry other people's keys."""
+    """Raise `InputError` if a key of `raw` looks like a misspelling of one of `keys`.
+
+    Other unknown keys are allowed.
+    """
     for key in raw:
         if key not in keys and difflib.get_close_matches(key, keys, cutoff=0.7):
             raise _unknown_key(key, keys, place)
 
 
 def is_name(value: object) -> bool:
-    """Return whether the value can be a key or an id: text that survives a URL, a log line and a terminal."""
+    """Return whether `value` is a valid job key or step id: printable text of 1 to `MAX_NAME_CHARS` characters."""
     return isinstance(value, str) and 0 < len(value) <= MAX_NAME_CHARS and value.isprintable()
 
 
 def shown(value: object) -> str:
-    """Return the value as a message quotes it, which is short whatever was sent."""
+    """Format `value` for an error message, shortening it if it is long."""
     if value is None or isinstance(value, bool):
         return {None: "null", True: "true", False: "false"}[value]
     if isinstance(value, date):
@@ -93,7 +96,7 @@ def _unknown_key(key: str, keys: Collection[str], place: str) -> InputError:
 
 
 def _convert_table(raw: object, kind: type[_S], place: str) -> _S:
-    """Convert a table. If msgspec rejects it, try its fields one by one, to name the one at fault."""
+    """Convert `raw` to a `kind`. If msgspec rejects it, raise an `InputError` that names the field at fault."""
     try:
         return msgspec.convert(raw, kind, builtin_types=_NATIVE)
     except _REJECTED as error:
@@ -145,7 +148,7 @@ def _bare(declared: inspect.Type) -> inspect.Type:
 
 
 def _wanted(declared: inspect.Type) -> str:
-    """Describe the values that a type takes. A `Meta(description=...)` is used as it is."""
+    """Describe the valid values of a type, for an error message. A `Meta(description=...)` takes precedence."""
     match declared:
         case inspect.Metadata(extra_json_schema={"description": str(description)}):
             return description

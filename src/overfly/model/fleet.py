@@ -1,7 +1,7 @@
 """The fleet: its satellites, stations and hardware, and the settings that it is run with.
 
 Each `Table` here is also a table of the fleet file. A field's type says which values the file may give it, and a
-field with a default is optional, so a new key is one line.
+field with a default is optional. So adding a key to the file format takes only a new field here.
 """
 
 import math
@@ -16,7 +16,7 @@ from overfly.model.fields import Latitude, Longitude, NonNegative, Positive, Tab
 from overfly.model.policy import Policy
 
 GROUND = "ground"
-"""The destination that any station answers to. No node may have this name."""
+"""The address that means "any ground station". No node may have this name."""
 
 NodeName = Annotated[
     str,
@@ -71,7 +71,10 @@ class Crosslink(Table, frozen=True):
 
     @property
     def tick_s(self) -> int | None:
-        """The longest step, up to 5 s, of which a crosslink may last a whole number."""
+        """The time step for scheduling crosslinks, in whole seconds up to 5, or None if no step fits.
+
+        It is the longest step of which some multiple lies between `min_window_s` and `max_window_s`.
+        """
         return next(
             (s for s in (5, 4, 3, 2, 1) if self.max_window_s // s * s >= max(self.min_window_s, s)), None
         )
@@ -89,7 +92,7 @@ class OpCost(Table, frozen=True):
     output_ratio: Positive
     time_limit_s: Positive | None = None
     memory_limit_mb: Positive | None = None
-    """What one step of a plug-in may use on the host. `imaging/plug_ins.py` has the defaults."""
+    """The memory that one plug-in step may use on the host. `imaging/plug_ins.py` has the defaults of both limits."""
 
 
 class Camera(Struct, frozen=True):
@@ -101,13 +104,13 @@ class Capabilities(Struct, frozen=True):
     """What one node can do. The defaults describe a station."""
 
     antennas: int
-    """How many passes it can hold at once. A satellite has one ground radio."""
+    """How many ground passes the node can have at once. It is 1 for a satellite."""
     terminals: int = 0
-    """How many crosslinks it can hold at once."""
+    """How many crosslinks the node can have at once."""
     storage_mb: float = math.inf
     camera: Camera | None = None
     operations: dict[str, OpCost] = {}
-    """The processing steps that it can run, and what each costs there."""
+    """The processing operations that the node can run, with the cost of each."""
 
 
 LARGE_REAL_MB = 16
@@ -115,28 +118,31 @@ _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 
 
 class Settings(Table, frozen=True):
-    """Overfly's own choices, from the optional `[overfly]` table of the fleet file."""
+    """The settings that describe how Overfly runs the fleet, from the optional `[overfly]` table of the fleet file."""
 
     byte_scale: Positive = 100_000
-    """Modelled bytes per real byte."""
+    """How many modelled bytes each byte that is really stored or sent stands for."""
     piece_mb: Positive = 250
-    """The largest piece. The loader lowers it for fleets whose windows or stores are small."""
+    """The maximum size of a piece. If the file leaves it out, it is lowered to suit short contacts or small storage."""
     open_guard_s: _Guard = 1
-    """Nothing is reserved this early in a contact, while both ends are still setting it up."""
+    """The time left unreserved at the start of a contact, while both ends set up the link."""
     close_guard_s: _Guard = 4
-    """Nothing is reserved this late in a contact: a piece may be late, and its signal must get back."""
+    """The time left unreserved at the end of a contact, for late pieces and for their custody signals to return."""
     hop_guard_s: _Guard = 1
     """The time from a bundle's arrival, or a step's end, until the next reservation that depends on it."""
     step_guard_s: _Guard = 0.5
-    """A processor is reserved this much longer than a step takes, and then to the next whole second."""
+    """A processor is reserved this much longer than a step takes, rounded up to a whole second."""
     access_guard_s: _Guard = 3
     """A capture is reserved to end this long before its access window does."""
     command_guard_s: _Guard = 15
-    """A command is planned to arrive this long before the first thing that it asks for."""
+    """A command is planned to reach its satellite this long before its first task or transfer starts."""
     control_share: Annotated[float, Meta(ge=0.0001, le=0.9)] = 0.002
-    """The share of each link that job data never gets. Control bundles and signals take more when they need it."""
+    """The share of each link's capacity that is set aside for control bundles and custody signals.
+
+    They may use more when they need it.
+    """
     spare_storage_share: Annotated[float, Meta(ge=0, le=0.9)] = 0.1
-    """The share of each store that plans leave to pieces on a detour."""
+    """The share of each satellite's storage that plans may not reserve, so that rerouted pieces find room."""
     custody_block: Annotated[int, Meta(ge=11, le=191)] = 13
     """The block type of the custody transfer extension. HDTN uses 13 for something else."""
     archive_after_h: Positive = 3
@@ -171,16 +177,16 @@ class Fleet(Struct, frozen=True, dict=True):
         return {elements.name: satellite for elements in self.satellites} | stations
 
     def plannable_storage_mb(self, node: str) -> float:
-        """Return how much of a node's store plans may reserve. The rest is kept for pieces that are off plan."""
+        """Return how many MB of a node's storage plans may reserve. The rest is left for rerouted and spare pieces."""
         return self.capabilities[node].storage_mb * (1 - self.settings.spare_storage_share)
 
     def artifact(self, size_mb: float, readers: tuple[str, ...] = ()) -> Artifact:
-        """Cut an output of this size into equal pieces."""
+        """Return the `Artifact` for an output of `size_mb`, divided into equal pieces of at most `piece_mb`."""
         return Artifact(size_mb, max(1, math.ceil(size_mb / self.settings.piece_mb - 1e-9)), readers)
 
     @cached_property
     def names(self) -> tuple[str, ...]:
-        """Every node, satellites first. Arrays are indexed in this order; messages use names."""
+        """The names of all nodes, satellites first. Arrays with an entry per node are indexed in this order."""
         return tuple(s.name for s in self.satellites) + tuple(s.name for s in self.stations)
 
     @cached_property
@@ -194,21 +200,25 @@ class Fleet(Struct, frozen=True, dict=True):
 
     @cached_property
     def product_sites(self) -> tuple[str, ...]:
-        """The stations that keep products: the control sites, and the others too if there is only one."""
+        """The stations that store delivered products: the control sites, or all stations if there is only one site."""
         return self.sites if len(self.sites) > 1 else tuple(s.name for s in self.stations)
 
     @property
     def margin_s(self) -> float:
-        """What the contact plan and the size of a piece allow for a contact's two guards.
+        """The time assumed for a contact's opening and closing guards when the contact plan and piece size are chosen.
 
-        It is generous, so that the guards can be tuned, or grow with the speed, while those two stay the same.
+        It is usually more than the guards need, so that tuning them, or lengthening them for a faster clock, changes
+        neither the contact plan nor the piece size.
         """
         guards_s = self.settings.open_guard_s + self.settings.close_guard_s
         return max(guards_s, min(_MARGIN_S, self.crosslink.max_window_s / 4))
 
     @property
     def margin_share(self) -> float:
-        """What the contact plan and the size of a piece allow for the control share, generously as in `margin_s`."""
+        """The share of a link assumed for control traffic when the contact plan and piece size are chosen.
+
+        It is usually more than `control_share`, so that tuning that setting changes neither.
+        """
         return max(self.settings.control_share, _MARGIN_SHARE)
 
     def is_station(self, name: str) -> bool:

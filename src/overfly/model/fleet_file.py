@@ -1,4 +1,4 @@
-"""Reads a fleet file. Whatever is wrong with it, unknown keys included, is an `InputError` with the fix."""
+"""Reads a fleet file. Any mistake in it, even an unknown key, raises an `InputError` that says how to fix it."""
 
 import json
 import math
@@ -98,7 +98,7 @@ def parse_fleet(text: str, folder: Path) -> Fleet:
 
 
 def copy_fleet(path: Path, folder: Path) -> Path:
-    """Write `folder/fleet.toml`, with its element file and imagery beside it, so that it loads from there."""
+    """Copy the fleet file at `path`, with its element file and imagery, into `folder`. Return the copy's path."""
     text = _read(path)
     fleet = _parse(text, path.parent, str(path))
     folder.mkdir(parents=True, exist_ok=True)
@@ -189,7 +189,10 @@ def _check_crosslink(link: Crosslink, settings: Settings, place: str) -> None:
 
 
 def _fitting_piece_mb(fleet: Fleet) -> float:
-    """Return a piece size of which a typical contact or store takes several, since a piece cannot be split."""
+    """Return a piece size in MB that is small enough for a typical contact, and a satellite's storage, to take several.
+
+    A piece cannot be split, so one that is too large could never be sent or stored.
+    """
     link, settings, guards_s = fleet.crosslink, fleet.settings, fleet.margin_s
     limits_mb = [
         settings.piece_mb,
@@ -198,7 +201,7 @@ def _fitting_piece_mb(fleet: Fleet) -> float:
         fleet.ground_link.down_mbps / 8 * _TYPICAL_CONTACT_S / 4,
     ]
     if link.terminals:
-        # Neighbours are about as far apart as they would be if spread evenly over a low shell.
+        # Estimate the distance between neighbours as if the satellites were spread evenly at an altitude of 550 km.
         spacing_km = math.sqrt(4 * math.pi * (_WGS72_RADIUS_KM + 550) ** 2 / len(fleet.satellites))
         falloff = min(1.0, link.full_rate_km / min(spacing_km, link.max_range_km)) ** 2
         window_s = min(max(link.min_window_s, _TYPICAL_CONTACT_S, 2 * guards_s), link.max_window_s)

@@ -1,4 +1,4 @@
-"""Just enough of async/await for cores that run under either driver.
+"""A minimal future and coroutine runner, so that node logic can use async/await on real and on simulated time.
 
 Ground control and the clients wait for answers, and read best as coroutines. They cannot use asyncio, which
 owns a real clock. These futures resume their coroutine at once, inside whatever call resolves them, so the
@@ -56,14 +56,17 @@ class Future(Generic[T]):
 
 
 def spawn(coroutine: Coroutine[Any, Any, T]) -> Future[T]:
-    """Run a coroutine up to its first wait. An exception in it is a bug, and reaches the driver."""
+    """Start a coroutine at once, and return a future for its result.
+
+    An exception in the coroutine is treated as a bug, and propagates to the driver.
+    """
     outcome: Future[T] = Future()
     _advance(coroutine, outcome)
     return outcome
 
 
 def _advance(coroutine: Coroutine[Any, Any, T], outcome: Future[T]) -> None:
-    # A closure that referred to itself would be a cycle, and keep the result until the next garbage collection.
+    # This is not a closure: one that referred to itself would keep the result alive until the next garbage collection.
     try:
         awaited = coroutine.send(None)
     except StopIteration as stop:

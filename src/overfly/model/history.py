@@ -1,4 +1,4 @@
-"""What happened to one job, in a form that can be kept for good and shown as JSON."""
+"""A job's history: its plan revisions, steps and transfers, in a form that is archived and shown as JSON."""
 
 from typing import Literal
 
@@ -17,19 +17,19 @@ It is `outage` when the old plan needed a node during its planned outage.
 
 
 class Revision(Struct, frozen=True):
-    """One revision of the plan."""
+    """A summary of one revision of a job's plan: when and why it was made."""
 
     revision: int
     at_s: float
     expected_s: float
-    """When it would have the product on the ground."""
+    """When this revision expected the product to reach the ground."""
     cause: Cause
     about: tuple[str, ...] = ()
-    """The nodes that were blamed."""
+    """The nodes whose failure or planned outage led to this revision."""
 
 
 class PlacedStep(Struct, frozen=True):
-    """A step, where and when the plan has it."""
+    """One step of a job, with the satellite and the time at which the plan runs it."""
 
     step: str
     attempt: int
@@ -40,7 +40,7 @@ class PlacedStep(Struct, frozen=True):
     size_mb: float
     """The size of the step's output."""
     reported_end_s: float | None
-    """When its satellite reported that it ended or would end, or None if no report has come."""
+    """The step's end time as its satellite reported it, or None if no report has come."""
 
 
 class Leg(Struct, frozen=True):
@@ -65,7 +65,7 @@ class JobHistory(Struct, frozen=True):
     job: Job
     revisions: tuple[Revision, ...]
     tasks: tuple[PlacedStep, ...]
-    """The steps of the latest plan. The transfers are also that plan's."""
+    """The steps as the latest plan schedules them. `transfers` is from the same plan."""
     transfers: tuple[PlannedTransfer, ...]
 
 

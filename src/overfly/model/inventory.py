@@ -20,24 +20,27 @@ from msgspec import msgpack
 from overfly.model.ports import DAMAGE
 
 RANGE_ROWS = 16
-"""A range is split once it has twice as many. Proving a key absent reads one range."""
+"""The usual number of rows in a key range.
+
+A range is split when it reaches twice this. Proving a key absent reads one whole range.
+"""
 
 _encode = msgpack.Encoder().encode
 _start_of = attrgetter("start")
 
 
 class Damaged(Exception):
-    """A disk does not hold what was written to it. The message is a clause that says how."""
+    """A disk does not hold what was written to it. The message describes the damage, such as "rows are missing"."""
 
 
 class Row(NamedTuple):
-    """All of a blob but its data. Until `is_intact` has said so, its fields may hold anything."""
+    """A stored blob's metadata. Its fields may be corrupt, so check `is_intact` before trusting them."""
 
     bucket: str
     key: str
     label: bytes
     file: str | None
-    """Where the data is, if it is not with the row."""
+    """The file that holds the blob's data, or None if the data is stored with the row."""
     checksum: int
 
     @classmethod
@@ -49,7 +52,7 @@ class Row(NamedTuple):
 
 
 def damage_row(finding: str, kept: int) -> Row:
-    """Return the row that tells a node that its disk has been salvaged."""
+    """Return the marker row that tells a node that its disk was damaged, and that `kept` rows were recovered."""
     reason = f"The disk was damaged: {finding}. It has been set aside, and {kept} intact rows were kept."
     return Row.of(DAMAGE, DAMAGE, reason.encode())
 
@@ -99,7 +102,7 @@ class Inventory:
         return ranges[bisect_right(ranges, key, key=_start_of) - 1]
 
     def add(self, row: Row) -> bool:
-        """Count a row, and return whether its range is now long enough for `confirm` to split it."""
+        """Add a row to the sums, and return whether its key range is now long enough for `confirm` to split it."""
         keys = self.range_of(row.bucket, row.key)
         keys.rows += 1
         keys.total += row.checksum
@@ -117,7 +120,10 @@ class Inventory:
             ranges[place - 1].end = ranges.pop(place).end
 
     def confirm(self, bucket: str, keys: KeyRange, rows: Sequence[Row]) -> None:
-        """Raise `Damaged` unless these are exactly the rows of that range, in order. Split the range if it is long."""
+        """Raise `Damaged` unless `rows` are exactly the rows of the range `keys`, in order.
+
+        Split the range if it is long.
+        """
         if not all(row.is_intact() for row in rows):
             raise Damaged("a row does not match its checksum")
         if sum(row.checksum for row in rows) != keys.total or sorted(rows) != rows:

@@ -10,9 +10,12 @@ DOWNLINK = "downlink"
 
 Status = Literal["accepted", "capturing", "processing", "downlinking", "delivered", "failed", "cancelled"]
 UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlinking")
-"""Status moves only rightward through these, and then for good to one of the other three."""
+"""The statuses of a job that has not ended.
+
+A job moves through them only in this order, and then ends as delivered, failed or cancelled.
+"""
 Limit = Literal["jobs", "capture_gb", "fair_share", "queue"]
-"""The limits that an analyst can reach."""
+"""The names of the per-analyst limits for which a job can be refused."""
 
 
 class Step(Struct, frozen=True, omit_defaults=True):
@@ -49,12 +52,12 @@ class Job(Struct, frozen=True, dict=True):
 
     @property
     def product(self) -> str:
-        """The step whose output goes down."""
+        """The id of the step whose output is downlinked as the job's product."""
         return self.steps[-1].inputs[0]
 
 
 class Parts(Struct, frozen=True):
-    """How a large product is stored: in the pieces that it arrived in."""
+    """The number and total size of the parts in which a large product is stored: one for each downlinked piece."""
 
     count: int
     size_bytes: int
@@ -64,7 +67,7 @@ class Parts(Struct, frozen=True):
 
 
 class Delivery(Struct, frozen=True, omit_defaults=True):
-    """The one product that ground control accepted."""
+    """Identifies a job's delivered product: the step and attempts that made it, its checksum and its size."""
 
     step: str
     attempts: dict[str, int]
@@ -74,7 +77,7 @@ class Delivery(Struct, frozen=True, omit_defaults=True):
 
 
 class JobRecord(Struct, frozen=True, omit_defaults=True):
-    """What any control site can say of a job. It is also the body of the API's answers."""
+    """A job's status and times, as stored in the replicated records and returned by the API."""
 
     key: str
     status: Status
@@ -90,7 +93,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     setback: str | None = None
     """The latest entry of the failure log that names this job."""
     owner: str = ""
-    """The name on the token that submitted it."""
+    """The name on the token that submitted the job."""
     submitted_s: float = 0.0
 
     @property
@@ -99,7 +102,10 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
 
 
 class Quote(Struct, frozen=True):
-    """What a job would get if it were submitted now. Nothing is reserved, so a later answer may differ."""
+    """The result of a dry run: the schedule that a job would get if it were submitted now.
+
+    Nothing is reserved, so a later answer may differ.
+    """
 
     start_s: float
     due_s: float
@@ -109,7 +115,7 @@ class Quote(Struct, frozen=True):
     earliest_deadline_s: float
     """The shortest `deadline_s` with which this plan would be admitted."""
     satellites: tuple[str, ...]
-    """The satellites that would capture."""
+    """The satellites that would take the job's images."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):
@@ -118,9 +124,9 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     reason: str
     status: Status | None = None
     job: JobRecord | None = None
-    """The job's record, given with `status` if that is what rules the call out."""
+    """The job's record. It is given, with `status`, when the job's status is the reason that the call failed."""
     refused: bool = False
-    """True if the job does not fit, which leaves its key free."""
+    """True if the job was refused admission. Its key then stays free for another submission."""
     earliest_deadline_s: float | None = None
     """With a refusal: the shortest `deadline_s` that would have been admitted, if one is known."""
     limit: Limit | None = None

@@ -1,7 +1,7 @@
-"""A job's JSON form, and the sizes and times that follow from it.
+"""Parses and writes a job's JSON form, and computes the sizes and durations of its steps.
 
-Only a job's form is judged here. Whether the fleet can do it is for the planner to say, so the limits
-are far beyond what any fleet could serve: they only keep absurd input away from it.
+Only a job's form is judged here. Whether the fleet can do it is for the planner to say, so the limits here are far
+beyond what any fleet could serve. They only keep absurd input away from the planner.
 """
 
 import hashlib
@@ -51,7 +51,7 @@ class _JobJson(Table, frozen=True):
 
 
 class _StepJson(Struct, frozen=True):
-    """What every step has. Its `op` decides which of the two types below it is."""
+    """The fields that every step has. Its `op` decides whether it is a `_CaptureJson` or an `_OperationJson`."""
 
     id: _Name
     op: str
@@ -95,7 +95,7 @@ class _OperationJson(Table, frozen=True):
 
 
 def parse_job(raw: object, fleet: Fleet) -> Job:
-    """Turn decoded JSON, whatever it holds, into a valid job, or raise an `InputError`."""
+    """Validate the decoded JSON `raw` and return it as a `Job`. Raise `InputError` if anything in it is invalid."""
     job = convert(raw, _JobJson, "job")
     steps: dict[str, Step] = {}
     for position, raw_step in enumerate(job.steps):
@@ -106,7 +106,7 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
 
 
 def key_of(raw: object) -> str | None:
-    """Return the key of a submission, if it has a usable one. The rest of it may be invalid."""
+    """Return the job key in the decoded JSON `raw`, or None if it has no valid key. Other fields are not checked."""
     key = raw.get("key") if isinstance(raw, dict) else None
     return key if is_name(key) else None
 
@@ -124,7 +124,7 @@ def job_to_json(job: Job) -> dict[str, object]:
 def fingerprint(job: Job) -> str:
     """Return a hash that is equal for two submissions of the same job, in whatever order they list its steps.
 
-    The order of a step's inputs does count: a change from A to B is not a change from B to A.
+    The order of a step's inputs does count, since an operation such as change detection depends on it.
     """
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
     body = msgspec.json.encode(job_to_json(msgspec.structs.replace(job, steps=steps)))
@@ -134,7 +134,7 @@ def fingerprint(job: Job) -> str:
 def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
     """Return the modelled size of every step's output. The downlink has none.
 
-    Each is finite and above zero, however long the chain of steps that shrinks or grows it.
+    Sizes are clamped to be finite and above zero, however many steps shrink or grow the data.
     """
     sizes_mb: dict[str, float] = {}
     for step in job.steps:
@@ -170,7 +170,10 @@ def _parse_step(raw: object, place: str, fleet: Fleet) -> Step:
 
 
 def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
-    """Sort each step after its inputs, depth first from the downlink, so that the listed order is irrelevant."""
+    """Return the steps with each one after its inputs, or raise `InputError` if they do not form a valid graph.
+
+    The order is depth first from the downlink, so it does not depend on how the steps were listed.
+    """
     downlinks = [step for step in steps.values() if step.op == DOWNLINK]
     if len(downlinks) != 1:
         raise InputError(f"job: `steps` has {len(downlinks)} downlinks; end it with exactly one")
@@ -208,7 +211,7 @@ def _step_to_json(step: Step) -> dict[str, object]:
 
 
 def product_file(key: str) -> str:
-    """Return a file name for a job's product that stays in its folder, whatever the key holds."""
+    """Return the file name for the product of job `key`. The key is escaped, so it cannot name another folder."""
     name = quote(key, safe="")
     if len(name) > 200:
         name = f"{name[:160]}-{hashlib.sha256(key.encode()).hexdigest()[:16]}"

@@ -10,11 +10,14 @@ MAX_PER_PAGE = 1000
 _END_OF_TIME_MS = 10**15
 
 Cursor = int | str
-"""A place in the stream of changes, to be given back as it is: a number for an operator, and text for an analyst."""
+"""An opaque position in the stream of job changes, which a client sends back to continue from there.
+
+It is a number for an operator, and text for an analyst.
+"""
 
 
 class Query(Struct, frozen=True):
-    """A job is listed if it passes every filter that is set."""
+    """The filters and paging of a request to list jobs. A job is listed if it passes every filter that is set."""
 
     statuses: frozenset[Status] = frozenset()
     priority: str | None = None
@@ -24,7 +27,7 @@ class Query(Struct, frozen=True):
     until_s: float = math.inf
     """Submitted before this time."""
     after: str = ""
-    """The `next` of the page before."""
+    """Where to continue the list: the `next` field of the previous page."""
     limit: int = 100
 
     def admits(self, record: JobRecord) -> bool:
@@ -43,11 +46,11 @@ class Page(Struct, frozen=True):
     next: str | None
     """The `after` for the next page, or None on the last. A page may be short or empty if few jobs match."""
     cursor: Cursor
-    """The stream of changes goes on from here, at any site."""
+    """The cursor from which to follow the changes to jobs after this page was read. It is valid at any site."""
 
 
 class Change(Struct, frozen=True):
-    """A job's record as it was at one point in the order of all writes."""
+    """One entry in the stream of changes: a job's record after a write, and that write's position in the stream."""
 
     cursor: int
     job: JobRecord
@@ -55,15 +58,18 @@ class Change(Struct, frozen=True):
 
 class Changes(Struct, frozen=True):
     changes: tuple[Change, ...]
-    """Oldest first. A job that changed several times may be here with only its latest."""
+    """The changes, oldest first. A job that changed several times may appear only with its latest change."""
     cursor: int
     """The cursor from which to continue."""
     more: bool
-    """Whether there is more to read at once."""
+    """Whether more changes are already waiting after `cursor`."""
 
 
 def place_at(submitted_s: float) -> str:
-    """Return a sort key that puts later times first, and comes just before the jobs of that millisecond."""
+    """Return the sort key that comes just before all jobs submitted in the millisecond of `submitted_s`.
+
+    Later times sort first.
+    """
     return f"{_END_OF_TIME_MS - math.floor(min(max(submitted_s * 1000, 0), _END_OF_TIME_MS)):016d}"
 
 

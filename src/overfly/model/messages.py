@@ -10,10 +10,10 @@ from msgspec import Struct, msgpack
 from overfly.model.plan import Output, Task, Transfer
 
 ON_TIME_S = 10
-"""A task that starts this late, or a piece that is ready this late, is still on plan."""
+"""A task may start, or a piece become ready, up to this many seconds late and still count as on plan."""
 
 EXPIRY_S = 6 * 3600
-"""This long after a job's deadline, nothing in orbit is needed."""
+"""Satellites may discard all of a job's data and commands this long after its deadline."""
 
 
 class Command(Struct, frozen=True, array_like=True):
@@ -22,11 +22,14 @@ class Command(Struct, frozen=True, array_like=True):
     tasks: tuple[Task, ...]
     transfers: tuple[Transfer, ...]
     readers: dict[str, tuple[str, ...]]
-    """For the step of each task and of each of its inputs, all the job's steps that read it."""
+    """Maps each step that this command runs or takes as input to all the job's steps that read its output."""
     product: str
     expires_s: float
     blamed: dict[str, float]
-    """The nodes that the job's repairs were about, and when. Their copies from before then may be gone."""
+    """The nodes whose failures caused the job's repairs, each with the time of the repair.
+
+    Copies that such a node took before that time may have been lost.
+    """
 
 
 class Holding(Struct, frozen=True, array_like=True):
@@ -40,13 +43,13 @@ class Telecommand(Struct, frozen=True, array_like=True):
     command: Command | None = None
     ended: tuple[str, ...] = ()
     spare: tuple[Holding, ...] = ()
-    """Leave a copy of these pieces with any neighbour."""
+    """The pieces of which the satellite should send a spare copy to any neighbour."""
     unneeded: tuple[Output, ...] = ()
-    """Free these outputs, although their job goes on."""
+    """The outputs that the satellite should delete, although their job has not ended."""
 
 
 DetourKey = tuple[Output, int, str, float]
-"""Names one journey of one piece, however often it is rerouted."""
+"""Identifies one planned transfer of one piece, across all reroutings: (output, piece, destination, `issued_s`)."""
 
 
 class Detour(Struct, frozen=True, array_like=True):
@@ -61,9 +64,12 @@ class Detour(Struct, frozen=True, array_like=True):
     arrival_s: float | None
     """The new arrival time, or None if the holder has found no route and keeps the piece."""
     about: tuple[str, ...]
-    """Every peer that the piece has missed, since an earlier report may be overtaken. The holder comes last."""
+    """Every peer with which the piece has missed a contact so far, followed by its current holder.
+
+    The list is cumulative because earlier reports may arrive late or never.
+    """
     leaves_s: float = 0.0
-    """When the holder will have passed it on."""
+    """When the holder will have sent the piece to the next node."""
 
     @property
     def key(self) -> DetourKey:
@@ -71,27 +77,27 @@ class Detour(Struct, frozen=True, array_like=True):
 
 
 class Run(Struct, frozen=True, array_like=True):
-    """An execution that is under way, or is over."""
+    """An execution of a step that has started, with the time at which it ended or will end."""
 
     output: Output
     end_s: float
 
 
 class StepError(Struct, frozen=True, array_like=True):
-    """A plug-in's failure. A plug-in is a function of its inputs, so it would fail again."""
+    """The failure of a step's plug-in. It is not retried, since the same inputs would make it fail again."""
 
     output: Output
     why: str
 
 
 class Report(Struct, frozen=True, array_like=True):
-    """A satellite's state of one job."""
+    """A satellite's report of everything that it holds and has done for one job."""
 
     job: str
     revision: int
     """The revision of the command that the satellite has, or 0 if it has none."""
     on_plan: bool
-    """False if something is overdue, dropped, lost or detoured here."""
+    """False if any of the job's tasks or pieces on this satellite is overdue, dropped, lost or rerouted."""
     held: tuple[Holding, ...]
     runs: tuple[Run, ...]
     saved: tuple[Output, ...]
@@ -102,12 +108,15 @@ class Report(Struct, frozen=True, array_like=True):
 
 
 class MissedContact(Struct, frozen=True, array_like=True):
-    """A contact with `peer` carried nothing. Either end may be to blame."""
+    """A report that a planned contact with `peer` never came up, or went silent. Either end may be at fault."""
 
     peer: str
     at_s: float
     cut_until_s: float = 0
-    """The end of the contact, if it had been up. It stays down until then, even if both its ends are well."""
+    """The planned end of the contact if it broke after coming up, and otherwise 0.
+
+    A broken contact stays down until then, even if both nodes are working.
+    """
 
 
 class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -115,14 +124,15 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     node: str
     boot_s: float
-    """When the satellite last started. This names its incarnation, and needs no disk."""
+    """When the satellite last started. A new value shows that it has restarted, even if it has lost its disk."""
     at_s: float
     reports: tuple[Report, ...]
     missed_contacts: tuple[MissedContact, ...]
     damaged_s: float | None = None
-    """When it last found damage on its disk, if that is recent. All telemetry repeats it, since any may be lost."""
+    """When the satellite last found damage on its disk, if recently. Every message repeats it, as any may be lost."""
     crowded: bool = False
-    """Whether its store's contents and its coming outputs add up to more than plans may reserve."""
+    """Whether the satellite's stored data and its planned outputs together exceed the storage that plans may reserve.
+    """
 
 
 encode = msgpack.Encoder().encode

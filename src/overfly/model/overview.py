@@ -1,4 +1,4 @@
-"""What the leader knows of the whole fleet at one moment. It is small, whatever the number of jobs."""
+"""The overview: the leader's snapshot of the fleet's state, for operators. Its size does not grow with the jobs."""
 
 from msgspec import Struct
 
@@ -12,16 +12,16 @@ class Failure(Struct, frozen=True):
     kind: str
     about: tuple[str, ...]
     jobs: tuple[str, ...]
-    """The jobs that it set back."""
+    """The keys of the jobs that this failure set back."""
     witness: str
     noticed_s: float
-    """When the witness noticed it."""
+    """When the node `witness` noticed the failure."""
     heard_s: float
-    """When ground control heard of it."""
+    """When ground control heard of the failure."""
 
 
 class LinkLoad(Struct, frozen=True):
-    """One direction of a contact."""
+    """How heavily one direction of a contact is reserved."""
 
     sender: str
     receiver: str
@@ -29,14 +29,14 @@ class LinkLoad(Struct, frozen=True):
     end_s: float
     mbps: float
     share: float
-    """The share of its time that is reserved."""
+    """The share of the contact's time that is reserved."""
 
 
 class StoreLoad(Struct, frozen=True):
     satellite: str
     at_s: float
     share: float
-    """The peak of its reservations, as a share of what plans may reserve."""
+    """The peak of the satellite's reserved storage, as a share of the storage that plans may reserve."""
 
 
 class Load(Struct, frozen=True):
@@ -49,7 +49,7 @@ class Load(Struct, frozen=True):
     processors: float
     """The share of the fleet's processor time that is reserved."""
     carrying: tuple[tuple[int, int, float, float], ...]
-    """Contacts of the next minutes with data reserved on them: sender and receiver by number, start and end."""
+    """The contacts in the next few minutes that have data reserved, as (sender index, receiver index, start, end)."""
 
 
 class Overview(Struct, frozen=True):
@@ -60,7 +60,7 @@ class Overview(Struct, frozen=True):
     down: dict[str, float]
     """The nodes that are believed to be down, and since when."""
     suspected: tuple[str, ...]
-    """The nodes with which only one witness has missed a contact."""
+    """The nodes that may be down: a peer has missed a contact with each, but no second peer has confirmed it."""
     heard_s: tuple[int | None, ...]
     """For each node in the fleet's order, when it sent the latest message that has arrived from it."""
     outages: tuple[PlannedOutage, ...]

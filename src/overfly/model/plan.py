@@ -9,7 +9,7 @@ from overfly.model.job import Job
 
 
 class Output(Struct, frozen=True, array_like=True, order=True, gc=False, cache_hash=True):
-    """Names the result of one execution. `attempt` is the revision of the plan that first called for it."""
+    """Identifies the output of one execution of a step. `attempt` is the plan revision that first scheduled it."""
 
     job: str
     step: str
@@ -17,7 +17,7 @@ class Output(Struct, frozen=True, array_like=True, order=True, gc=False, cache_h
 
 
 class Hop(Struct, frozen=True, array_like=True, gc=False):
-    """One crossing of a link: the receiver, the start of the contact, and the slot within that contact."""
+    """One hop of a route: the receiving node, when the contact opens, and the time slot within that contact."""
 
     to: str
     opens_s: float
@@ -32,11 +32,11 @@ class Target(Struct, frozen=True, array_like=True):
     lat: float
     lon: float
     until_s: float
-    """The end of the access window. A capture that is not over by then is spoiled."""
+    """The end of the access window. A capture that has not finished by then fails."""
 
 
 class Task(Struct, frozen=True, array_like=True):
-    """One step, with its satellite and its time. A capture has a target, and any other step has inputs."""
+    """One step of a job, scheduled on a satellite at a time. A capture has a target, and any other step has inputs."""
 
     output: Output
     op: str
@@ -51,14 +51,17 @@ class Task(Struct, frozen=True, array_like=True):
 
 
 class Transfer(Struct, frozen=True, array_like=True):
-    """Some pieces of an output, on one route. The last node keeps them, and the source keeps its own copy."""
+    """The planned sending of some pieces of an output along one route.
+
+    The destination stores them, and the source keeps its own copy.
+    """
 
     output: Output
     pieces: tuple[int, ...]
     source: str
     route: Route
     needed_s: float
-    """When the plan next relies on the pieces. A detour that arrives by then sets nothing back."""
+    """When the plan needs the pieces at their destination. A detour that arrives by then does not delay the job."""
     issued_s: float
 
     @property
@@ -71,7 +74,7 @@ class Transfer(Struct, frozen=True, array_like=True):
 
 
 class Copy(Struct, frozen=True, array_like=True):
-    """Pieces that a node keeps from `ready_s` on. At any station, `node` is GROUND."""
+    """Some pieces of an output that `node` holds from `ready_s` on. For pieces at any station, `node` is GROUND."""
 
     output: Output
     pieces: tuple[int, ...]
@@ -87,7 +90,10 @@ class CommandRoute(Struct, frozen=True, array_like=True):
 
 
 class Reservations(Struct, frozen=True, array_like=True):
-    """All that one job holds in the ledger. `Ledger.describe` unpacks it. If it is empty, the job holds nothing."""
+    """All of one job's reservations in the ledger, packed as bytes.
+
+    `Ledger.describe` unpacks them. Empty bytes mean that the job has none.
+    """
 
     owner: str
     packed: bytes = b""
@@ -97,17 +103,17 @@ class Plan(Struct, frozen=True):
     job: str
     revision: int
     tasks: tuple[Task, ...]
-    """The one chosen attempt of every step but the downlink, in the job's order, whether it has run or not."""
+    """One task for every step except the downlink, in the job's order, including tasks that have already run."""
     transfers: tuple[Transfer, ...]
     command_routes: dict[str, CommandRoute]
-    """One for each satellite whose part changes in this revision."""
+    """The route for the command to each satellite whose tasks or transfers change in this revision."""
     protected: tuple[Output, ...]
-    """The outputs, besides the product, that this plan keeps at two holders."""
+    """The outputs, other than the product, that this plan stores on two nodes so that they survive a failure."""
     delivery_s: float
     """When the product's last piece reaches a station."""
     reservations: Reservations
     copies: tuple[Copy, ...] = ()
-    """The copies that earlier revisions left, and that the tasks and transfers above do not account for."""
+    """Copies of data that remain from earlier revisions, and that are not made by `tasks` or `transfers`."""
 
     def nodes(self) -> set[str]:
         """Return every node that the plan relies on."""
@@ -118,7 +124,7 @@ class Plan(Struct, frozen=True):
         return nodes - {GROUND}
 
     def spans(self) -> dict[str, tuple[int, int]]:
-        """Return the span in which the plan relies on each node, in whole seconds.
+        """Return the first and last time at which the plan relies on each node, in whole seconds.
 
         A satellite that has work must stay up from the time of planning, since a restart loses its command.
         A relay is needed from the opening of the contact that brings it something until it has passed that on.
@@ -143,46 +149,54 @@ class Plan(Struct, frozen=True):
 
 
 class PlanChange(Struct, frozen=True):
-    """New plans for one job or several, which take effect together or not at all. Admitting a job is the simplest."""
+    """New plans for one or more jobs, which take effect together or not at all."""
 
     plans: tuple[Plan, ...]
 
 
 class Progress(Struct, frozen=True):
-    """Ground control's estimate of how far a plan has got, and of which parts still hold."""
+    """Ground control's estimate of how much of a plan has been carried out, and which of its parts will still work."""
 
     plan: Plan
     sound: frozenset[str]
     """The steps whose task has run, or will run as planned."""
     waiting: frozenset[str]
-    """The steps that their satellite would still run, but whose inputs or slot have slipped. If such a step stays on
-    its satellite with the same inputs, it keeps its attempt, so that it cannot run twice."""
+    """The steps that missed their inputs or their time slot, but that their satellite would still run.
+
+    If a repair leaves such a step on that satellite with the same inputs, it keeps its attempt number, so it cannot run
+    twice.
+    """
     transfers: tuple[Transfer, ...]
     """The transfers that have arrived, or will arrive as planned."""
     copies: tuple[Copy, ...]
-    """Every copy that can be relied on, now or later, including those from sound tasks and transfers."""
+    """Every copy of the job's data that exists or can be expected, including those made by `sound` steps and
+    `transfers`.
+    """
     begun: frozenset[str] = frozenset()
     """The steps whose task is known to have started."""
     leftovers: tuple[Copy, ...] = ()
-    """Reported copies of attempts that were given up. They are of no use, but take room until the job ends."""
+    """Reported copies of outputs that the plan no longer uses. They occupy storage until the job ends."""
 
 
 class PlanRequest(Struct, frozen=True):
     job: Job
     now_s: float
-    """Commands can leave a station from this time on."""
+    """The earliest time at which the plan's commands can leave a station."""
     start_s: float
     due_s: float
-    """A first plan must meet this with a margin. A repair is as early as it can be, and no later than this."""
+    """The deadline.
+
+    A first plan must deliver before it with a margin, and a repair as early as possible and by then.
+    """
     avoid: frozenset[str] = frozenset()
     """The nodes that the plan must not rely on, because they seem to be down."""
     progress: Progress | None = None
-    """Given for a repair, and not for a first plan."""
+    """The state of the job's current plan, if this request is for a repair. It is None for a first plan."""
     afresh: bool = False
-    """For a repair: plan again all that has not begun, and not only what is broken."""
+    """Whether a repair should replan every step that has not begun, instead of only the broken parts."""
 
 
 class Refusal(Struct, frozen=True):
     reason: str
-    """What ran out, in an analyst's words."""
+    """Why the job cannot be planned, such as which resource ran out, worded for the analyst."""
     earliest_deadline_s: float | None = None

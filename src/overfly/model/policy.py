@@ -22,20 +22,23 @@ Share = Annotated[float, Meta(ge=0, le=0.5)]
 
 
 class Effort(Table, frozen=True):
-    """How far ahead and how widely one tier of the search looks.
+    """The limits of one tier of the planner's search: how far ahead it looks, and how many options it tries.
 
     The spans count from the time at which every capture has had its first access window.
     """
 
     capture_s: Count
-    """Captures are placed within this span."""
+    """Captures are scheduled within this many seconds."""
     gather_s: Count
-    """The tiles reach the aggregator within this span."""
+    """The tiles must reach the aggregator within this many seconds."""
     deliver_s: Count
     breadth: Count
-    """A factor on the number of opportunities that are estimated, and of aggregators that are tried."""
+    """A multiplier on how many capture opportunities are evaluated, and on how many aggregators are tried."""
     thorough: bool = True
-    """Whether to search the whole fleet, for single batches, so that no way through is overlooked."""
+    """Whether the tier searches the whole fleet, and accepts link slots that fit only one batch of pieces.
+
+    This is slower, but overlooks no route.
+    """
 
 
 class SearchPolicy(Table, frozen=True):
@@ -47,76 +50,92 @@ class SearchPolicy(Table, frozen=True):
         Effort(capture_s=8 * _HOUR_S, gather_s=10 * _HOUR_S, deliver_s=12 * _HOUR_S, breadth=3),
         Effort(capture_s=20 * _HOUR_S, gather_s=24 * _HOUR_S, deliver_s=24 * _HOUR_S, breadth=4),
     )
-    """The tiers of the search. The next one runs only if the last found no plan in time."""
+    """The tiers of the search, cheapest first. A tier runs only if those before it found no plan that is in time."""
     command_delays_s: Annotated[tuple[Whole, ...], Meta(min_length=1)] = (0, 64, 256, 1024)
-    """The delays that are tried in turn when an uplink has no room for a plan's commands."""
+    """The delays for sending a plan's commands, which are tried in turn when an uplink has no room for them."""
     reference_satellites: Count = 500
-    """The fleet size that these values suit. A larger fleet searches a smaller share of itself."""
+    """The fleet size that the search values are tuned for. In a larger fleet, a smaller share of it is searched."""
     near_nodes: Count = 96
-    """A search from one scene reaches this many satellites."""
+    """For a job with one scene, the search for an aggregator visits at most this many satellites."""
     wide_nodes: Count = 600
-    """The same, for inputs that may lie far apart."""
+    """For a job whose inputs may lie far apart, the search for an aggregator visits at most this many satellites."""
     scene_deg: Number = 1.5
-    """Captures this close together are one scene."""
+    """Captures whose targets lie within this many degrees of each other are planned as one scene."""
     opportunities_per_tile: Count = 7
-    """How many opportunities are estimated for each tile of a scene."""
+    """How many capture opportunities the planner evaluates for each tile of a scene."""
     early_opportunities_per_tile: Count = 2
-    """Later access windows are not computed once each tile has this many opportunities before them."""
+    """The planner stops computing later access windows once it has this many capture opportunities per tile."""
     fallback_factor: Count = 4
-    """Trials may fall back on this many times as many opportunities as were estimated."""
+    """For each capture opportunity that it evaluates, the planner keeps this many to try if the best do not fit."""
     block_batches: Count = 3
-    """An estimate asks for room for this many batches in a row, so that slivers of link time do not attract it."""
+    """When estimating a route, the planner requires link time for this many consecutive batches of pieces.
+
+    Otherwise gaps that are too short for the whole transfer would make the estimate too early.
+    """
     gather_slack_s: Count = 900
-    """An aggregator whose inputs arrive this much later than the best one's is not considered."""
+    """A satellite is not considered as aggregator if its inputs would arrive this much later than at the best one."""
     downlink_slack_s: Count = 600
-    """The same, for its product's arrival on the ground."""
+    """A satellite is not considered as aggregator if its product would reach the ground this much later than the best
+    one's.
+    """
     ranked_aggregators: Count = 24
-    """The downlink is estimated for this many aggregators."""
+    """The time to downlink the product is estimated for this many candidate aggregators."""
     trials: Count = 8
-    """This many aggregators are placed on trial, and `trials_per_tile` more for each tile."""
+    """The planner builds a trial plan for this many candidate aggregators, plus `trials_per_tile` for each tile."""
     trials_per_tile: Number = 0.4
     slow_job_s: Count = 2400
-    """A new job that expects a longer latency than this gets more trials."""
+    """For a new job whose expected latency is longer than this, the planner tries more aggregators."""
     typical_downlink_s: Count = 300
-    """The time that a product is assumed to take to the ground, before its route is known."""
+    """How long a product is assumed to take to reach the ground, before its route is known."""
     estimate_error_s: Whole = 400
-    """A wide search also tries aggregators whose estimate is this far behind the best trial."""
+    """A wide search also tries aggregators whose estimated result is up to this much worse than the best trial plan."""
     requeue_gain_s: Whole = 45
-    """An overflight that is slower than its estimate gives way only to one that promises to be this much sooner."""
+    """If a capture's data would arrive later than estimated, the planner switches to another overflight only if that
+    one is estimated to be at least this much sooner.
+    """
 
 
 class CostPolicy(Table, frozen=True):
-    """What a plan pays, in seconds of its own latency, for the resources that it takes from other jobs."""
+    """The costs that the planner adds to a plan's latency, in seconds, for using resources that other jobs need."""
 
     hop_s: Whole = 15
-    """For each hop, since each relay may fail."""
+    """The cost of each hop of a route. It favours short routes, since any relay may fail."""
     airtime: Number = 0.7
-    """For each second of link time. An urgent job's first plan pays half."""
+    """The cost of each second of link time. It is halved for an urgent job's first plan."""
     processor: Number = 3.5
-    """For each second of a processor whose price is 1. Only a routine job's first plan pays it."""
+    """The cost of each second of processor time at a price of 1. It applies only to a routine job's first plan."""
     move_aggregator_s: Whole = 240
-    """For a repair that moves the merge stage to another satellite."""
+    """The cost of a repair that moves the merge stage to another satellite."""
     latencies_s: tuple[Number, Number, Number] = (900, 2100, 3900)
     weights: tuple[Number, Number, Number] = (3.0, 1.0, 0.5)
-    """The weight on costs at each of `latencies_s`, so that jobs which will be quick anyway yield to slow ones."""
+    """The multiplier on all costs for a job whose expected latency is each of `latencies_s`.
+
+    Quick jobs have higher costs, so they leave resources to slow ones.
+    """
     repair_weight: Number = 0.35
-    """The weight for a repair. A job that has been set back is likely to be among the slowest."""
+    """The multiplier on all costs in a repair. It is low, because a delayed job is likely to be among the slowest."""
 
 
 class PricePolicy(Table, frozen=True):
-    """How the price of processor time is forecast from the cameras that are reserved."""
+    """How the planner forecasts the price of each satellite's processor time from the captures that are reserved."""
 
     past_s: Count = 2400
-    """Demand is read from this far back, and from `ahead_s` ahead."""
+    """Demand is measured from the captures reserved between this long ago and `ahead_s` from now."""
     ahead_s: Count = 1200
     horizon_s: Annotated[int, Meta(ge=600, le=86_400)] = 7200
     """Prices are forecast this far ahead."""
     backlog_s: Count = 900
-    """The work that a satellite picks up over a place occupies its processor for this long."""
+    """The processing of a capture is assumed to keep its satellite's processor busy for about this long."""
     notice_s: Count = 1800
-    """An access window this far ahead is still open to future jobs. A nearer one is partly lost to them."""
+    """The forecast expects future jobs to make full use of access windows at least this far ahead.
+
+    It expects proportionally less use of nearer windows, since fewer jobs will arrive in time for them.
+    """
     idle_visits: Count = 4
-    """This many idle overflights are counted for every place, so that one capture does not make it expensive."""
+    """The forecast adds this many overflights without a capture to every place's count.
+
+    That keeps a single capture from making a rarely visited place look busy.
+    """
 
 
 class TransferPolicy(Table, frozen=True):
@@ -125,44 +144,66 @@ class TransferPolicy(Table, frozen=True):
     batch_mb: Number = 250
     """Small pieces are routed together in batches of up to this size."""
     stall_s: Count = 15
-    """A batch that falls this much further behind the one before it searches for its own route."""
+    """A batch of pieces reuses the previous batch's route unless that delays it by more than this.
+
+    The planner then searches for a new route.
+    """
     release_s: Count = 30
-    """A holder may take this long, after a piece has left, to hear that it arrived and delete it."""
+    """Storage stays reserved this long after a piece has left a node, until the node hears of its arrival and deletes
+    it.
+    """
     linger_s: Count = 1200
-    """Copies keep their storage at least this long after the delivery, until their holders are told of it."""
+    """Storage for a job's data stays reserved at least this long after delivery, until the holders hear that the job
+    has ended.
+    """
     backup_gain_s: Count = 1200
-    """A backup is planned only if it saves the output this much sooner than the plan would anyway."""
+    """A backup is planned only if it gives an output a second holder at least this much sooner than the plan otherwise
+    would.
+    """
     product_grace_s: Count = 60
-    """A piece of the product may be this late on the ground without setting the job back."""
+    """A piece of the product may reach the ground this much later than planned without counting as a setback."""
     backup_grace_s: Count = 1200
-    """The same, for a piece of a backup."""
+    """A piece of a backup may arrive this much later than planned without counting as a setback."""
 
 
 class AdmissionPolicy(Table, frozen=True):
-    """What a new job must leave unused, so that urgent jobs and repairs still fit under overload."""
+    """The time and resources that a new job must leave unused, so that urgent jobs and repairs fit under overload."""
 
     margin_share: Share = 0.08
-    """A plan must end this share of the deadline early, within the two limits below. Urgent jobs keep half."""
+    """A first plan must deliver early by this share of the job's `deadline_s`.
+
+    The margin lies between `min_margin_s` and `max_margin_s`. Urgent jobs need only half the margin.
+    """
     min_margin_s: Number = 60
     max_margin_s: Number = 600
     processor_loads: tuple[Number, Number] = (0.55, 0.75)
-    """Between these loads of the processors in the next hour, a routine job's margin grows by the next share."""
+    """As the next hour's processor load rises from the first value to the second, a routine job's deadline margin grows
+    by up to `busy_margin_share`.
+    """
     busy_margin_share: Share = 0.2
     storage_share: Share = 0.1
-    """A routine job leaves this share of each store free, unless it needs much of one itself."""
+    """A routine job must leave this share of each satellite's storage free, or less if its own data is large."""
     camera_loads: tuple[Number, Number] = (0.3, 0.6)
-    """Between these loads of the cameras over a scene, the share of overflights that is kept grows to its full size."""
+    """As the camera load over a scene rises from the first value to the second, the share of overflights that is
+    withheld from routine jobs grows from none to its full size.
+    """
     urgent_camera_share: Share = 0.1
-    """The share of overflights that is kept for urgent jobs."""
+    """The share of overflights of a busy scene that is withheld from routine jobs, so that urgent jobs can use it."""
     small_camera_share: Share = 0.2
-    """The further share that a large job leaves to small ones."""
+    """The additional share of overflights that is withheld from a large job, so that small jobs can use it."""
     large_job_windows: tuple[Number, Number] = (0.7, 1.1)
-    """Between these sizes, in access windows of the usual length, a job comes to count as large."""
+    """A job counts as small below the first size, as large above the second, and as partly large in between.
+
+    Its size is its total capture time, divided by the length of a typical access window.
+    """
     camera_release_windows: tuple[Number, Number] = (0, 1.85)
     camera_release_s: tuple[Number, Number] = (4400, 900)
-    """An overflight this near is no longer kept from a job of the size in `camera_release_windows`."""
+    """An overflight that starts within this time is no longer withheld from a job.
+
+    The two values apply to the two job sizes in `camera_release_windows`, and are interpolated in between.
+    """
     camera_far_s: Count = 9000
-    """Only half as many overflights are kept this far ahead, so a job with a long deadline is served in the end."""
+    """Beyond this time ahead, only half as many overflights are withheld, so a job with a long deadline finds one."""
 
     def __post_init__(self) -> None:
         if not self.processor_loads[0] < self.processor_loads[1]:
@@ -173,25 +214,34 @@ class QueuePolicy(Table, frozen=True):
     """How requests wait for the planner workers."""
 
     delays_wall_s: tuple[Number, Number, Number, Number] = (0.0, 5.0, 5.75, 8.0)
-    """Repairs, urgent jobs, routine jobs and dry runs queue as if they had come this much later, so none starves."""
+    """The queueing handicap of repairs, urgent jobs, routine jobs and dry runs, in that order.
+
+    Requests are served in order of arrival time plus handicap, so none of them starves.
+    """
     min_workers: Count = 4
     satellites_per_worker: Count = 150
     behind_per_worker: Whole = 4
-    """With more requests than this queued for each worker, the planners are behind."""
+    """The planners count as overloaded when more than this many requests per worker are queued."""
     slow_clock_backlog_s: Number = 120
-    """A longer wait for a planner slows the clock, if that can be. The loss of a busy node causes a shorter one."""
+    """The mission clock is slowed, where the run allows it, if a request waits longer than this for a planner.
+
+    The burst of repairs after one busy node fails stays below this limit.
+    """
     refuse_backlog_s: Number = 900
     refuse_backlog_wall_s: Number = 10
-    """Once the wait is longer than both of these, routine jobs are refused at once. Urgent ones are at twice that."""
+    """New routine jobs are refused at once while the wait for a planner exceeds both this and `refuse_backlog_s`.
+
+    Urgent jobs are refused at twice that wait.
+    """
     max_queued: Count = 2000
     max_dry_runs: Count = 2
     """The limit on dry runs that are queued or being planned, so that they cannot take every worker."""
     max_tries: Count = 12
-    """A request is planned this often at most, if its plans keep conflicting with others or going stale."""
+    """The most times that one request is planned, if its plans keep conflicting with others or coming too late."""
     lead_wall_s: tuple[Number, Number] = (0.04, 5.0)
-    """The least and the most time between a request and the start of its plan."""
+    """The minimum and maximum lead time: how far in the future a plan starts, to allow for making and saving it."""
     lead_half_life_wall_s: Positive = 3.0
-    """After a slow plan, the lead shrinks back at this rate."""
+    """The half-life with which the lead time shrinks again after a slow plan has raised it."""
 
 
 class DetectionPolicy(Table, frozen=True):
@@ -200,7 +250,10 @@ class DetectionPolicy(Table, frozen=True):
     notice_s: Number = 20
     """A node needs up to this long to notice that a contact carries nothing."""
     lone_witness_misses: Count = 3
-    """This many missed contacts show that a node is down even if one witness saw them all, as in a sparse fleet."""
+    """A node counts as down after this many missed contacts, even if one peer reported them all.
+
+    In a sparse fleet there may be no second peer.
+    """
     probe_gap_s: Number = 300
     """A suspected satellite is asked for telemetry at most this often."""
     answer_slack_s: Number = 90
@@ -208,30 +261,30 @@ class DetectionPolicy(Table, frozen=True):
     no_route_retry_s: Number = 600
     """A command for which there is no route is tried again after this long."""
     detour_slack_s: Number = 20
-    """A detour has no reservation, so it is expected this much later than its holder predicts."""
+    """A rerouted piece is expected this much later than its holder predicts, because its route is not reserved."""
     unreported_s: Number = 90
-    """A piece that was due this long ago, and is not reported, is taken to be lost."""
+    """A piece is considered lost if its destination still does not report it this long after it was due."""
 
 
 class RepairPolicy(Table, frozen=True):
     """When a job is planned again, and when it is given up."""
 
     tolerated_delay_s: Number = 120
-    """A plan is repaired only if its product would be later than this."""
+    """A plan is repaired if its product is expected to arrive more than this much later than planned."""
     overdue_s: Number = 75
     """A job is reviewed, even without any telemetry, once its product is this late."""
     min_gap_s: Number = 45
     """The least time between two repairs of one job."""
     settle_wall_s: Number = 1.0
-    """A new leader listens for this long before it repairs anything."""
+    """A new leader collects telemetry for this long before it repairs any job."""
     too_late_to_copy_s: Number = 300
-    """A lost second copy is not made again if the product leaves within this time."""
+    """A lost second copy of an output is not replaced if the product is due to leave its satellite within this time."""
     min_gain_s: Number = 150
-    """A plan that is not broken is replaced only by one that is this much sooner."""
+    """A plan that still works is replaced only by one that delivers at least this much sooner."""
     too_late_to_improve_s: Number = 480
-    """No better plan is sought this close to the delivery."""
+    """Ground control does not look for a faster plan once the delivery is less than this far away."""
     max_reruns: Whole = 8
-    """A job is given up after this many repairs that ran a step again, and one more for each further capture."""
+    """A job is given up after this many repairs that reran a step, plus one for each capture beyond its first."""
     many_revisions: Count = 30
     """Beyond this many plans, a job is repaired only when it must be, and at ever longer intervals."""
     retry_s: Number = 300
@@ -239,17 +292,24 @@ class RepairPolicy(Table, frozen=True):
     hold_s: Number = 3600
     """While no repair is found, the job's storage stays reserved at least this far ahead."""
     overbooking_check_s: Count = 120
-    """While a repaired job overbooks a store, ground control checks this often whether another job will lack room."""
+    """While a repaired job overbooks a satellite's storage, ground control checks this often whether another job will
+    run out of room there.
+    """
     keep_trying_s: Number = 3600
-    """If no repair is found, the job is given up this long after its deadline, or after the first failed search."""
+    """If no repair is found, the job is given up this long after its deadline or its first failed search, whichever is
+    later.
+    """
     grace_s: Number = 4 * _HOUR_S
     """Every job is given up this long after its deadline. Until then, a late product is better than none."""
     far_off_s: Number = 5400
-    """A repair that ends further ahead than this may rest on a lost copy unnoticed, so lone pieces get a spare copy."""
+    """If a repaired plan delivers further ahead than this, pieces that have only one holder get a spare copy.
+
+    Over so long a time, a holder could fail before the plan has copied its data.
+    """
     spare_retry_s: Number = 900
     """A satellite is asked for spare copies at most this often."""
     report_lifetime_s: Number = 3600
-    """A holder reports more often than this, so an older report no longer proves a copy."""
+    """A satellite's report counts as evidence that it holds a piece for this long. Holders report more often."""
 
 
 class Policy(Table, frozen=True):

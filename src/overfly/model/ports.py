@@ -1,4 +1,4 @@
-"""The ports: everything that a core asks of its driver, and everything that a driver tells a core.
+"""The interfaces between a node's logic (its core) and what runs it (a driver: real processes or the simulator).
 
 A core is single-threaded. The driver never calls into it from inside one of the core's own calls.
 """
@@ -17,12 +17,12 @@ from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 class Clock(Protocol):
     @property
     def speed(self) -> float:
-        """Mission seconds per second of wall time, for timeouts that belong to computers and not orbits."""
+        """Mission seconds per second of wall time. Multiply a wall-time timeout by this to get mission seconds."""
 
     def now(self) -> float: ...
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
-        """Call back once, and never before `now()` has reached `time_s`."""
+        """Call `callback` once, and never before `now()` has reached `time_s`."""
 
 
 class NodeClock(Clock, Protocol):
@@ -30,7 +30,7 @@ class NodeClock(Clock, Protocol):
 
     @property
     def frozen_s(self) -> float:
-        """A running total of the time that this node has woken to find gone. It may be too high, never too low."""
+        """The total mission time for which this node has been paused or stalled. It may be too high, never too low."""
 
 
 def sleep(clock: Clock, seconds: float) -> Future[None]:
@@ -48,16 +48,16 @@ def next_turn(clock: Clock) -> Future[None]:
 
 
 def call_next_turn(clock: Clock, callback: Callable[[], None]) -> None:
-    """Call back after yielding to the event loop, as `next_turn` does for a coroutine."""
+    """Call `callback` after yielding to the event loop, so that the rest of the node can run first."""
     clock.at(clock.now() + TURN_WALL_S * clock.speed, callback)
 
 
 class Disk(Protocol):
     """Labelled blobs in named buckets. Reads see earlier writes; a crash keeps only what was synced.
 
-    Keys and labels are as they were written, and none is left out: a driver that finds otherwise restarts the node.
-    It then has lost any number of its blobs, and finds a record in the bucket `DAMAGE`. A blob's data may be wrong or
-    cut off at any time, so whoever stores data stores a checksum of it.
+    Keys and labels are always read back complete and correct, because a driver that detects damage to them restarts the
+    node. After that restart the node may have lost any of its blobs, and finds a record in the bucket `DAMAGE`. A
+    blob's data may be wrong or cut off at any time, so whoever stores data stores a checksum of it.
     """
 
     def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None: ...
@@ -91,7 +91,7 @@ DAMAGE = "damage"
 
 
 class Host(NodeClock, Protocol):
-    """What every node runs on."""
+    """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
 
     @property
     def name(self) -> str: ...
@@ -100,22 +100,27 @@ class Host(NodeClock, Protocol):
     def disk(self) -> Disk: ...
 
     def log(self, event: str, **fields: object) -> None:
-        """Add an event, with `t` and `node`, to the run's record. It is there even if the node dies next.
+        """Append an event to the run's log, with the time `t` and this `node`. It survives an immediate crash.
 
-        An event that is true only if it is timely gives its own `t`: the reading that has just shown it to be.
+        A caller that has just checked the clock against a deadline passes that reading as `t`, so that the logged time
+        is the one that was checked.
         """
 
     @property
     def signing_key(self) -> bytes | None:
-        """The key for `dtn/signatures.py`. It is None in a simulation, and at a plain station."""
+        """The key that signs and verifies control bundles (see `dtn/signatures.py`).
+
+        It is None in a simulation, and at a station that is not a control site.
+        """
 
     def reject(self, service: str, caller: str, why: str, /) -> None:
-        """Log that something was turned away."""
+        """Log that `service` has rejected a request or message from `caller`, for the reason `why`."""
 
     def store_deadline_s(self, closes_s: float) -> float:
-        """Return by when a piece that has just arrived must be durable, to count as having crossed in its contact.
+        """Return the deadline for writing a just-received piece to disk, if it is to count as received in its contact.
 
-        `closes_s` is the end of that contact, or infinity between stations. Only a real host can be too slow.
+        `closes_s` is the end of that contact, or infinity for a piece from another station. A simulated host never
+        misses the deadline.
         """
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
@@ -123,7 +128,10 @@ class Host(NodeClock, Protocol):
 
 
 class Node(Protocol):
-    """What the radio tells a core. Each contact that a running node points for ends in one `link_down`."""
+    """The callbacks through which the radio tells a node's logic of contacts and received bundles.
+
+    Every contact that a running node points an antenna or terminal for ends with a call of `link_down`.
+    """
 
     def link_up(self, contact: Contact) -> None: ...
 
@@ -132,8 +140,8 @@ class Node(Protocol):
     ) -> None:
         """Handle the end of a contact. `unsent` has what the peer's radio has not acknowledged.
 
-        It is `broken` if it never came up, or went silent before its end. If it comes up after being
-        reported as never having done so, `link_up` and a second `link_down` follow.
+        The contact is `broken` if its link never came up, or went silent early. If the link does come up after it was
+        reported as broken for never coming up, `link_up` and a second `link_down` follow.
         """
 
     def receive(self, peer: str, bundle: Bundle) -> None: ...
@@ -152,10 +160,10 @@ class Records(Protocol):
     def get(self, key: str) -> Future[Entry | None]: ...
 
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-        """Return these entries, all as they were at one moment."""
+        """Return the entry for each of `keys`, or None where there is none, all from one consistent snapshot."""
 
     def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
-        """Return all entries under `prefix` that were written after that revision, as they were at one moment."""
+        """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
         """Return the first `limit` entries under `prefix` whose keys are greater than `after`, in order of key."""
@@ -163,30 +171,30 @@ class Records(Protocol):
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Future[int | None]:
-        """Write all or nothing, if each key in `expect` is at that revision (0: absent).
+        """Apply `put` and `delete` atomically, if each key in `expect` is at its given revision (0 means absent).
 
         Return the new revision, or None if an expectation did not hold.
         """
 
 
 class Planners(Protocol):
-    """Planner workers, each with its own replica of the ledger. They hear of changes in order."""
+    """The pool of planner workers. Each has its own replica of the ledger, and receives changes to it in order."""
 
     workers: int
     """The number of workers. It changes as workers are borrowed from other sites, and given back."""
 
     def reset(self) -> None:
-        """Empty the replicas."""
+        """Remove all reservations from every worker's replica of the ledger."""
 
     def apply(self, change: Sequence[Reservations]) -> None:
-        """Make one change to every replica, as `Ledger.apply` does."""
+        """Replace some jobs' reservations with those in `change`, in every worker's replica of the ledger."""
 
     def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
         """Plan a job: repairs go first, then urgent jobs. The future fails with `Unavailable` if the worker dies."""
 
 
 class PlugInCall(Struct, frozen=True):
-    """One step of an operation that is not built in."""
+    """A request to run one processing step whose operation is a plug-in."""
 
     op: str
     inputs: Sequence[bytes]
@@ -196,12 +204,17 @@ class PlugInCall(Struct, frozen=True):
 
 
 class PlugIns(Protocol):
-    """Runs plug-ins apart from the satellite, within their limits. Calls do not wait for each other."""
+    """Runs plug-ins in isolation from the satellite's logic, within their time and memory limits.
+
+    Calls run concurrently.
+    """
 
     def run(self, call: PlugInCall, due_s: float) -> Future[bytes]:
-        """Give the step's output: by `due_s` on virtual time, and as soon as it is there on a real host.
+        """Start a plug-in call, and return a future for its output.
 
-        Fails with `OverflyError` if the plug-in does, and never because the host is slow.
+        In a simulation the future resolves by `due_s`. On a real host it resolves as soon as the plug-in finishes.
+
+        The future fails with `OverflyError` if the plug-in fails, and never because the host is slow.
         """
 
     def cancel(self, output: Future[bytes]) -> None:

@@ -12,11 +12,11 @@ _Amount = Annotated[int, Meta(ge=0, le=10**9)]
 
 
 class Quota(Struct, frozen=True, forbid_unknown_fields=True):
-    """The most that an analyst may have under way at one time."""
+    """The limits on how much work one analyst may have under way at a time."""
 
     jobs: _Amount = 100
     capture_gb: _Amount = 1000
-    """The sum of `size_mb` over those jobs' captures."""
+    """The limit, in GB, on the total size of the captures in the analyst's jobs that are under way."""
 
 
 class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -36,7 +36,7 @@ class Principal(Struct, frozen=True):
     name: str
     role: Role
     quota: Quota | None = None
-    """An analyst always has one, which is the default unless another is given. An operator has none."""
+    """The limits on the caller's jobs. An analyst gets the default quota if none is given. An operator has none."""
 
     def __post_init__(self) -> None:
         if self.is_operator and self.quota is not None:
@@ -53,4 +53,4 @@ class Principal(Struct, frozen=True):
 
 
 FIRST_OPERATOR = Principal("", "operator")
-"""The holder of the token that the fleet was started with. No other token can have the empty name."""
+"""The operator who holds the token that the fleet was started with. No other token can have an empty name."""

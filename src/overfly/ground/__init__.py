@@ -1,1 +1,1 @@
-"""The stations' core: admission, job records, repair and delivery."""
+"""The logic of the ground stations and control sites: admission, job records, plan repair and product delivery."""

@@ -1,4 +1,4 @@
-"""The one place where plans take effect.
+"""Commits plans to the leader's ledger. No plan takes effect in any other way.
 
 Planner workers propose plans side by side, each against its own replica of the ledger, and the committer checks each
 proposal against the real one. This is the shared-state scheduling of Omega (Schwarzkopf and others, 2013).
@@ -21,9 +21,12 @@ class Committer:
         replicas.reset()
 
     def commit(self, change: PlanChange) -> bool:
-        """Reserve all of a change, or nothing if it conflicts. The caller then writes it with `FencedWriter.save`.
+        """Reserve the resources of all plans in `change`, or of none if there is a conflict.
 
-        It conflicts if it does not fit, or if one of its jobs has ended or got another plan since it was made.
+        Return whether they were. The caller then saves the plans with `FencedWriter.save`.
+
+        There is a conflict if the reservations do not fit, or if a job has ended or got another plan since it was
+        planned.
         """
         is_current = all(plan.revision == self._revisions.get(plan.job, 0) + 1 for plan in change.plans)
         if not is_current or not self.ledger.fits([plan.reservations for plan in change.plans]):

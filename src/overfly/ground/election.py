@@ -5,8 +5,8 @@ A compare-and-swap on the records decides who leads. The timing only makes clash
 - A site *claims* its term in every heartbeat, from winning it, through its recovery, until it resigns.
 - Rivals wait for as long as they hear the claim. So a winner has all the time that it needs, and one that falls
   silent is replaced just as a leader is.
-- A claim cannot outlast its use. A winner waits only for the records and a leader keeps checking them, and either
-  resigns at the first call that fails.
+- A site that cannot lead stops claiming. A recovering winner waits only for the records, and a leader keeps checking
+  them. Either resigns at the first call to the records that fails.
 - A winner that could not recover stands aside, or it would win again before its rivals had stopped waiting.
 """
 
@@ -22,7 +22,10 @@ from overfly.model.fleet import Fleet
 from overfly.model.ports import SiteHost, sleep
 
 FIRST_CLAIM_WALL_S = 2.0
-"""How long to wait for the first claim of a term that is in the records. Its winner may have to connect again."""
+"""How long a site waits for the first heartbeat from a term's winner before it tries to take over.
+
+It is longer than the usual timeout, since the winner may have to reconnect.
+"""
 STAND_ASIDE_WALL_S = FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S
 
 
@@ -45,20 +48,23 @@ class Election:
         self._make_leader, self._send_heartbeat = make_leader, send_heartbeat
         self._leader: Leader | None = None
         self.recovering_term = 0
-        """The term that this site has won and does not serve yet, or 0."""
+        """The term that this site has won while it is still loading its jobs from the records, and otherwise 0."""
         self._claims: dict[str, _Claim] = {}
         """The latest claim of each site."""
 
     @property
     def leader(self) -> Leader | None:
-        """Ground control, if this site leads."""
+        """The `Leader` if this site currently leads, or else None."""
         return self._leader if self._leader and self._leader.term.is_open else None
 
     def hear_claim(self, site: str, term: int) -> None:
         self._claims[site] = _Claim(term, self._host.now(), SILENT_WALL_S)
 
     async def run(self) -> None:
-        """Lead, or watch whoever does, for ever."""
+        """Run the election loop for ever.
+
+        A leader keeps checking its term, and other sites campaign when none is heard.
+        """
         host, first_tries = self._host, self._membership.first_tries
         while True:
             try:
@@ -73,13 +79,13 @@ class Election:
             asleep_s = host.now()
             await sleep(host, BEAT_WALL_S * host.speed)
             if host.now() - asleep_s > SILENT_WALL_S * host.speed:
-                # It is this site that was paused, so it listens before it concludes that the leader is gone.
+                # This site was paused. Wait for fresh heartbeats before concluding that the leader is gone.
                 first_tries.trouble(host.name)
                 await sleep(host, 2 * BEAT_WALL_S * host.speed)
 
     async def _campaign(self) -> None:
         name, entry = self._host.name, await self._host.records.get(LEADER)
-        # The first term is the first site's to take, so that operators know where to look.
+        # The fleet's first site gets the first chance to lead, so that operators can predict the leader.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
         if holder != name and not self._has_lapsed(holder, seen):
             return
@@ -87,7 +93,7 @@ class Election:
         if term is not None:
             if (
                 entry is not None
-            ):  # The old leader may never have been silent, if only its API process was stuck.
+            ):  # Count the old leader as faulty even if its heartbeats went on: its API process may have been stuck.
                 self._membership.first_tries.trouble(holder)
             await self._become_leader(term)
 

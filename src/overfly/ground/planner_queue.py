@@ -19,7 +19,7 @@ from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import SiteHost
 
 MakeRequest = Callable[[float], PlanRequest]
-"""Given the time to plan from, it returns the request. It is called at each try, so that the request is fresh."""
+"""A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
 
 
 class Priority(IntEnum):
@@ -37,7 +37,7 @@ class _Waiting(NamedTuple):
 
 
 def workers_wanted(fleet: Fleet) -> int:
-    """Return how many planner workers a leader should have. Jobs and repairs grow with the fleet."""
+    """Return how many planner workers a leader should have. A larger fleet has more jobs and repairs to plan."""
     policy = fleet.policy.queue
     return max(policy.min_workers, math.ceil(len(fleet.satellites) / policy.satellites_per_worker))
 
@@ -52,9 +52,10 @@ class PlannerQueue:
         self._serial = count()
         self._planning = 0
         self._asked_s: dict[str, float] = {}
-        """When each committed plan was asked for, until its commands leave."""
+        """By job: when its plan was requested, for plans that are committed but whose commands have not been sent."""
         self._slowest = (0.0, 0.0)
-        """The longest time that a plan has lately taken from the request to its commands, and when that was."""
+        """The longest recent delay from requesting a plan to sending its commands, and the time when it was measured.
+        """
 
     @property
     def is_behind(self) -> bool:
@@ -68,7 +69,10 @@ class PlannerQueue:
     async def plan(
         self, priority: Priority, make_request: MakeRequest, by_s: float = math.inf
     ) -> Plan | Refusal:
-        """Return a plan that delivers by `by_s`. It has been committed, unless it is a dry run's."""
+        """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
+
+        The plan is already committed to the ledger, unless this is a dry run.
+        """
         if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
             return Refusal("ground control has more jobs than it can plan; submit it again in a few minutes")
         await self._take_turn(priority)
@@ -78,7 +82,10 @@ class PlannerQueue:
             self._end_turn()
 
     def note_saved(self, job: str) -> None:
-        """Note that a job's new plan is in the records, so that its commands are leaving now."""
+        """Note that a job's new plan has been saved, so its commands are being sent.
+
+        This measures the lead time needed.
+        """
         if job in self._asked_s:
             self._took(self._host.now() - self._asked_s.pop(job))
 
@@ -99,7 +106,7 @@ class PlannerQueue:
             if plan.delivery_s > by_s:
                 return Refusal("no sooner plan could be found")
             if crossed := outages.crossing(plan, request.now_s).keys() - request.avoid:
-                if will_be_out:  # There may be many more such nodes, and each would cost a try.
+                if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.
                     will_be_out |= outages.during(asked_s, plan.delivery_s)
                 will_be_out |= crossed
             elif not commit:
@@ -115,7 +122,8 @@ class PlannerQueue:
         """Return how far ahead of now a plan should start.
 
         A command that leaves late misses its capture, and the repair is more work for a leader that is already behind.
-        So the lead follows the slowest recent plan, and a slow leader costs each job only seconds.
+        So this lead time is as long as the slowest recent plan took. A slow leader then delays each job by seconds,
+        instead of causing repairs.
         """
         wall, (took_s, at_s), (least_s, most_s) = self._state.wall, self._slowest, self._policy.lead_wall_s
         faded_s = took_s * math.pow(0.5, (self._host.now() - at_s) / wall(self._policy.lead_half_life_wall_s))
@@ -126,7 +134,8 @@ class PlannerQueue:
             self._slowest = seconds, self._host.now()
 
     def _is_overloaded(self, priority: Priority) -> bool:
-        # A backlog slows the clock, but most of it built up before that. So wall time counts at the top speed.
+        # Convert the wall-time limit at the clock's top speed, since most of a backlog builds up before the clock is
+        # slowed.
         top_speed = self._state.membership.first_tries.top_speed
         limit_s = max(self._policy.refuse_backlog_s, self._policy.refuse_backlog_wall_s * top_speed)
         return self.backlog_s > (2 * limit_s if priority == Priority.URGENT else limit_s)

@@ -44,7 +44,7 @@ class SiteCore(StationCore):
 
     @property
     def leader(self) -> Leader | None:
-        """Ground control, if this site leads. Drivers use the properties below instead."""
+        """The `Leader` if this site currently leads, or else None. Drivers should use the properties below instead."""
         return self._election.leader
 
     @property

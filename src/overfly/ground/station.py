@@ -1,4 +1,4 @@
-"""A ground station's core. It relays control bundles, and holds products until their two product sites have them."""
+"""A ground station's logic: it relays control bundles, and holds downlinked products until two sites store them."""
 
 import hashlib
 import math
@@ -43,7 +43,7 @@ class StationCore(Agent):
         self._live_sites: dict[str, float] = {}
         self._forwarded_s = host.now()
         self._held_up: set[str] = set()
-        """The jobs that have been logged as waiting here since a leader was last heard."""
+        """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
     def start(self) -> None:
         super().start()
@@ -90,7 +90,7 @@ class StationCore(Agent):
         return msg.Heartbeat(self.host.name, self.boot_s, self.linked_s)
 
     def leader_changed(self) -> None:
-        """Send the new leader the messages that waited for one, and a report of every job here."""
+        """Send a new leader the messages queued while there was none, and a report on each job with pieces here."""
         self.send_heartbeat()
         for _ in range(len(self._unsent)):
             self._tell_leader(self._unsent.popleft())
@@ -98,9 +98,11 @@ class StationCore(Agent):
             self._report_holdings(job)
 
     async def _release_job(self, ended: msg.Ended) -> None:
-        """Release an ended job's pieces, but those of its product only once both product sites have confirmed it.
+        """Delete an ended job's pieces.
 
-        One of the sites may have lost the product since it was accepted.
+        If any belong to its product, first check that two product sites store the product.
+
+        A site may have lost its copy since the delivery. If the check fails, all the pieces stay.
         """
         job, delivery = ended.job, ended.delivery
         if delivery is not None:
@@ -187,7 +189,7 @@ class StationCore(Agent):
         self.tell(leader, msg.StationReport(self.host.name, job, self.host.now(), tuple(arrivals)))
 
     def _whole(self, output: Output) -> Delivery | None:
-        """Return the delivery that the output would make, if this is a product site and has all of it."""
+        """Return the `Delivery` for `output` if this is a product site with all its pieces, or else None."""
         label = self.store.label(output)
         if label is None or self.host.name not in self.fleet.product_sites:
             return None
@@ -217,7 +219,7 @@ class StationCore(Agent):
                 self._report_holdings(job)
 
     def _notice_wait_for_leader(self) -> None:
-        """Log the complete products that wait here for want of a leader, since no other node can log that."""
+        """Log a failure for each job whose product is complete here, but cannot be delivered because no site leads."""
         membership, listened_s = self.membership, self.boot_s + SILENT_WALL_S * self.host.speed
         if membership.leader is not None:
             self._held_up.clear()
@@ -232,7 +234,7 @@ class StationCore(Agent):
     def send_heartbeat(self) -> None:
         beat = self.heartbeat()
         if self.host.name in self.fleet.product_sites:
-            # Only a site may come to lead, so only sites are told who is down.
+            # Only a control site can become the leader, so only control sites get the list of nodes that are down.
             whole, brief = msg.encode(beat), msg.encode(replace(beat, down={}))
             for station in self.fleet.stations:
                 self.host.tell(station.name, whole if station.control else brief)

@@ -12,7 +12,7 @@ from overfly.model.future import spawn
 class Term:
     writer: FencedWriter
     since_s: float
-    """When the leader began to serve. It has heard nothing from before then."""
+    """When the leader began to serve. It has none of the telemetry that arrived before then."""
     is_open: bool = True
     """False once the leader has resigned."""
 
@@ -20,7 +20,7 @@ class Term:
         self.is_open = False
 
     def spawn(self, work: Callable[[], Awaitable[None]]) -> None:
-        """Start some of the leader's work. If that finds the leader deposed, the term ends."""
+        """Run the coroutine function `work` in the background. If it raises `Deposed`, resign the leadership."""
 
         async def guarded() -> None:
             try:
@@ -28,6 +28,6 @@ class Term:
             except Deposed:
                 self.resign()
             except Unavailable:
-                pass  # Only a read has failed, and whoever wanted it will ask again.
+                pass  # Only a read has failed. The node that needed its result will ask again.
 
         spawn(guarded())

@@ -15,11 +15,11 @@ from overfly.orbits.routes import Router
 
 
 class Awaited(NamedTuple):
-    """A telecommand that has not been answered."""
+    """When the answer to an unanswered telecommand is due, and which nodes relay the telecommand."""
 
     answer_due_s: float
     via: frozenset[str] = frozenset()
-    """The nodes that carry it."""
+    """The station and the relay satellites on the telecommand's route."""
 
 
 class CommandRouter:
@@ -36,12 +36,15 @@ class CommandRouter:
         return way or quickest
 
     def arrival_s(self, satellite: str, sent_s: float) -> float:
-        """Return when a telecommand that is sent at this time would reach the satellite."""
+        """Return when a telecommand sent at `sent_s` would reach `satellite`, or infinity if there is no route."""
         way = self._router.to_satellite(satellite, sent_s, self._state.to_avoid() - {satellite})
         return way.route[-1].end_s if way else math.inf
 
     def awaited(self, satellite: str, way: CommandRoute | None) -> Awaited:
-        """Work out from the contact plan when a telecommand that was sent this way should have been answered."""
+        """Predict from the contact plan when the answer to a telecommand sent by the route `way` is due.
+
+        If there is no route there or back, the due time is that of the next retry.
+        """
         policy = self._state.fleet.policy.detection
         back = way and self._router.route(satellite, GROUND, way.route[-1].end_s + policy.answer_slack_s / 3)
         if not way or not back:
@@ -59,7 +62,10 @@ class Uplinks:
     def send(
         self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
     ) -> CommandRoute | None:
-        """Send a telecommand by this route, or else by the quickest. Return the route, if there is one."""
+        """Send a telecommand by the route `way`, or by the quickest if none is given.
+
+        Return the route used, or None.
+        """
         if way := way or self.router.route(satellite):
             body = self.signer.sign(satellite, telecommand)
             self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))

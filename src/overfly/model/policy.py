@@ -172,7 +172,7 @@ class AdmissionPolicy(Table, frozen=True):
     margin_share: Share = 0.08
     """A first plan must deliver early by this share of the job's `deadline_s`.
 
-    The margin lies between `min_margin_s` and `max_margin_s`. Urgent jobs need only half the margin.
+    The margin is capped at `max_margin_s`, then halved for an urgent job, and is never less than `min_margin_s`.
     """
     min_margin_s: Number = 60
     max_margin_s: Number = 600

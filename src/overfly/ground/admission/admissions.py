@@ -1,4 +1,4 @@
-"""Where a job is admitted.
+"""Decides whether to admit a job, and answers dry runs.
 
 A job is acknowledged only once it has a committed plan that meets its deadline, and both are in the records. A dry
 run takes the same path, and stops short of the commit.
@@ -63,7 +63,7 @@ class Admissions:
 
     async def _admit(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         due_s = first_s + job.not_before_s + job.deadline_s
-        # The client may have heard the first try's refusal after all, and then `not_before_s` counts from this try.
+        # Count `not_before_s` from this try: the client may have received the first try's refusal and submitted anew.
         start_s = received_s + job.not_before_s if job.not_before_s else first_s
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
         plan = await self._planners.plan(priority, partial(self._request, job, start_s, due_s))

@@ -1,9 +1,9 @@
 """Decides whether an analyst has reserved their fair share of the fleet.
 
 An admitted job is never pushed aside, so room for the next analyst has to be kept before they ask. The rule is the
-dynamic threshold of Choudhury and Hahne (1998), which shares a switch's buffer in the same position: an analyst may
-reserve more of a resource only while they hold less than a fixed fraction of what is still free. So the limit is high
-in an idle fleet and falls as it fills, analysts who all ask for more get equal shares, and some is always left.
+dynamic threshold of Choudhury and Hahne (1998), which solves the same problem for a network switch's buffer: an analyst
+may reserve more of a resource only while they hold less than a fixed fraction of what is still free. So the limit is
+high in an idle fleet and falls as it fills, analysts who all ask for more get equal shares, and some is always left.
 
 Only work that is still ahead counts, so the rule limits an analyst's backlog and not how much they get in a day.
 """
@@ -24,13 +24,16 @@ from overfly.resources.catalog import TRANSMITTER
 from overfly.resources.ledger import Ledger
 
 FRACTION_OF_FREE = 0.25
-"""An analyst who is alone may reserve a fifth of a resource, and each of n may reserve 1/(4 + n)."""
+"""An analyst may reserve more of a resource only while they hold at most this fraction of what is still free.
+
+So a lone analyst may reserve a fifth of it, and each of n analysts 1/(4 + n).
+"""
 SPAN_S = 3 * 3600
 """Shares are measured over this long from a job's start, whatever its deadline."""
 PLACE_DEG = 5
-"""Targets in one cell of this size are seen from much the same overflights."""
+"""The size of the grid cells in which targets count as one place, since much the same overflights see them."""
 MAX_PLACES = 8
-"""The cameras are checked at this many of a job's places, which bounds the leader's work."""
+"""The share of camera time is checked for at most this many of a job's places, to bound the leader's work."""
 
 
 class Share(NamedTuple):
@@ -59,13 +62,19 @@ class FairShare:
         self._processors, self._terminals = count, int(terminals.sum())
         self._antennas = sum(node.antennas for node in nodes[count:])
         self._ground_radios = ledger.resources.first[TRANSMITTER, :count] + terminals
-        """A satellite's ground radio follows its terminals. While it sends, it occupies a station's antenna."""
+        """The resource index of each satellite's ground radio, which comes after those of its crosslink terminals.
+
+        Time reserved on these radios measures the use of the stations' antennas.
+        """
         self._unpacked: dict[Reservations, tl.Rows] = {}
 
     def used_up(
         self, job: Job, start_s: float, own: list[Reservations], others: list[Reservations]
     ) -> Share | None:
-        """Return a share that the holder of the `own` reservations has used up where and when this job would run."""
+        """Return the `Share` of a resource that `job` needs and of which its analyst already holds too much, or None.
+
+        `own` has the reservations of that analyst's jobs, and `others` those of all other jobs.
+        """
         if not own:
             return None
         self._unpacked = {reservations: self._unpack(reservations) for reservations in own + others}

@@ -87,7 +87,10 @@ class AnalystLimits:
     async def submission(
         self, who: Principal, job: Job, start_s: float, admit: Callable[[], Awaitable[Answer]]
     ) -> Answer:
-        """Call `admit` when it is this job's turn, or raise `OverLimit`."""
+        """Wait in the analyst's own queue, check their limits, and return the result of `admit`.
+
+        Raise `OverLimit` if the job would exceed a limit. Operators skip both the queue and the check.
+        """
         if who.quota is None:
             return await admit()
         requests = self._requests_of(who)
@@ -110,7 +113,10 @@ class AnalystLimits:
     async def dry_run(
         self, who: Principal, job: Job, start_s: float, quote: Callable[[], Awaitable[Answer]]
     ) -> Answer:
-        """Call `quote` when it is this dry run's turn, or raise `OverLimit` if a submission would."""
+        """Wait in the queue of dry runs, and return the result of `quote`.
+
+        Raise `OverLimit` if submitting the job would exceed the analyst's quota or fair share.
+        """
         if who.quota is None:
             return await quote()
         requests = self._requests_of(who)

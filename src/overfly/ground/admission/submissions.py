@@ -1,10 +1,12 @@
 """Treats all of a client's tries for one job as one submission. A client asks again until it hears an answer.
 
 - One submission of a key is decided at a time.
-- A try that comes meanwhile shares its refusal. To plan it anew would only lengthen the queue that made the client ask.
+- A retry that arrives meanwhile waits, and gets the same refusal if there is one. Planning it again would only lengthen
+  the queue whose delay caused the retry.
 - An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
 - A try that was held up on its way shows trouble on the ground, which `network/first_try.py` accounts for, unless an
-  earlier try was seen. If its client can have been refused meanwhile, it is not decided at all.
+  earlier try was seen. If its client may have been refused meanwhile, the late try is answered with 503 and not
+  planned.
 """
 
 from collections.abc import Awaitable, Callable
@@ -40,7 +42,10 @@ class Submissions:
         self.open: dict[str, _Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
         self._refused_s = self._clock.now()
-        """When any job was last refused. An earlier leader may have done so until this term began."""
+        """When any job was last refused.
+
+        It starts at this term's start, since an earlier leader may have refused one.
+        """
 
     async def answer(self, job: Job, received_s: float, who: Principal) -> Answer:
         was_held_up = not self._is_listening(received_s)
@@ -75,7 +80,7 @@ class Submissions:
             self._clock.at(forget_s, lambda: self._forget(submission))
 
     def _is_listening(self, received_s: float) -> bool:
-        """Return whether the client of a try is sure to be still waiting for its answer."""
+        """Return whether a request received at `received_s` is so recent that its client must still be waiting."""
         return self._clock.now() - received_s <= self._state.wall(CLIENT_LISTENS_WALL_S)
 
     def _forget(self, submission: _Submission) -> None:

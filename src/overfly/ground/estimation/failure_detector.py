@@ -5,8 +5,9 @@ witness's own fault, or only a missed contact. It is *down* once two witnesses a
 itself clears it. (Suspicion before a verdict is as in SWIM: Das, Gupta and Motivala, 2002.)
 
 An outage breaks all of a node's contacts at once. So a contact that breaks well after an earlier miss shows that the
-node outlived that miss, and the two do not add up. A broken contact stays dead, and the planner can avoid nodes but not
-contacts, so a satellite at one end of it is kept out of new plans until it would have closed.
+node was still up after that miss, which then no longer counts against it. A broken contact does not recover, and the
+planner can avoid nodes but not single contacts. So the silent satellite is kept out of new plans until the contact's
+planned end.
 """
 
 import copy
@@ -30,16 +31,16 @@ class _Node:
     boot_s: float = 0.0
     heard_s: float = -math.inf
     linked_s: float = -math.inf
-    """The latest time at which it is known to have had a working contact that broke later."""
+    """The latest time at which the node was surely up, judging by a contact that worked until it broke."""
     troubled_s: float = -math.inf
     misses: list[tuple[str, float]] = field(default_factory=list)
-    """Each witness that has missed a contact with it, and when."""
+    """Each peer that has reported a missed contact with this node, and the time of the miss."""
     outages: list[Outage] = field(default_factory=list)
 
 
 class FailureDetector:
     def __init__(self, policy: DetectionPolicy, down: dict[str, float]) -> None:
-        """`down` is what the last leader had concluded."""
+        """Start from `down`: the nodes that the previous leader considered down, and since when."""
         self._policy = policy
         self._nodes: dict[str, _Node] = {}
         self.down = dict(down)
@@ -49,7 +50,10 @@ class FailureDetector:
         self._broken_until_s: dict[str, float] = {}
 
     def suspect(self, witness: str, miss: MissedContact) -> bool:
-        """Take a witness's report of a missed contact. Return whether this shows that its peer is down."""
+        """Record that `witness` missed a contact with `miss.peer`.
+
+        Return whether that peer is newly considered down.
+        """
         node, policy = self._node(miss.peer), self._policy
         node.troubled_s = max(node.troubled_s, miss.at_s)
         self._node(witness).troubled_s = max(self._node(witness).troubled_s, miss.at_s)
@@ -68,12 +72,15 @@ class FailureDetector:
         return True
 
     def hear(self, name: str, boot_s: float, at_s: float) -> bool:
-        """Take a sign of life. Return whether the node is back, or turns out to have restarted."""
+        """Record that node `name`, last started at `boot_s`, was up at `at_s`.
+
+        Return whether this shows that it has restarted, or is back after being down.
+        """
         node, notice_s = self._node(name), self._policy.notice_s
         has_restarted = boot_s > node.boot_s
         is_back = name in self.down and at_s > max([self.down[name] + notice_s, *(s for _, s in node.misses)])
         if has_restarted or is_back:
-            # A restart that nobody noticed missed no contact, so it is taken to have been brief.
+            # If no peer reported a missed contact, assume that the outage before the restart was brief.
             until_s = boot_s if has_restarted else at_s
             noticed_s = min((s for _, s in node.misses), default=until_s)
             since_s = self.down.get(name, noticed_s - notice_s)
@@ -97,7 +104,7 @@ class FailureDetector:
         return list(self._broken_until_s)
 
     def supposing(self, down: dict[str, float]) -> "FailureDetector":
-        """Return a view, for reading only, in which these nodes also go down at these times."""
+        """Return a read-only copy of the detector in which the nodes in `down` also go down, at the times given."""
         supposed = copy.copy(self)
         supposed.down = down | self.down
         return supposed
@@ -116,7 +123,7 @@ class FailureDetector:
         return node.troubled_s if node else -math.inf
 
     def was_out(self, name: str, from_s: float, to_s: float) -> bool:
-        """Return whether the node was, or will be, out at some time in this span."""
+        """Return whether node `name` was down, or is expected to be down, at any time from `from_s` to `to_s`."""
         if self.down.get(name, math.inf) <= to_s:
             return True
         node = self._nodes.get(name)

@@ -1,4 +1,4 @@
-"""The leader's estimate of the fleet: which nodes are down, which are in doubt, and which will be out.
+"""The leader's estimate of the fleet: which nodes are down, which are suspected, and which have planned outages.
 
 The leader updates it from telemetry and heartbeats. Everything else only reads it.
 """
@@ -41,7 +41,7 @@ class FleetState:
         if self.now_s - self.term.since_s < self.wall(SILENT_WALL_S):
             silent.intersection_update(
                 self.fleet.product_sites
-            )  # The others speak only once they know who leads.
+            )  # Other stations send heartbeats only once they know the new leader.
         return silent
 
     def down(self) -> dict[str, float]:
@@ -59,7 +59,10 @@ class FleetState:
         return frozenset(self.unreachable_stations().union(self.detector.suspected, broken))
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
-        """Return those of these nodes, and of the control sites, that have shown some trouble since then."""
+        """Return the nodes that have restarted, missed a contact or been unreachable since `time_s`.
+
+        Only `nodes`, the product sites and this site are considered.
+        """
         troubled = {node for node in nodes if self.detector.troubled_since(node, time_s)}
         on_the_ground = self.membership.first_tries.troubled_since(nodes, time_s)
         return troubled | (self.unreachable_stations() & nodes) | on_the_ground

@@ -1,8 +1,8 @@
-"""The state estimate of one job: where its data is and will be, as well as the ground can tell from minutes away.
+"""Estimates where one job's data is and will be, from its plan and from telemetry that may be minutes old.
 
-The plan is a timetable, and it is taken to hold wherever nothing contradicts it. Two things can: an outage of a node
-at a time when the plan needs it, and telemetry that shows otherwise. A wrong estimate costs only time. A repair that
-is built on it sends commands, the commands draw telemetry, and that corrects the estimate.
+The plan is a timetable, and it is taken to hold wherever nothing contradicts it. Two things can contradict it: an
+outage of a node at a time when the plan needs it, and telemetry that shows otherwise. A wrong estimate costs only time.
+A repair that is built on it sends commands, the satellites answer with telemetry, and that corrects the estimate.
 """
 
 import math
@@ -19,19 +19,19 @@ class JobEstimate:
     def __init__(
         self, state: FleetState, plan: Plan, telemetry: JobTelemetry, leaving: dict[str, float] | None = None
     ) -> None:
-        """Estimate the job as of now. The nodes in `leaving` are supposed to go down at the times given."""
+        """Estimate the job's state as of now, assuming that the nodes in `leaving` go down at the times given."""
         self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
         self._detector = state.detector.supposing(leaving) if leaving else state.detector
         self._on_ground, self._unreachable = telemetry.on_ground(state), state.unreachable_stations()
         self._counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
         self._product = plan.tasks[-1].output
         self._ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self._counts}
-        """By output, node and piece: from when the node holds it."""
+        """The time from which each node holds each piece, by output, node and piece."""
         self._sound: set[str] = set()
         self._waiting: set[str] = set()
         self._transfers: list[Transfer] = []
         self.blamed: set[str] = set()
-        """The nodes that are known to have broken the plan, and all on a part that broke for no known reason."""
+        """The nodes that broke the plan. Where the cause is unknown, it has every node involved in the broken part."""
         self._follow_timetable()
 
     @property
@@ -84,7 +84,7 @@ class JobEstimate:
         )
 
     def _follow_timetable(self) -> None:
-        """Play the plan through, step by step, and note which parts of it hold."""
+        """Walk through the plan's tasks and transfers, and record which will succeed and where their data will be."""
         policy, lost = self._fleet.policy.detection, set()
         for detour in self._telemetry.detours.values():
             if detour.output in self._counts and detour.arrival_s is not None:
@@ -155,7 +155,8 @@ class JobEstimate:
         destination = self._fleet.address(transfer.destination)
         at_source = self._ready_s[output].get(transfer.source, {})
         leaves_s = transfer.route[0].start_s
-        # A source that has the pieces by now, but had them too late for their slot, has reported a detour.
+        # If the source got the pieces too late for their slot, its latest report lists them as detours, which are
+        # handled below.
         by_s = max(
             leaves_s + ON_TIME_S,
             report.at_s if (report := self._telemetry.satellites.get(transfer.source)) else 0,
@@ -174,7 +175,11 @@ class JobEstimate:
             self._transfers.append(transfer)
 
     def _can_leave(self, detour: Detour) -> bool:
-        """Return whether a detour's holder stays up until it has left. Only a restart loses the detour."""
+        """Return whether the satellite that rerouted a piece stays up until it has sent it, and blame it if not.
+
+        An outage counts only if the satellite is still down or has restarted, since otherwise it still has the new
+        route.
+        """
         holder, detector = detour.about[-1], self._detector
         is_gone = holder in detector.down or detector.boot_s(holder) > detour.at_s
         if is_gone and detector.was_out(holder, detour.at_s, detour.leaves_s):
@@ -183,7 +188,10 @@ class JobEstimate:
         return True
 
     def _is_clear(self, transfer: Transfer) -> bool:
-        """Return whether each holder is up from when it takes the pieces until it has passed them on."""
+        """Return whether each node on the transfer's route is up while it carries the pieces.
+
+        Blame the first that is not.
+        """
         holder, since_s = transfer.source, transfer.issued_s
         for hop in transfer.route:
             if self._detector.was_out(holder, since_s, hop.end_s):
@@ -198,7 +206,11 @@ class JobEstimate:
     def _expect(
         self, output: Output, pieces: Collection[int], node: str, ready_s: float, due_s: float
     ) -> bool:
-        """Expect pieces at a node from `ready_s`, unless it has denied that after `due_s`. Return whether all are."""
+        """Record that `node` holds `pieces` from `ready_s` on, and return whether that is true of all of them.
+
+        If the node has reported after `due_s`, or has restarted since `ready_s`, only the pieces that it reported
+        count.
+        """
         expected: Collection[int] = pieces
         if node == GROUND:
             if self._now_s > due_s:
@@ -217,7 +229,10 @@ class JobEstimate:
             self._place(output, GROUND, dict.fromkeys(self._on_ground[output], self._now_s))
 
     def _place(self, output: Output, node: str, ready_s: dict[int, float]) -> None:
-        """Note that a node holds these pieces. Of two times for one piece, the earlier counts."""
+        """Record that `node` holds each piece in `ready_s` from the time given.
+
+        If a time is already known, keep the earlier.
+        """
         if known := self._ready_s[output].get(node):
             for piece, time_s in ready_s.items():
                 if time_s < known.get(piece, math.inf):
@@ -230,7 +245,11 @@ class JobEstimate:
         return len(ready_s) == self._counts[output] and max(ready_s.values()) <= by_s + ON_TIME_S
 
     def _surviving(self, output: Output) -> dict[str, dict[int, float]]:
-        """Return the copies that still exist. A node that has restarted holds only what it has reported since."""
+        """Return the copies of `output` that still exist, as the time from which each node holds each piece.
+
+        A node that is down holds none, and one that has restarted keeps only those that it has reported or received
+        since.
+        """
         surviving = {}
         for node, ready_s in self._ready_s[output].items():
             boot_s, report = self._detector.boot_s(node), self._telemetry.satellites.get(node)

@@ -1,9 +1,9 @@
-"""Outages that an operator has announced, and which plans and routes they cross.
+"""Tracks the outages that operators have announced, and finds the plans and routes that conflict with them.
 
-- A plan may use a node only if it is done with it before the outage, or is made after it. A restart loses the node's
-  commands, and while a node is down ground control trusts no plan that counts on its return.
-- A relay or a station is done when its last piece has passed. A node that runs a step or keeps a copy is needed until
-  the delivery.
+- A plan may use a node only if it stops needing the node before the outage, or is made after the outage. A restart
+  loses the node's commands, and while a node is down ground control trusts no plan that counts on its return.
+- A relay or a station is needed until the last piece has passed through it. A node that runs a step or keeps a copy is
+  needed until the delivery.
 - An announcement is not a fault. It makes no node count as down, and excuses no late job.
 """
 
@@ -19,7 +19,7 @@ from overfly.model.ports import Records
 
 OUTAGE = "outage/"
 MARGIN_S = 120
-"""The time before an outage for the last telemetry to leave, and after it for the node to start."""
+"""The margin added before an outage, for the node's last telemetry to leave, and after it, for the node to start."""
 MAX_OUTAGES = 1000
 
 _Need = tuple[str, float]
@@ -54,11 +54,14 @@ class Outages:
         return set(self._crossing(((node, to_s) for node in self._of), from_s))
 
     def crossing(self, plan: Plan, now_s: float) -> dict[str, float]:
-        """Return the nodes that will be out while the plan still needs them, and from when."""
+        """Return the nodes that have a planned outage while `plan` needs them, and when each becomes unusable."""
         return self._crossing(_needs(plan), now_s) if self._of else {}
 
     def crossing_route(self, way: CommandRoute, now_s: float) -> dict[str, float]:
-        """Return the station and the relays of a command that will be out while they carry it, and from when."""
+        """Return the nodes on the route `way` that would forward a command during their planned outage.
+
+        Each comes with the time at which it becomes unusable.
+        """
         return self._crossing(_carriers(way.station, way.route), now_s) if self._of else {}
 
     def _crossing(self, needs: Iterable[_Need], now_s: float) -> dict[str, float]:

@@ -1,6 +1,6 @@
 """All that has been reported of one job, by satellites and by stations.
 
-It is kept in memory only. A new leader sends every command again, and the answers rebuild it.
+The reports are kept in memory only. A new leader sends every command again, and rebuilds them from the answers.
 """
 
 from dataclasses import dataclass, field
@@ -12,7 +12,7 @@ from overfly.model.messages import Detour, DetourKey, Report, Run, Telemetry
 from overfly.model.plan import Output
 
 _STATION_REPORT_WALL_S = 5.0
-"""Stations repeat their reports more often than this, so an older one is from a station that has lost its pieces."""
+"""A station's report expires after this long. Stations repeat their reports more often while they hold the pieces."""
 
 
 class SatelliteReport(NamedTuple):
@@ -29,7 +29,7 @@ class JobTelemetry:
     stations: dict[str, StationReport] = field(default_factory=dict)
     """The latest report of each station that has received pieces of the product."""
     ends_s: dict[Output, float] = field(default_factory=dict)
-    """When each execution that has begun did end, or will end."""
+    """The actual or expected end time of each step execution that has been reported as started."""
     made: set[Output] = field(default_factory=set)
     saved: set[Output] = field(default_factory=set)
     freed: set[Output] = field(default_factory=set)
@@ -38,11 +38,17 @@ class JobTelemetry:
     """The attempts that will never run."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
     missed: set[str] = field(default_factory=set)
-    """Both ends of every contact that a piece has missed. One miss leads to others, and the first shows the cause."""
+    """The nodes at both ends of every contact that a piece has missed.
+
+    All are remembered, since one miss causes later ones and only the first points to the faulty node.
+    """
     errors: dict[Output, str] = field(default_factory=dict)
-    """Why each failed plug-in failed."""
+    """The error message of each step attempt whose plug-in failed."""
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
-    """By revision and satellite: the nodes that carried its command. A missed slot may be reported revisions later."""
+    """The nodes that carried each command, by plan revision and satellite.
+
+    Old revisions are kept, since a late command may be reported only after further repairs.
+    """
 
     def add(self, telemetry: Telemetry, report: Report) -> bool:
         """Take in a satellite's report. Return False, and ignore it, if a later one has overtaken it."""
@@ -73,7 +79,10 @@ class JobTelemetry:
         return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
 
     def on_ground(self, state: FleetState, since_s: float | None = None) -> dict[Output, set[int]]:
-        """Return the pieces that stations hold, going by their reports since that time or else by their recent ones."""
+        """Return the pieces of each output that stations have reported holding since `since_s`.
+
+        By default, only the reports of the last `_STATION_REPORT_WALL_S` count.
+        """
         since_s = state.now_s - state.wall(_STATION_REPORT_WALL_S) if since_s is None else since_s
         pieces: dict[Output, set[int]] = {}
         for report in self.stations.values():
@@ -83,7 +92,7 @@ class JobTelemetry:
         return pieces
 
     def is_product_down(self, state: FleetState) -> bool:
-        """Return whether the stations hold every piece of some attempt of the product between them."""
+        """Return whether the product is on the ground: the stations together hold all pieces of one version of it."""
         pieces = self.on_ground(state)
         arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)
         return any(len(pieces.get(arrival.output, ())) == arrival.count for arrival in arrivals)

@@ -1,4 +1,4 @@
-"""What a job controller asks to be done. `runner.py` does it, in the order asked."""
+"""The actions that a job controller returns. `runner.py` carries them out in order."""
 
 import math
 
@@ -13,7 +13,7 @@ from overfly.model.plan import CommandRoute, Plan, Progress
 
 
 class Log(Struct):
-    """Add an event about this job to the record of the run."""
+    """Write an event about this job to the event log."""
 
     event: str
     fields: dict[str, object]
@@ -38,7 +38,7 @@ class SendToStation(Struct):
 
 
 class SetTimer(Struct):
-    """Answer with `TimerFired` at this time."""
+    """Send the controller a `TimerFired` event with this `serial` at the time `at_s`."""
 
     at_s: float
     serial: int
@@ -49,28 +49,28 @@ class AnswerCancellations(Struct):
 
 
 class RequestPlan(Struct):
-    """Have the rest of the job planned, and answer with `Planned`."""
+    """Ask the planner for a new plan for the rest of the job. The controller gets the result as a `Planned` event."""
 
     cause: Cause
     basis: Plan
     """The plan whose tasks and data the new one builds on."""
     about: list[str]
-    """The nodes that are the reason for it."""
+    """The nodes whose failure or planned outage is the reason for the new plan."""
     by_s: float = math.inf
-    """A plan that delivers later than this is of no use."""
+    """The latest acceptable delivery time. A plan that delivers later is rejected."""
     otherwise: "RequestPlan | None" = None
-    """What to ask for if there is no such plan."""
+    """The request to try next if this one yields no plan."""
 
 
 class ExtendStorage(Struct):
-    """Commit the same plan with storage for its copies until this time, and answer with `Planned`."""
+    """Extend the storage reservations for the job's data to `until_s`. The controller then gets a `Planned` event."""
 
     progress: Progress
     until_s: float
 
 
 class Save(Struct):
-    """Write the job's record, and its plan if that is new. This and the next two are answered with `Saved`."""
+    """Write the job's record, and its plan if `live` is given. The controller then gets a `Saved` event."""
 
     record: JobRecord
     live: LiveJob | None = None
@@ -82,7 +82,7 @@ class SaveEnd(Struct):
 
 
 class MarkLogged(Struct):
-    """Write that the job's end has been logged."""
+    """Note in the records that the job's end is in the event log. The controller then gets a `Saved` event."""
 
 
 class Close(Struct):

@@ -1,9 +1,9 @@
-"""Tracks the attempts that repairs have replaced, and looks after the data that no plan looks after.
+"""Tracks the step attempts that repairs have replaced, and requests spare copies of data that no plan protects.
 
-A repair plans a new second copy of everything that it builds on. That leaves out replaced attempts, which are needed
-until they are superseded, and all data while no repair can be found. Their lone holders are asked to leave a *spare*
-copy with a neighbour. A spare has no reservation. It uses idle link time, and the share of a store that plans leave
-free.
+A repair plans a new second copy of everything that it builds on. That does not cover the outputs of replaced attempts,
+which are needed until the new attempt is saved. Nor does it cover any data while no repair can be found. A satellite
+that has the only copy of such data is asked to leave a *spare* copy with a neighbour. A spare has no reservation. It
+uses idle link time, and the share of a store that plans leave free.
 """
 
 import math
@@ -24,11 +24,15 @@ class Attempts:
         """The attempts that the plan no longer uses, and that have not been superseded yet."""
         self._superseded: set[Output] = set()
         self._former: Plan | None = None
-        """The last plan whose captures a repair gave up for lost."""
+        """The latest plan that had a capture which was due to have started, and which a repair then replaced as lost.
+        """
         self._spares_asked_s: dict[str, float] = {}
 
     def replan(self, old: Plan, new: Plan) -> bool:
-        """Note which attempts a new plan replaces. Return whether any of them may have run."""
+        """Record which of the `old` plan's attempts the `new` plan replaces.
+
+        Return whether any of those may have run.
+        """
         chosen = {task.output for task in new.tasks}
         replaced = [task for task in old.tasks if task.output not in chosen]
         self._replaced = self._replaced.union(task.output for task in replaced) - chosen
@@ -37,7 +41,10 @@ class Attempts:
         return any(map(self._may_have_run, replaced))
 
     def supersede(self, plan: Plan) -> list[Log]:
-        """Supersede each replaced attempt whose successor is saved. Until then, it may be the only saved result."""
+        """Mark a replaced attempt as superseded once the step's new attempt is saved, and return the events to log.
+
+        Until then, the replaced attempt may be the step's only saved result.
+        """
         if not self._replaced:
             return []
         chosen = {task.output for task in plan.tasks}
@@ -50,7 +57,10 @@ class Attempts:
         return [Log("superseded", {"step": output.step, "attempt": output.attempt}) for output in outputs]
 
     def revive(self, plan: Plan) -> Plan | None:
-        """Return the plan as if it had kept the attempts that it gave up for lost, if any of those has turned up."""
+        """Return a variant of `plan` that goes back to attempts that were replaced as lost, or None.
+
+        There is such a variant only if a working satellite has reported holding the output of one of those attempts.
+        """
         if self._former is None:
             return None
         chosen = {task.output: task for task in plan.tasks}
@@ -70,10 +80,13 @@ class Attempts:
     def spares_wanted(
         self, node: str, report: Report, plan: Plan, *, is_stalled: bool
     ) -> tuple[Holding, ...]:
-        """Return the pieces in a satellite's report of which it should leave a spare with a neighbour."""
+        """Return the pieces in `report` of which satellite `node` should send a spare copy to a neighbour.
+
+        These are pieces that no other node holds, and that the plan will not copy soon.
+        """
         now_s = self._state.now_s
         held = {holding.output for holding in report.held} - self._superseded
-        # What an earlier leader replaced is known only from those who still hold it.
+        # Attempts that an earlier leader replaced are known only from the reports of satellites that still hold them.
         self._replaced |= held.difference(task.output for task in plan.tasks)
         if now_s < self._spares_asked_s.get(node, -math.inf) + self._policy.spare_retry_s:
             return ()
@@ -86,7 +99,11 @@ class Attempts:
         return tuple(alone)
 
     def needed(self, plan: Plan) -> set[Output]:
-        """Return the outputs that must be kept: those with a reader that is not saved, and the replaced attempts."""
+        """Return the outputs that the job still needs.
+
+        These are the product, the inputs of every needed output that is not yet saved, and replaced attempts that are
+        not yet superseded.
+        """
         needed = {plan.tasks[-1].output}
         for task in reversed(plan.tasks):
             if task.output in needed and task.output not in self._telemetry.saved:
@@ -94,7 +111,7 @@ class Attempts:
         return needed | self._replaced
 
     def to_free(self, node: str, plan: Plan) -> tuple[Output, ...]:
-        """Return the outputs that a satellite has reported and the job no longer needs, and count them as deleted."""
+        """Return the outputs that satellite `node` holds and the job no longer needs, and record them as freed."""
         unneeded = self._superseded.union(task.output for task in plan.tasks) - self.needed(plan)
         report = self._telemetry.satellites.get(node)
         outputs = tuple(output for output in report.held if output in unneeded) if report else ()

@@ -9,14 +9,14 @@ from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery
 
 CONFIRMATION_WALL_S = 0.5
-"""A product is accepted only if two sites have confirmed this recently that it is on their disks."""
+"""A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
 
 
 class Collection:
     def __init__(self, key: str, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
         self._key, self._state, self._reports, self._actions = key, state, telemetry.stations, actions
         self.resend_s: float | None = None
-        """When the stations will next be asked to send the product on. None while it is not on the ground."""
+        """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
         self._confirm_after_s = -math.inf
 
     def add(self, report: StationReport) -> bool:
@@ -30,11 +30,11 @@ class Collection:
         return True
 
     def confirm_again(self) -> None:
-        """Accept only confirmations from now on, and ask for them at once."""
+        """Disregard the sites' confirmations of the product so far, and make a request for new ones due at once."""
         self._confirm_after_s = self.resend_s = self._state.now_s
 
     def delivery(self) -> Delivery | None:
-        """Return the product that two sites have just confirmed, if there is one.
+        """Return the `Delivery` of a product that two sites have just confirmed holding, or else None.
 
         A site that has restarted or missed a contact since it confirmed may have lost its disk, so it does not count.
         """
@@ -48,7 +48,7 @@ class Collection:
         return next((delivery for delivery in confirmed if confirmed.count(delivery) >= needed), None)
 
     def pursue(self) -> None:
-        """Ask the stations to send the product on again, whenever two sites have failed to confirm it in time."""
+        """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time."""
         now_s = self._state.now_s
         if self.resend_s is not None and now_s >= self.resend_s:
             self._actions += (SendToStation(station, Resend(self._key)) for station in self._reports)

@@ -39,7 +39,7 @@ class Commands:
                 continue
             self.latest[node], way = new, plan.command_routes.get(node) if use_reserved_routes else None
             if self._send_command(node, way) and way and len(way.route) > 1:
-                # By the time that a lost command was missed, its capture would be too. So it also goes by other relays.
+                # Send a second copy by other relays. A lost command would be noticed too late for its capture.
                 self.send(node, Telecommand(new), avoid=[hop.to for hop in way.route])
 
     def confirmed(self, satellite: str, revision: int) -> None:
@@ -48,7 +48,7 @@ class Commands:
             self._awaited.pop(satellite, None)
 
     def node_changed(self, node: str) -> None:
-        """Make the commands due again that are for this node, or that it may have been carrying."""
+        """Mark for immediate resending the unconfirmed commands that are for `node`, or that were routed through it."""
         for satellite, awaited in self._awaited.items():
             if satellite == node or node in awaited.via:
                 self._awaited[satellite] = Awaited(self._state.now_s)
@@ -68,13 +68,16 @@ class Commands:
         way: CommandRoute | None = None,
         avoid: Iterable[str] = (),
     ) -> CommandRoute | None:
-        """Send a telecommand once, by this route or else by the quickest. Return the route, if there is one."""
+        """Send a telecommand once, by the route `way` or else by the quickest. Return the route used, or None."""
         if way := way or self._router.route(satellite, avoid):
             self._actions.append(SendToSatellite(satellite, telecommand, way))
         return way
 
     def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
-        """Send a satellite its latest command, unless it is down. Then the command waits for its return."""
+        """Send a satellite its latest command, and expect a confirmation.
+
+        If the satellite is down, return False and hold the command until it is back.
+        """
         if satellite in self._state.detector.down:
             self._awaited[satellite] = Awaited(math.inf)
             return False

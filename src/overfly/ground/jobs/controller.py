@@ -35,7 +35,10 @@ class State(Enum):
     NEW = auto()
     """The controller has not been started."""
     EVALUATING = auto()
-    """It is deciding what the job needs. It is in this state only within `handle`, or once the leader has resigned."""
+    """The controller is choosing its next action.
+
+    This state outlasts a call of `handle` only if the leader has resigned.
+    """
     FOLLOWING = auto()
     """The job runs by its plan. The controller waits for telemetry or for its timer."""
     COLLECTING = auto()
@@ -45,7 +48,7 @@ class State(Enum):
     SAVING_STATUS = auto()
     SAVING_END = auto()
     DRAINING = auto()
-    """The job has ended, but satellites may use its reservations until they hear of that."""
+    """The job has ended, but keeps its reservations because satellites follow the plan until they hear of the end."""
     CLOSED = auto()
 
 
@@ -80,7 +83,10 @@ class JobController:
         *,
         is_logged: bool = False,
     ) -> None:
-        """`is_logged` says that an earlier leader has logged the job's end."""
+        """Create the controller of one job.
+
+        `is_logged` says that an earlier leader has already logged the job's end.
+        """
         self.state, self.record, self.live = State.NEW, record, live
         self.telemetry = JobTelemetry()
         self._fleet_state, self._is_logged = fleet_state, is_logged
@@ -94,11 +100,11 @@ class JobController:
         )
         self._is_cancelled = False
         self._must_vacate: str | None = None
-        """The satellite whose store another job needs, if that is a reason to give this one up."""
+        """If set, the job must be given up because its data takes storage that another job needs on this satellite."""
         self._has_news = False
         """Whether an event has come since the last evaluation began."""
         self._timer = 0
-        """The serial number of the only timer that counts."""
+        """The serial number of the current timer. Timers with earlier numbers are ignored when they fire."""
         self._asked: act.RequestPlan | None = None
 
     @property
@@ -139,7 +145,7 @@ class JobController:
         return actions
 
     def plan_request(self, asked: act.RequestPlan, from_s: float) -> PlanRequest:
-        """Return what to ask the planner, once a `RequestPlan` has its turn."""
+        """Build the `PlanRequest` for `asked`, starting at `from_s`. It is called when a planner is free to take it."""
         return self._replanner.plan_request(asked, self.record, self.live, from_s)
 
     def _enter(self, state: State, *actions: act.Action) -> None:
@@ -157,7 +163,7 @@ class JobController:
         self._evaluate()
 
     def _take_in(self, event: events.Event) -> bool:
-        """Note what an event says about the job. Return whether it says anything new."""
+        """Update the job's state from an event. Return whether the job should be evaluated again."""
         match event:
             case events.Reported():
                 return self._reported(event)
@@ -192,14 +198,17 @@ class JobController:
         return True
 
     def _free_unneeded(self, node: str) -> None:
-        """Have a satellite delete what the job no longer needs. After a setback, that takes other jobs' storage."""
+        """Tell satellite `node` to delete outputs that the job no longer needs.
+
+        After a setback, they may occupy storage that other jobs have reserved.
+        """
         if unneeded := self._attempts.to_free(node, self.live.plan):
             self._commands.send(node, Telecommand(unneeded=unneeded))
 
     # While the job is under way
 
     def _evaluate(self) -> None:
-        """Do the most pressing thing that the job needs."""
+        """Choose the job's next action: end it, collect its product, review its plan, or keep following the plan."""
         self._enter(State.EVALUATING)
         state, plan, errors = self._fleet_state, self.live.plan, self.telemetry.errors
         if not state.term.is_open:
@@ -207,7 +216,7 @@ class JobController:
         self._has_news, self._timer = False, self._timer + 1
         is_down, grace_s = self.telemetry.is_product_down(state), state.fleet.policy.repair.grace_s
         if self._setbacks.notice_wait_on_ground(self.live, is_down=is_down):
-            self._collection.confirm_again()  # The entry may blame the very sites that have confirmed the product.
+            self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
         if delivery := self._collection.delivery():
             self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._is_cancelled:
@@ -344,7 +353,10 @@ class JobController:
         self._enter(State.SAVING_END, act.SaveEnd(history, earliest_due_s=record.due_s - self.live.unseen_s))
 
     def _announce_end(self) -> None:
-        """Log the end and tell every holder. A leader that dies before `Close` leaves its successor to repeat this."""
+        """Log the job's end, and tell every node that may hold its data.
+
+        If the leader dies before the job is closed, the next leader repeats this.
+        """
         state, record, plan = self._fleet_state, self.record, self.live.plan
         fields: dict[str, object] = {"reason": record.reason} if record.status == "failed" else {}
         if delivery := record.delivery:

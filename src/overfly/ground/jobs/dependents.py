@@ -1,4 +1,4 @@
-"""An index of the jobs that depend on each node, so that a change in a node costs the same however many are live."""
+"""An index from each node to the jobs that depend on it, so that a node's failure needs no scan of all jobs."""
 
 from collections.abc import Collection
 
@@ -18,5 +18,5 @@ class Dependents:
             del self._jobs[node][job]
 
     def jobs(self, node: str) -> list[str]:
-        """Return the jobs that depend on a node, in the order in which they came to."""
+        """Return the keys of the jobs that depend on `node`, in the order in which they were added."""
         return list(self._jobs.get(node, ()))

@@ -1,4 +1,4 @@
-"""What a job controller is told. A `StationReport` is one of these too."""
+"""The events that a job controller handles. The network message `StationReport` is also such an event."""
 
 from msgspec import Struct
 
@@ -36,7 +36,7 @@ class StoreOverbooked(Struct):
 
     node: str
     must_end: bool
-    """Whether another job will find no room there unless this one is given up now."""
+    """Whether another job will run out of storage on `node` unless this job is given up now."""
 
 
 class CancelRequested(Struct):
@@ -48,14 +48,14 @@ class TimerFired(Struct):
 
 
 class Planned(Struct):
-    """The outcome of `RequestPlan` or `ExtendStorage`. A plan has been committed already."""
+    """The outcome of `RequestPlan` or `ExtendStorage`. If it is a plan, it is already committed to the ledger."""
 
     outcome: Plan | Refusal | None
-    """None if the planners could not keep up."""
+    """The new plan, the reason why there is none, or None if the planners could not keep up."""
 
 
 class Saved(Struct):
-    """The records have what the controller last asked to write, and now say this of the job."""
+    """The controller's last write has been committed. `record` and `live` are the job's state as now stored."""
 
     record: JobRecord
     live: LiveJob

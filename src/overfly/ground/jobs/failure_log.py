@@ -1,6 +1,6 @@
 """The failure log that operators see: what the leader has concluded, and what has been reported to it.
 
-It holds the latest entries of one term. Nothing is decided by it.
+It holds the latest entries of the current leader's term, and is for display only.
 """
 
 from collections import deque
@@ -23,12 +23,12 @@ class FailureLog:
         self._damaged_s: dict[str, float] = {}
 
     def log(self, kind: str, about: list[str], jobs: list[str]) -> None:
-        """Add a conclusion of the leader's own, and log it as a `failure` event too."""
+        """Add a failure that the leader itself has detected, and also write it to the event log."""
         self._host.log("failure", kind=kind, about=about, jobs=jobs)
         self.add(kind, about, jobs, self._host.name, self._host.now())
 
     def add(self, kind: str, about: Iterable[str], jobs: list[str], witness: str, noticed_s: float) -> None:
-        """Add what another node has noticed. That node has logged the event itself."""
+        """Add a failure that the node `witness` noticed. No event is written, since the witness has written its own."""
         self._serial += 1
         self.damage_reports += kind == "damaged"
         self.entries.append(
@@ -36,7 +36,7 @@ class FailureLog:
         )
 
     def add_damage(self, satellite: str, found_s: float) -> None:
-        """Add a satellite's damaged disk, once. The satellite repeats it in all its telemetry for some hours."""
+        """Add an entry for damage on a satellite's disk, unless it repeats an earlier report of that damage."""
         if found_s > self._damaged_s.get(satellite, -1.0):
             self._damaged_s[satellite] = found_s
             self.add("damaged", [satellite], [], satellite, found_s)

@@ -1,4 +1,4 @@
-"""Keeps a job that a fault has set back from taking the storage of a job that it has not.
+"""Stops a job that a fault has delayed from using up the storage that an unaffected job has reserved.
 
 A repair reserves storage for the data that the job holds already, whether or not there is room. So a repair, and
 nothing else, can overbook a store. Most of that does no harm, since reservations have slack and a satellite frees what
@@ -6,7 +6,7 @@ it may (`satellite/eviction.py`). What it may not free is data that is saved and
 
 While a repaired job overbooks a store, ground control therefore forecasts what that store cannot free. If that leaves
 no room for an output or a piece of a job that has had no setback, the repaired job is given up, which makes its data
-unneeded. That is put off for as long as a later telecommand would still arrive in time, since the job may yet finish.
+unneeded. Giving up is put off until the last chance to command the satellite, since the job may yet finish.
 """
 
 import math
@@ -30,7 +30,10 @@ class _Stay(NamedTuple):
 def first_shortage_s(
     state: FleetState, node: str, culprit: JobController, jobs: Iterable[JobController]
 ) -> float:
-    """Return when a job without a setback will first find no room at a node at which the culprit holds data."""
+    """Return when a job that has had no setback will first lack storage at `node` while `culprit` holds data there.
+
+    Return infinity if that is not forecast for any of `jobs`.
+    """
     stays = {job: list(_stays(state, node, job)) for job in jobs if not job.is_ending}
     writes_s = (stay.from_s for job, own in stays.items() if not job.is_set_back for stay in own)
     for at_s in sorted(at_s for at_s in writes_s if at_s > state.now_s):
@@ -44,11 +47,11 @@ def first_shortage_s(
 
 
 def _stays(state: FleetState, node: str, job: JobController) -> Iterator[_Stay]:
-    """Yield the data that a job has or will have at a node."""
+    """Yield the size and time span of each item of the job's data that `node` holds, or will hold, and cannot free."""
     fleet, plan = state.fleet, job.live.plan
     progress, needed = JobEstimate(state, plan, job.telemetry).progress(), job.needed_outputs()
     artifacts = {task.output.step: fleet.artifact(task.size_mb) for task in plan.tasks}
-    # The satellite may free what it has made since it started, if that never leaves it.
+    # The satellite may free, unasked, the outputs that it made since its last restart and never sends anywhere.
     boot_s = state.detector.boot_s(node)
     local = {task.output for task in plan.tasks if task.node == node and task.issued_s >= boot_s}
     local -= job.telemetry.saved.union(transfer.output for transfer in plan.transfers)
@@ -58,7 +61,7 @@ def _stays(state: FleetState, node: str, job: JobController) -> Iterator[_Stay]:
         if copy.node != node or (job.is_set_back and copy.output not in needed):
             continue
         until_s = end_s
-        if copy.output in local:  # It goes once it has been read, or at once if its job has been repaired.
+        if copy.output in local:  # Freed after its last reader, or at once if the job has been repaired.
             read_s = (task.end_s for task in plan.tasks if copy.output in task.inputs)
             until_s = copy.ready_s if job.is_set_back and plan.revision > 1 else max(read_s, default=end_s)
         yield _Stay(copy.ready_s, until_s, artifacts[copy.output.step].size_of(len(copy.pieces)))

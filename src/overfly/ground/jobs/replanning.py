@@ -11,8 +11,8 @@ announced, and when its product is overdue. A review estimates the job's state a
 | `improved` | a node is back, or a step began early, after a repair | it is clearly sooner |
 
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
-repair may have cost half an hour. That is why good news is a cause too. Most such tries gain nothing, so they are put
-off while the planners are behind.
+repair may have cost half an hour. That is why a node's return also causes a search for a faster plan. Most such
+searches gain nothing, so they are put off while the planners are behind.
 """
 
 import math
@@ -43,11 +43,11 @@ Decision = RequestPlan | ExtendStorage | GiveUp | None
 
 @dataclass
 class _Stall:
-    """A spell in which no search for a repair has found one."""
+    """The state of a period in which the job needs a repair and every search for one has failed."""
 
     since_s: float | None = None
     extended_s: float = -math.inf
-    """When the job's storage was last extended, and for which copies."""
+    """When the job's storage reservations were last extended. `extended` has the copies that this covered."""
     extended: frozenset[tuple[Output, str]] = frozenset()
 
 
@@ -90,7 +90,7 @@ class Replanner:
         self._has_good_news |= node not in self._state.detector.down
 
     def check_outages(self, plan: Plan) -> None:
-        """Call this when the plan is new, and when an outage has been announced."""
+        """Schedule a review if the plan needs a node during a planned outage. Call this for each new plan or outage."""
         self._outage_review_s = 0.0 if self._state.outages.crossing(plan, self._state.now_s) else math.inf
 
     def next_review_s(self, plan: Plan) -> float:
@@ -116,14 +116,17 @@ class Replanner:
         return None
 
     def _if_broken(self, record: JobRecord, live: LiveJob) -> Decision:
-        """Repair a plan that would deliver late or never, or that has lost a second copy."""
+        """Request a repair if the plan would deliver late or never, or if an output has lost its second copy.
+
+        Give up instead if the job is late and has used up its reruns.
+        """
         estimate = JobEstimate(self._state, live.plan, self._telemetry)
         if not (is_delayed := estimate.is_delayed) and not estimate.lacks_second_copy:
             self._stall.since_s = None
             self._setbacks.notice_slip(estimate, live)
             return None
         self._outage_review_s = math.inf  # A repair keeps clear of announced outages too.
-        # If there is no new cause, then the last repair has not got around the old one.
+        # If no new cause is found, keep blaming the nodes that caused the last repair.
         self.blamed = sorted(self._setbacks.causes(estimate, live) or live.revisions[-1].about)
         request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
         self._setbacks.log(request.cause, self.blamed, live)
@@ -133,7 +136,11 @@ class Replanner:
         return request
 
     def _if_outage_ahead(self, record: JobRecord, live: LiveJob) -> Decision:
-        """Repair the job as if the node were sure to go down. Nothing has failed, so this must not make it late."""
+        """Request a repair if a planned outage would break the plan.
+
+        Nothing has failed yet, so the new plan is accepted only if it is safely on time or no later than the current
+        one.
+        """
         now_s, plan, policy = self._state.now_s, live.plan, self._policy
         if now_s < self._outage_review_s:
             return None
@@ -148,7 +155,10 @@ class Replanner:
         return RequestPlan("outage", plan, sorted(leaving), by_s)
 
     def _if_good_news(self, record: JobRecord, live: LiveJob) -> Decision:
-        """Look for a sooner plan, first with any lost attempts that have turned up, and then without them."""
+        """Request a faster plan if a node has come back or a step has run early, and the gain may be worthwhile.
+
+        If outputs that were thought lost have been reported again, a plan that reuses them is tried first.
+        """
         if not self._has_good_news or self._planners_are_behind():
             return None
         self._has_good_news, plan, policy = False, live.plan, self._policy
@@ -170,10 +180,10 @@ class Replanner:
     def plan_request(
         self, asked: RequestPlan, record: JobRecord, live: LiveJob, from_s: float
     ) -> PlanRequest:
-        """Return the request for the planner, from the latest estimate."""
+        """Build the `PlanRequest` for the repair `asked`, starting at `from_s`, from the job's latest estimate."""
         leaving = self._state.outages.crossing(asked.basis, self._state.now_s)
         progress = JobEstimate(self._state, asked.basis, self._telemetry, leaving).progress()
-        # One witness is reason enough to plan around a node, but not to give up what it holds.
+        # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
         avoid, due_s = (self._state.to_avoid() - in_use).union(leaving), record.due_s + self._policy.grace_s
@@ -182,7 +192,7 @@ class Replanner:
         )
 
     def planned(self, asked: RequestPlan, plan: Plan) -> None:
-        """Note that a request has led to this plan."""
+        """Note that the request `asked` has produced `plan`, and set the earliest time for the next review."""
         self.blamed = asked.about
         if asked.cause == "outage":
             self._wait(self._policy.min_gap_s)
@@ -209,7 +219,10 @@ class Replanner:
         return self._extend_storage(live.plan) if is_broken else None
 
     def _extend_storage(self, plan: Plan) -> ExtendStorage | None:
-        """Keep storage reserved for what the job holds while it waits for a repair, unless enough is reserved."""
+        """Return an action that extends the storage reservations for the job's data while it waits for a repair.
+
+        Return None if a recent extension still covers all of that data.
+        """
         now_s = self._state.now_s
         stall = self._stall
         progress = JobEstimate(self._state, plan, self._telemetry).progress()

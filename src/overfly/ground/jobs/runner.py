@@ -39,7 +39,10 @@ class JobRunner:
         self._endings: dict[str, Future[JobRecord]] = {}
 
     def add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController:
-        """Take on a job that is in the records. It waits for the event `Started`."""
+        """Create and return the controller for a job that is in the records.
+
+        It does nothing until it gets `Started`.
+        """
         self._dependents.add(record.key, live.relied_on)
         self._endings[record.key] = Future()
         controller = self.controllers[record.key] = JobController(
@@ -71,7 +74,7 @@ class JobRunner:
                 self.handle(controller, event)
 
     def cancel(self, key: str) -> Future[JobRecord]:
-        """Cancel a job unless it has ended otherwise, and return its final record."""
+        """Cancel a job unless it has already ended, and return a future for its final record."""
         self.handle(self.controllers[key], events.CancelRequested())
         return self._endings[key]
 
@@ -137,7 +140,10 @@ class JobRunner:
         self.handle(controller, events.Saved(record, live))
 
     def _watch_stores(self, controller: JobController, live: LiveJob) -> None:
-        """Tell a repaired job of the stores that it overbooks, at intervals, for as long as it has this plan."""
+        """Send a repaired job a `StoreOverbooked` event for each satellite whose storage its plan overbooks.
+
+        The check repeats until the overbooking ends, the plan is replaced, or the job ends.
+        """
         state, router = self._state, self._uplinks.router
         if not state.term.is_open or controller.live is not live or controller.is_ending:
             return
@@ -148,7 +154,7 @@ class JobRunner:
             if node not in state.detector.down:
                 jobs = (self.controllers[key] for key in self._dependents.jobs(node))
                 shortage_s = first_shortage_s(state, node, controller, jobs)
-                # One interval is to spare, for writing the job's end and for a telecommand that has to detour.
+                # Allow one extra interval, for saving the job's end and for a telecommand that has to be rerouted.
                 is_last_chance = (
                     shortage_s < math.inf and router.arrival_s(node, next_s + every_s) >= shortage_s
                 )

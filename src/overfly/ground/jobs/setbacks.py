@@ -16,9 +16,10 @@ from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
 
 SLIP_S = 40
-"""A shorter delay fits within the margin that every first plan keeps before its deadline."""
+"""A delay up to this long is not logged, since it fits in the margin that every first plan keeps before its deadline.
+"""
 SLIP_WALL_S = 0.3
-"""Computers and networks on the ground may take this long when nothing is wrong."""
+"""A wait on the ground up to this long is not logged, since healthy computers and networks can take that long."""
 SAFE_MARGIN_S = 300
 """A plan that delivers this long before the deadline meets it, unless something else goes wrong."""
 
@@ -29,13 +30,16 @@ class Setbacks:
     ) -> None:
         self._state, self._telemetry, self._key, self._actions = state, telemetry, record.key, actions
         self.latest = record.setback
-        """A description of the latest entry, for the job's record."""
+        """A description of the job's latest entry in the failure log, or None. It is stored in the job's record."""
         self._logged: set[tuple[int, str, frozenset[str]]] = set()
         self._frozen_s = self._state.frozen_s
         self._down_since_s: float | None = None
 
     def log(self, kind: str, about: Collection[str], live: LiveJob) -> None:
-        """Log an entry, unless the same has been logged of this revision of the plan."""
+        """Log that the nodes in `about` have set the job back.
+
+        An identical entry is logged only once per plan revision.
+        """
         entry = live.plan.revision, kind, frozenset(about)
         if entry not in self._logged:
             self._logged.add(entry)
@@ -44,7 +48,7 @@ class Setbacks:
             self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
 
     def causes(self, estimate: JobEstimate, live: LiveJob) -> set[str]:
-        """Return the nodes behind the broken parts of the plan, and behind the contacts that pieces have missed."""
+        """Return the nodes to blame for the broken parts of the plan, and for contacts that pieces have missed."""
         state, missed = self._state, self._telemetry.missed
         since_s = live.revisions[0].at_s
         about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
@@ -53,17 +57,20 @@ class Setbacks:
         return about
 
     def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
-        """Log a delay that is too short to be worth a repair."""
+        """Log a setback if the product is expected late, but by too little to be worth a repair."""
         if estimate.delivery_s > live.plan.delivery_s + SLIP_S and (about := self.causes(estimate, live)):
             self.log("plan_slipped", about, live)
 
     def notice_late_admission(self, record: JobRecord, live: LiveJob) -> None:
-        """Log the sites that may have kept the client waiting, if the plan does not make up for that time."""
+        """Log a setback if faults at sites may have delayed the job's submission enough to put its deadline at risk."""
         if live.held_up_by and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - live.unseen_s:
             self.log("admission_held_up", live.held_up_by, live)
 
     def notice_wait_on_ground(self, live: LiveJob, *, is_down: bool) -> bool:
-        """Log a product that is on the ground and kept waiting. Return whether this made a new entry."""
+        """Log a setback if the product is on the ground (`is_down`) but its delivery is overdue.
+
+        Return whether a new entry was logged.
+        """
         state, now_s, planned_s = self._state, self._state.now_s, live.plan.delivery_s
         was_frozen, self._frozen_s = self._state.frozen_s > self._frozen_s, self._state.frozen_s
         if not is_down:
@@ -71,7 +78,7 @@ class Setbacks:
             return False
         entries = len(self._logged)
         if self._down_since_s is None:
-            # A leader that was away cannot tell when it came, and goes by the plan.
+            # A leader that was paused or is new cannot tell when the product arrived, so it assumes the planned time.
             was_away = was_frozen or state.term.since_s > planned_s
             self._down_since_s = planned_s if was_away else now_s
         if now_s > max(self._down_since_s, planned_s) + max(SLIP_S, state.wall(SLIP_WALL_S)):
@@ -82,7 +89,7 @@ class Setbacks:
         return len(self._logged) > entries
 
     def notice_wait_for_log(self, record: JobRecord, live: LiveJob) -> None:
-        """Log the sites that stopped between accepting the product and saying so, since clients had to wait too."""
+        """Log a setback if a delivery is logged long after it was saved, since clients may have had to wait."""
         state, accepted_s = self._state, record.ended_s or 0
         if self._state.now_s > accepted_s + max(SLIP_S, state.wall(SLIP_WALL_S)):
             about = state.troubled_since(frozenset(), accepted_s) | {self._state.site}

@@ -19,7 +19,7 @@ from overfly.resources.ledger import Ledger
 from overfly.resources.utilization import load_of
 
 FRESH_WALL_S = 0.9
-"""One overview serves everyone who asks within this time."""
+"""How long an overview is cached before a new one is made."""
 
 
 class Admin:

@@ -1,4 +1,4 @@
-"""Ground control for one term. It puts the parts together, and passes each message to the part that it is for."""
+"""The leader for one term. It builds the components of ground control, and dispatches each message to one of them."""
 
 import math
 from collections.abc import Callable
@@ -32,7 +32,11 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Router
 
 JOBS_PER_READ = 250
-"""These are about 2 MB, which must arrive within the records' time limit. Each read is two round trips."""
+"""How many live jobs a new leader loads in one read of the records.
+
+That is about 2 MB, which must arrive within the store's time limit. Smaller reads would be slower, since each takes two
+round trips.
+"""
 JOBS_PER_TURN = 4
 """A new leader starts this many inherited jobs before it lets other work run."""
 
@@ -61,7 +65,9 @@ class Leader:
         self._admin = Admin(host, state, contacts, self.committer.ledger, self.failures, self.jobs)
 
     async def recover(self) -> None:
-        """Rebuild the ledger and the jobs from the records before anything is planned, so nothing is reserved twice.
+        """Rebuild the ledger and the job controllers from the records.
+
+        This comes before any planning, so that no resource is reserved twice.
 
         This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
         relies on that.
@@ -114,7 +120,7 @@ class Leader:
                 self._tell(message.caller, msg.Reply(message.call_id, Answer(200, body=body)))
 
     async def _start_inherited_jobs(self) -> None:
-        """Start the jobs a few at a time. Sending all their commands takes long, and heartbeats cannot wait."""
+        """Start the inherited jobs a few at a time, so that resending their commands does not delay heartbeats."""
         for number, controller in enumerate(list(self.jobs.controllers.values()), 1):
             if self.term.is_open:
                 self.jobs.handle(controller, Started(is_inherited=True))
@@ -153,7 +159,7 @@ class Leader:
 
     def _take_telemetry(self, telemetry: Telemetry) -> None:
         node = telemetry.node
-        # Missed contacts come first. A report may start a repair at once, which must know whom to blame and to avoid.
+        # Handle missed contacts before job reports. A report may start a repair, which must know the failed nodes.
         changed = [node] if self._hear(node, telemetry.boot_s, telemetry.at_s) else []
         changed += [miss.peer for miss in telemetry.missed_contacts if self._suspect(node, miss)]
         if telemetry.damaged_s is not None:
@@ -170,7 +176,10 @@ class Leader:
             self.term.spawn(partial(self._tell_satellite_if_ended, node, unknown))
 
     async def _tell_satellite_if_ended(self, satellite: str, jobs: list[str]) -> None:
-        """Tell a satellite which of these jobs have ended. Only the records can say, as this leader may be deposed."""
+        """Tell a satellite which of `jobs` have ended, according to the replicated records.
+
+        This leader's own list is not enough, because a newer leader may have admitted jobs that it does not know.
+        """
         if ended := [record.key for record in await self._registry.records(jobs) if record and record.ended]:
             self._uplinks.send(satellite, Telecommand(ended=tuple(ended)))
 
@@ -194,9 +203,10 @@ class Leader:
         self.jobs.tell_dependents(node, NodeChanged(node))
 
     async def _watch_nodes(self) -> None:
-        """Notice stations that fall silent, and probe suspected satellites, so that they can clear themselves."""
+        """Watch for stations whose heartbeats stop, and ask suspected satellites for a sign of life."""
         state, unreachable, probe_due_s = self.state, set[str](), dict[str, float]()
-        # The clock stands at 0 while stations are still starting, and none can be silent for longer than it has run.
+        # The clock stays at 0 while stations start up. Let one heartbeat timeout pass before calling any of them
+        # silent.
         await sleep(self._host, max(0, state.wall(SILENT_WALL_S) - state.now_s))
         while self.term.is_open:
             before, unreachable = unreachable, state.unreachable_stations()

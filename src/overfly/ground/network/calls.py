@@ -30,7 +30,10 @@ class Calls:
     def ask(
         self, site: str, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
     ) -> Future[Answer]:
-        """Send a request of this kind, with these fields. The answer is `UNSURE` if none comes within `wall_s`."""
+        """Send `site` a request of type `kind`, built from the other arguments, and return a future for its answer.
+
+        The answer is `UNSURE` (503) if no reply comes within `wall_s`.
+        """
         # The id includes the start time, so that a reply to a call from before a restart matches nothing.
         host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
         answer: Future[Answer] = Future()
@@ -51,7 +54,10 @@ class Calls:
             self.pending.pop(reply.call_id)[1].resolve(reply.answer)
 
     def is_repeat(self, caller: str, call_id: str) -> bool:
-        """Return whether this request has come before. A submission handled twice would be both new and known."""
+        """Remember a request, and return whether it is a duplicate of a recent one.
+
+        Without this check, a duplicated submission could be answered both as a new job and as an existing one.
+        """
         if (caller, call_id) in self._seen:
             return True
         self._seen.add((caller, call_id))

@@ -1,15 +1,15 @@
 """Estimates how long a client may have been trying to submit a job before any site saw it.
 
-Promise 5 counts a job's time from its client's first try. While all is well on the ground, the leader sees that try.
-After a fault, the try may have been lost or answered with 503, and the leader cannot know. So it assumes the
-earliest time that is possible:
+Promise 5 (`docs/promises.md`) counts a job's time from its client's first try. While all is well on the ground, the
+leader sees that try. After a fault, the try may have been lost or answered with 503, and the leader cannot know. So it
+assumes the earliest time that is possible:
 
 - A client that gets no answer tries again, at a site that works, within `CLIENT_RETRY_WALL_S`.
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
 - If no control site or product site had a fault in that span, no try was lost.
 
-The estimate changes no deadline. If the first plan does not make up for it, the job is logged as held up at
-admission.
+The estimate changes no deadline. If the first plan's margin before the deadline does not cover the estimated time, the
+job is logged as held up at admission.
 """
 
 import math
@@ -20,11 +20,11 @@ from overfly.model.ports import Host
 
 CLIENT_RETRY_WALL_S = 20
 CLIENT_LISTENS_WALL_S = 1.0
-"""After this long, a client may have stopped listening and asked again."""
+"""A client waits at least this long for an answer. After that, it may have given up and sent its request again."""
 
 
 class FirstTries:
-    """What one station knows of recent faults on the ground."""
+    """Tracks recent faults on the ground, as one station sees them, to estimate when a client first tried to submit."""
 
     def __init__(self, host: Host, fleet: Fleet, hears: Callable[[str], bool]) -> None:
         self._host = host
@@ -35,7 +35,10 @@ class FirstTries:
         self._leaderless_s = (-math.inf, -math.inf)
         """The start and end of the latest period in which clients may have found no leader."""
         self.top_speed = host.speed
-        """The clock's highest speed. Wall time is counted back at it, since the clock may have been slowed since."""
+        """The highest speed that the mission clock has had.
+
+        Past wall time is converted to mission time at this speed, since the clock may have been slowed meanwhile.
+        """
 
     def tick(self) -> None:
         self.top_speed = max(self.top_speed, self._host.speed)
@@ -53,14 +56,17 @@ class FirstTries:
         return CLIENT_RETRY_WALL_S * self.top_speed
 
     def unseen(self) -> tuple[float, tuple[str, ...]]:
-        """Return how long the client of a job admitted now may have been trying, and the sites that caused it."""
+        """Return how long the client of a job admitted now may have been retrying, and the sites to blame.
+
+        The time is 0 if no site had a fault.
+        """
         now_s = self._host.now()
         first_try_s = self._earliest_s(now_s)
         sites = tuple(sorted(self.troubled_since(frozenset(), first_try_s)))
         return now_s - first_try_s if sites else 0.0, sites
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
-        """Return those of these nodes and the product sites that have had a fault since this time.
+        """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites.
 
         If a product site is unreachable, this station is included, since it may be the one that is cut off.
         """
@@ -70,7 +76,7 @@ class FirstTries:
         return ours | unreachable | ({self._host.name} if unreachable else set())
 
     def _earliest_s(self, time_s: float) -> float:
-        """Return the earliest possible first try of a client that is still trying at this time."""
+        """Return the earliest time at which a client that is still retrying at `time_s` can have made its first try."""
         from_s, until_s = self._leaderless_s
         earliest_s = time_s - self.retry_s
         return min(from_s, earliest_s) if until_s >= earliest_s else earliest_s

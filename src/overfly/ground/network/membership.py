@@ -1,6 +1,7 @@
 """Tracks, from heartbeats, which stations this station can reach and which of them leads.
 
-It only steers messages. No guarantee depends on it, because writes to the records are fenced.
+Membership only decides where messages are sent. A wrong view breaks no guarantee, because writes to the records are
+fenced.
 """
 
 import hashlib
@@ -13,7 +14,7 @@ from overfly.ground.network.messages import Heartbeat
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
 
-# These are times of computers and networks, so they are in seconds of wall time.
+# The heartbeat interval and timeout depend on computers and networks, so they are in seconds of wall time.
 BEAT_WALL_S = 0.25
 SILENT_WALL_S = 1.0
 
@@ -48,12 +49,15 @@ class Membership:
             self.lead, self._led_s = beat, now_s
 
     def missed(self, station: str) -> None:
-        """Record that the station was unreachable. Either end may be the one that was cut off."""
+        """Record lost heartbeats as a fault at both `station` and this station, as either may have been cut off."""
         self.first_tries.trouble(station)
         self.first_tries.trouble(self._host.name)
 
     def tick(self) -> None:
-        """Notice whether this station was frozen. Call it at every heartbeat, so that a long gap shows."""
+        """Detect whether this station has been paused, from the time since the last call.
+
+        Call it at every heartbeat.
+        """
         if not self._is_recent(self._ticked_s):
             self._woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
@@ -82,7 +86,10 @@ class Membership:
         return {site: self._boot_s[site] for site in self._product_sites if self.hears(site)}
 
     def product_sites(self, job: str) -> list[str]:
-        """Return the product sites that are up, in this job's order. The first two should hold its product."""
+        """Return the product sites that are up, in order of preference for `job`.
+
+        The first two should hold its product.
+        """
         return product_sites_in_order(job, self.live_product_sites(), self._sites)
 
     def sites_leader_last(self) -> list[str]:
@@ -96,8 +103,8 @@ class Membership:
 def product_sites_in_order(job: str, product_sites: Iterable[str], sites: Sequence[str]) -> list[str]:
     """Order the product sites for one job, by rendezvous hashing (Thaler and Ravishankar, 1998).
 
-    The first control site comes after the other control sites. It usually leads, and each piece would cost it a
-    sync.
+    The first control site comes after the other control sites. It is usually the leader, which should be spared a disk
+    sync for every piece.
     """
 
     def rank(product_site: str) -> tuple[bool, bool, bytes]:

@@ -33,11 +33,14 @@ class Heartbeat(_Message, frozen=True):
     down: dict[str, float] = {}
     """The nodes that the leader considers down, and since when, so that its successor knows them too."""
     claim: int = 0
-    """The term that the sender has won and not given up. It is still recovering until `term` says the same."""
+    """The term that the sender has won and still holds, or 0.
+
+    While `term` is 0, the sender is still loading its jobs.
+    """
 
 
 class Uplink(_Message, frozen=True):
-    """A control bundle for the station to send up."""
+    """A control bundle that the receiving station is to uplink to a satellite."""
 
     control_bundle: ControlBundle
 
@@ -80,7 +83,7 @@ class Offer(_Message, frozen=True):
 
 
 class FetchPiece(Request, frozen=True):
-    """Asks a station to forward one piece, and then to reply."""
+    """Asks a station to send the caller one piece in a `Forward` message, and then to reply."""
 
     output: Output
     index: int
@@ -93,11 +96,14 @@ class Arrival(Struct, frozen=True, array_like=True):
     pieces: tuple[int, ...]
     count: int
     whole: Delivery | None
-    """The delivery that the output would make, if the station is a product site and has every piece."""
+    """The output's checksum and size as a `Delivery`, if the station is a product site and has every piece."""
 
 
 class StationReport(_Message, frozen=True):
-    """Everything that a station holds of a job. The station repeats it until it hears that the job has ended."""
+    """A station's report of the pieces that it holds for one job.
+
+    It is repeated until the station hears that the job has ended.
+    """
 
     station: str
     job: str
@@ -149,7 +155,7 @@ class ReplicateProduct(Request, frozen=True):
 
 
 class AskRuns(Request, frozen=True):
-    """Asks the leader for the runs that have been reported of a job under way. They come in the reply's `body`."""
+    """Asks the leader which of a running job's steps have been reported as started. They come in the reply's `body`."""
 
     key: str
 
@@ -161,7 +167,10 @@ class FetchSegment(Request, frozen=True):
 
 
 class ReplicateSegments(Request, frozen=True):
-    """Asks a site to make sure that it has this many segments. The reply is 200 once they are on its disk."""
+    """Asks a site to fetch any of the archive's first `segments` segments that it lacks.
+
+    The reply is 200 once they are all on its disk.
+    """
 
     segments: int
 

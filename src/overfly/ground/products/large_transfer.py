@@ -16,7 +16,7 @@ from overfly.model.plan import Output
 from overfly.model.ports import Host, next_turn
 
 PIECE_WALL_S = 20.0
-"""The time limit for one piece to come from another station."""
+"""The time limit for fetching one piece from another station."""
 
 
 class LargeProductTransfer:
@@ -34,7 +34,10 @@ class LargeProductTransfer:
             spawn(self._collect(offer.station))
 
     def whole(self, output: Output, on_summed: Callable[[], None]) -> Delivery | None:
-        """Return the delivery for an output that is all here, or None while its checksum is being computed."""
+        """Return the `Delivery` that describes a complete `output`, or None while its checksum is being computed.
+
+        The first call starts that computation, which calls `on_summed` when it is done.
+        """
         if output not in self._sums:
             self._sums = {other: sum_ for other, sum_ in self._sums.items() if self._store.pieces(other)}
             self._sums[output] = None
@@ -42,7 +45,10 @@ class LargeProductTransfer:
         return self._sums.get(output)
 
     async def _collect(self, station: str) -> None:
-        """Fetch a station's pieces until it fails to answer. It offers them again when the leader asks it to resend."""
+        """Fetch the pieces that `station` has offered, one at a time, and stop if it does not answer.
+
+        The station offers any remaining pieces again when the leader asks it to resend.
+        """
         pieces = self._offered[station]
         while pieces:
             output, index = next(iter(pieces))

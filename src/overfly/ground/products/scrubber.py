@@ -1,8 +1,9 @@
 """The scrubber: a control site's background check and repair of the products that belong at it.
 
-A product belongs at the first two product sites that are up, in its job's own order. Each control site verifies the
-products that belong at it, and fetches those that it lacks. So a lost copy is replaced without any list of copies to
-maintain. A fleet's only control site also does this for the plain stations, which cannot read the records.
+A product belongs at the first two product sites that are up, in an order that is hashed from its job's key. Each
+control site verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced
+without any list of copies to maintain. A fleet's only control site also does this for the plain stations, which cannot
+read the records.
 
 The work of a routine round does not grow with history. It reads the products of the jobs that are still in the
 records, and those of the next few thousand jobs in the archive. The whole archive is checked only when a product
@@ -29,11 +30,11 @@ from overfly.model.ports import SiteHost, sleep
 ROUND_S = 2 * 3600
 MIN_GAP_WALL_S = 10
 ARCHIVED_JOBS_READ = 4096
-"""A routine round verifies this many archived jobs, rounded up to a whole segment."""
+"""A routine round verifies the products of this many archived jobs, rounded up to a whole segment."""
 YIELD_WALL_S = 0.005
 """The pause between two segments, which lets ground control use the event loop."""
 MAX_NAMED_JOBS = 200
-"""The limit for one alarm. Two lost disks can take a tenth of all products."""
+"""The most jobs that one alarm names. Losing two disks can lose a tenth of all products, which is too many to list."""
 
 
 @dataclass(eq=False)
@@ -50,7 +51,7 @@ class Scrubber:
     _counted: int = 0
     """How many segments have been queued for checking since a product site last joined or left."""
     _read: int = 0
-    """The last segment whose products were read."""
+    """The number of the last archive segment whose products were verified against their checksums."""
     _live_sites: dict[str, float] = field(default_factory=dict)
     """The product sites that were up when the latest round began."""
     _reported: set[tuple[str, str]] = field(default_factory=set)
@@ -72,7 +73,10 @@ class Scrubber:
                 self._report_missing()
 
     async def _can_read_records(self) -> bool:
-        """Return whether the records answer. A site with a new disk must not waste a round before they do."""
+        """Return whether the replicated records can be read.
+
+        They may not be yet at a site with a new disk, and a round that started then would be wasted.
+        """
         try:
             await self._host.records.get(HEAD)
         except Unavailable:
@@ -90,9 +94,9 @@ class Scrubber:
             self._report(Alarm(self._host.name, absence.kind, about, keys[:MAX_NAMED_JOBS], self._host.now()))
 
     async def _round(self) -> bool:
-        """Check the products, and return False if work is left.
+        """Run one round of checking and repairing products. Return False if some must be tried again soon.
 
-        The records are read before the archive, because jobs move in that direction.
+        The records are read before the archive, so that a job that is archived during the round is not missed.
         """
         complete = True
         try:
@@ -132,7 +136,10 @@ class Scrubber:
         )
 
     async def _secure_one(self, key: str, delivery: Delivery, *, reading: bool) -> bool:
-        """Secure one product where it belongs, and return False if it is worth trying again soon."""
+        """Check and repair the copies of one product that this site is responsible for. Return False to retry soon.
+
+        Without `reading`, a copy that is already on this site's disk is not verified against its checksum.
+        """
         name, product_sites, secured = self._host.name, self._membership.product_sites(key)[:2], True
         for site in product_sites:
             if site not in self._fleet.sites or (site == name and (reading or not self._products.has(key))):
@@ -142,5 +149,6 @@ class Scrubber:
             self.missing[key] = absence
         else:
             self.missing.pop(key, None)
-        # Stop retrying only if every unreachable site is known to be down, so that its return starts a round.
+        # Stop retrying only if the unreachable sites were already down when the round began. Their return then starts a
+        # new round.
         return secured or (absence is not None and self._live_sites.keys().isdisjoint(absence.unreachable))

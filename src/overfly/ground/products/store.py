@@ -1,10 +1,11 @@
-"""The delivered products at one station. They stay for good: nothing here deletes one that is intact.
+"""Stores delivered products permanently on one station's disk. An intact product is never deleted.
 
 A small product is one blob. A large one stays in the parts that it arrived in, and is never read all at once. Its
 entry in the bucket of products is written after its parts, so parts without an entry belong to a copy that was cut
 short, and the next copy overwrites them.
 
-A station never holds both a product and pieces of it. The event log counts bytes, so releasing either would deny both.
+A station never holds both a product and pieces of it. The event log records byte ranges and not copies, so logging the
+release of either would say that the station had neither.
 """
 
 import hashlib
@@ -29,7 +30,7 @@ from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
 
 FETCH_WALL_S = 2.0
 VERIFIED_WALL_S = 60.0
-"""A large product that was verified this recently is taken to be intact, since callers cannot wait for a reading."""
+"""A large product that was verified this recently is assumed intact. Rereading it takes longer than callers wait."""
 
 _decode = msgpack.Decoder(Delivery).decode
 
@@ -49,7 +50,10 @@ def output_of(key: str, delivery: Delivery) -> Output:
 
 
 def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], bytes]) -> bool:
-    """Write a product from a backup to a disk, given its file's `read`. Return False if it fails its checksum."""
+    """Restore a product from a backup file to `disk`, and return whether it matched its checksum.
+
+    `read` is the open file's `read` method.
+    """
     digest = hashlib.sha256(data := b"" if delivery.parts else read(-1))
     if parts := delivery.parts:
         for index in range(parts.count):
@@ -87,7 +91,7 @@ class ProductStore:
             self.absorb(key)
 
     def accept(self, key: str, delivery: Delivery) -> None:
-        """Turn the accepted product's pieces into a stored product, if they are all here."""
+        """Store the delivered product of job `key` permanently, if this station has all of its pieces."""
         output = output_of(key, delivery)
         if self.has(key) or self._store.label(output) is None:
             return
@@ -99,7 +103,7 @@ class ProductStore:
             self._keep(key, delivery, data)
 
     def absorb(self, key: str) -> None:
-        """Delete the pieces of a product that is already stored here."""
+        """Delete this station's loose pieces of job `key`'s product, if the whole product is already stored here."""
         if (label := self._host.disk.label(PRODUCTS, key)) is not None:
             self._store.remove(list(self._store.pieces(output_of(key, _decode(label))).values()))
 
@@ -107,7 +111,10 @@ class ProductStore:
         return self._host.disk.label(PRODUCTS, key) is not None
 
     def read(self, key: str, delivery: Delivery, part: int = 0) -> bytes | None:
-        """Return a small product, or one part of a large one. If it is corrupt, delete the whole product."""
+        """Return a small product, or one part of a large one, or None if it is missing or corrupt.
+
+        A corrupt product is deleted entirely, and reported.
+        """
         disk, output = self._host.disk, output_of(key, delivery)
         if delivery.parts is None:
             if (data := disk.get(PRODUCTS, key)) is None:
@@ -139,7 +146,10 @@ class ProductStore:
         return None
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """Ask every product site for a product that could not be fetched. Return None if one has it or is slow."""
+        """Check whether a product is really missing, by asking every reachable product site for it.
+
+        Return an `Absence` if all say that they lack it, and None if any has it or does not answer in time.
+        """
         sites = self._membership.live_product_sites()
         for answer in [self._calls.ask(site, FETCH_WALL_S, Fetch, key, delivery) for site in sites]:
             if (await answer).code != 404:
@@ -147,7 +157,10 @@ class ProductStore:
         return Absence(tuple(site for site in self._fleet.product_sites if site not in sites))
 
     async def secure(self, key: str, delivery: Delivery) -> bool:
-        """Verify the product here, fetching it if it is missing or corrupt, and return whether it is now intact."""
+        """Make sure that this station has an intact copy of the product, and return whether it does.
+
+        A missing or corrupt copy is fetched from another site.
+        """
         if delivery.parts is not None:
             return await self._secure_large(key, delivery, range(delivery.parts.count))
         if self.read(key, delivery) is not None:
@@ -158,18 +171,21 @@ class ProductStore:
         return fetched is not None
 
     async def secure_at(self, site: str, key: str, delivery: Delivery) -> bool:
-        """Have that product site `secure` the product, and return whether it did."""
+        """Ask `site` to verify its copy of the product, or fetch one. Return whether it now has an intact copy."""
         if site == self._host.name:
             return await self.secure(key, delivery)
         return (await self._calls.ask(site, FETCH_WALL_S, ReplicateProduct, key, delivery)).code == 200
 
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
-        """Have the product's two product sites secure it, and return whether both did."""
+        """Ask the job's two product sites to verify or fetch its product.
+
+        Return whether both now have an intact copy.
+        """
         kept = [await self.secure_at(site, key, delivery) for site in self._membership.product_sites(key)[:2]]
         return sum(kept) >= min(2, len(self._fleet.product_sites))
 
     async def _secure_large(self, key: str, delivery: Delivery, parts: range) -> bool:
-        """Secure a large product. Callers that come while this is under way share its outcome."""
+        """Verify or fetch a large product, and return whether it is intact here. Concurrent calls share one result."""
         since_s = self._host.now() - VERIFIED_WALL_S * self._host.speed
         if self._verified_s.get(key, -math.inf) >= since_s:
             return True

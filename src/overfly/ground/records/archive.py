@@ -36,14 +36,14 @@ _DIGEST_BYTES = 32
 
 
 class SegmentLost(Unavailable):
-    """Every site has said that it does not have the segment."""
+    """A segment of the archive is lost: every control site has answered that it has no intact copy."""
 
 
 class ArchivedJob(Struct, frozen=True, array_like=True):
     """One job in a segment."""
 
     revision: int
-    """The cursor of the write that ended it."""
+    """The position, in the stream of changes, of the write that ended the job."""
     record: JobRecord
     history: bytes
 
@@ -52,7 +52,7 @@ class Segment(Struct, frozen=True, array_like=True):
     number: int
     """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
-    """The jobs in the order in which they ended, which also holds from one segment to the next."""
+    """The segment's jobs, in the order in which they ended. They all ended before the next segment's jobs."""
 
     def encoded(self) -> bytes:
         """Return the segment's bytes, preceded by their SHA-256."""
@@ -91,7 +91,10 @@ class Archive:
         self.count = int(self._disk.label(_COUNT, _COUNT) or 0)
 
     async def catch_up(self, count: int) -> None:
-        """Return once the first `count` segments are durable here. Raises `Unavailable` if one cannot be had."""
+        """Fetch segments until the first `count` are on this site's disk.
+
+        Raise `Unavailable` if one cannot be fetched.
+        """
         while self.count < count:
             if self._fetching is not None:
                 await self._fetching
@@ -143,12 +146,18 @@ class Archive:
         return self._summary(number).keys
 
     def newest_first(self, owner: str | None, after: str) -> Iterator[tuple[str, JobRecord]]:
-        """Yield the archived jobs after that place in the list, each with its own place."""
+        """Yield (sort key, record) for the archived jobs that sort after `after`, newest first.
+
+        If `owner` is given, yield only that analyst's jobs.
+        """
         for place, label in self._disk.labels(_bucket_of(owner), after):
             yield place, decode_record(label)
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
-        """Return the jobs that ended after this revision, from the first of `count` segments that has any."""
+        """Return the next archived jobs that ended after the cursor `revision`, from a single segment.
+
+        That is the earliest of the first `count` segments that has any such job.
+        """
         low = 1 + bisect_right(range(1, count + 1), revision, key=lambda n: self._summary(n).last_revision)
         jobs = (await self.segment(low)).jobs if low <= count else ()
         return [Change(job.revision, job.record) for job in jobs if job.revision > revision]
@@ -177,7 +186,7 @@ class Archive:
 
 
 def append_segment(disk: Disk, segment: Segment) -> None:
-    """Add the next segment to a disk that has all those before it."""
+    """Write `segment` to a disk that has all earlier segments, and raise the disk's segment count to include it."""
     disk.put(_COUNT, _COUNT, str(segment.number).encode(), b"")
     _write_segment(disk, segment)
 
@@ -195,7 +204,7 @@ def _write_segment(disk: Disk, segment: Segment) -> None:
 
 
 def record_in(label_of: Callable[[str, str], bytes | None], key: str) -> JobRecord | None:
-    """Return a job's archived record from the disk whose labels `label_of` reads, or None."""
+    """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does."""
     label = label_of(_BY_KEY, key)
     return _decode_entry(label).record if label else None
 

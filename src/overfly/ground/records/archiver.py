@@ -1,4 +1,4 @@
-"""Moves jobs that ended long ago out of the replicated records, so that those stay the same size for ever.
+"""Moves jobs that ended long ago from the replicated records to the archive, so that the records do not keep growing.
 
 A job moves in two writes, and either may be repeated, or made by any site:
 
@@ -8,17 +8,17 @@ A job moves in two writes, and either may be repeated, or made by any site:
 2. *Prune.* `segment/N` is deleted once most sites, and all that are reachable, have just said that the first N
    segments are synced to their disks.
 
-Why promise 1 holds:
+Why no admitted job is ever forgotten (promise 1 in `docs/promises.md`):
 
 - **Nothing is lost.** Until it is pruned a segment is as safe as any record. From then on it is on most disks,
   three of five at least, so two erased or rolled-back disks leave one. A site that starts compares its count with
-  the head's and copies what it lacks, which is its repair.
+  the head's and copies the segments that it lacks.
 - **No site forgets.** The count is in the records, and not on the disk that may be old. A site that has fewer
   segments than a linearizable read has just shown it says 503 and not 404 (`registry.py`).
-- **No key is used twice.** Admission asks the same way. Between its read and its fenced write only the same leader
-  could admit that key, and it takes one submission of a key at a time.
+- **No key is used twice.** Admission looks up a key in the same way. Between its read and its fenced write only the
+  same leader could admit that key, and it takes one submission of a key at a time.
 
-Only one segment is in the records at a time. If too few sites can take it, sealing waits, and nothing else does.
+Only one segment is in the records at a time. If too few sites can store it, only archiving stalls.
 """
 
 from collections.abc import Callable
@@ -38,10 +38,10 @@ from overfly.model.ports import Entry, SiteHost, sleep
 ROUND_WALL_S = 1.0
 REPLICATE_WALL_S = 2.0
 SCANS = 6
-"""The records are scanned this many times in the period for which an ended job stays in them."""
+"""How many times the records are scanned for old jobs in each period of `archive_after_h`."""
 MIN_SCAN_GAP_WALL_S = 5.0
 SEGMENT_JOBS = 64
-"""Writing a segment of this many jobs blocks a site's event loop for about ten milliseconds."""
+"""The most jobs in one segment. Writing that many blocks a site's event loop for about ten milliseconds."""
 SEGMENT_BYTES = 1_000_000
 
 
@@ -57,7 +57,11 @@ class Archiver:
     _is_lost: bool = False
 
     async def work(self) -> None:
-        """Keep this site's archive complete. The first site that is up and does not lead also seals and prunes."""
+        """Run for ever, fetching any archive segments that this site lacks.
+
+        One site also moves old jobs into new segments: the first that is up, not counting the leader unless it is
+        alone.
+        """
         host, after_s = self._host, self._fleet.settings.archive_after_h * 3600
         while True:
             try:
@@ -86,7 +90,10 @@ class Archiver:
             old = old[sealed:]
 
     async def _old_jobs(self, after_s: float) -> list[Entry]:
-        """Return the jobs that ended first, up to one that is too recent. No job can end before them any more."""
+        """Return the entries of jobs that ended at least `after_s` ago, in the order in which their ends were written.
+
+        The list stops at the first job that ended more recently, so the archive keeps that order.
+        """
         entries = await self._host.records.changed(JOB, 0)
         before_s = self._host.now() - after_s
         old = []
@@ -98,7 +105,10 @@ class Archiver:
         return old
 
     async def _seal(self, head: Entry | None, entries: list[Entry]) -> tuple[Entry, int]:
-        """Move a prefix of these jobs into a new segment. Return the new head, and how many jobs moved."""
+        """Move as many of the first `entries` as possible into a new segment.
+
+        Return the new head, and how many moved.
+        """
         keys = [entry.key.removeprefix(JOB) for entry in entries]
         found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
         jobs: list[ArchivedJob] = []

@@ -30,7 +30,7 @@ class Catalogue:
         self._latest: dict[str, Change] = {}
         """The latest change of each job in the records, in the order of their cursors."""
         self._places: list[tuple[str, str]] = []
-        """The place in the list and the key of each of those jobs, sorted."""
+        """The (sort key, job key) pair of each job in `_latest`, in sorted order."""
         self._head = Head()
         self._revision = self._cursor = 0
         self._segments = 0
@@ -54,7 +54,7 @@ class Catalogue:
         return Page(tuple(jobs), None, self._cursor)
 
     async def changes(self, after: int | None) -> Changes:
-        """Return the changes after this cursor. Without a cursor, return only the current one."""
+        """Return the job changes after the cursor `after`. If `after` is None, return just the current cursor."""
         await self._refreshed()
         if after is None:
             return Changes((), self._cursor, more=False)
@@ -77,7 +77,10 @@ class Catalogue:
         return heapq.merge(self._archive.newest_first(query.owner, after), recent, key=lambda pair: pair[0])
 
     def _refreshed(self) -> Future[None]:
-        """Bring the mirror up to date. Requests that arrive during one read share the next."""
+        """Return a future that resolves once this site's mirror of the records is up to date.
+
+        Callers that arrive while a read is in progress all wait for the next read, which they share.
+        """
         refreshed = self._next = self._next or Future()
         if not self._reading:
             spawn(self._refresh())

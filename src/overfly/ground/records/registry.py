@@ -1,11 +1,12 @@
-"""Finds a job's record, wherever it is by now: in the replicated records, or in the archive.
+"""Looks up a job's record in the replicated records or, if it has been moved there, in the archive.
 
 One linearizable read takes a job's keys together with the archive's head. A job leaves the records in the same
 write that raises the head's count. So a job that this read does not find is either within that many segments,
-or had not been admitted; and this site looks in its own archive only once it has that many.
+or had not been admitted; and this site searches its own archive only after fetching that many segments.
 
 A leader can be stopped between writing a delivery and logging it. If the deadline passes meanwhile, the job is late,
-and nobody has yet logged why. So until a leader has, clients are ended to ask again.
+and nobody has yet logged why. So until a leader has logged that delivery, clients that ask about the job are told to
+ask again.
 """
 
 from collections.abc import Sequence
@@ -46,18 +47,24 @@ class Registry:
         return found
 
     async def shown(self, key: str) -> JobRecord | None:
-        """Return the job's record as a client may see it, which is only once a late delivery has been logged."""
+        """Return the job's record for showing to a client, or None if it was never admitted.
+
+        Raise `Unavailable` if the job may have been delivered late and no leader has logged that yet.
+        """
         record = await self.record(key)
         await self.check_logged([record] if record else [])
         return record
 
     async def check_logged(self, records: Sequence[JobRecord]) -> None:
-        """Raise `Unavailable` if one of these is a delivery that may be late, and that no leader has logged yet."""
+        """Raise `Unavailable` if any of these jobs has a delivery that may be late and is not yet in the event log."""
         if any(self._host.now() > due_s for due_s in (await self.unlogged(records)).values()):
             raise Unavailable("ground control has yet to log a delivery")
 
     async def unlogged(self, records: Sequence[JobRecord]) -> dict[str, float]:
-        """Return the deliveries among these that no leader is known to have logged, each with its earliest deadline."""
+        """Find the delivered jobs in `records` whose delivery may not be in the event log yet.
+
+        Return the earliest possible deadline of each, by job key.
+        """
         keys, found = [record.key for record in records if record.delivery], {}
         for first in range(0, len(keys), MAX_PER_READ):
             some = keys[first : first + MAX_PER_READ]

@@ -31,7 +31,10 @@ UNLOGGED = "unlogged/"
 HEAD = "job.archive"
 SEGMENT = "segment/"
 JOBS_AND_HEAD = "job"
-"""The prefix of both jobs and the head, so that one read sees a job either in the records or in the archive."""
+"""A key prefix that matches both `JOB` and `HEAD`.
+
+One read of it shows each job either in the records or, by the head's count, in the archive.
+"""
 
 
 class LiveJob(Struct, frozen=True):
@@ -47,14 +50,14 @@ class LiveJob(Struct, frozen=True):
     """How long the client may have been trying before any site saw the job: see `network/first_try.py`."""
     revisions: tuple[Revision, ...] = ()
     runs: tuple[Run, ...] = ()
-    """The runs that had been reported when this plan was made."""
+    """The step executions that satellites had reported when this plan was made."""
     held_up_by: tuple[str, ...] = ()
-    """The sites that were in trouble during `unseen_s`."""
+    """The sites that had a fault during `unseen_s`, and so may have delayed the job's submission."""
     planned_by: str = ""
     """The site that led when this plan was made, and sent its commands."""
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
-        """Return the job's history, given the runs that have been reported since this plan was made."""
+        """Return the job's history. `since` holds the step executions reported after the current plan was made."""
         tasks = placed_steps(self.plan, self.runs + since)
         return JobHistory(record, self.job, self.revisions, tasks, planned_transfers(self.plan, fleet))
 
@@ -62,7 +65,10 @@ class LiveJob(Struct, frozen=True):
 class Head(Struct, frozen=True):
     count: int = 0
     cursor_base: int = 0
-    """Revisions start again in a restored fleet. This keeps its cursors above those of the fleet that was lost."""
+    """The offset that turns a store revision into a cursor.
+
+    Revisions restart when a fleet is restored from a backup, and this offset keeps new cursors above the old ones.
+    """
 
     def cursor(self, revision: int) -> int:
         return self.cursor_base + revision

@@ -4,8 +4,9 @@ Each write expects the `leader` key still to be at this leader's term, which ser
 "The Chubby lock service", 2006, calls it a sequencer). So a leader that was paused or cut off can change nothing once
 another has taken over, whatever it believes.
 
-Writes reach the records in the order in which they were asked for, and none follows one that failed, because a plan
-may have reserved what an earlier repair gave up. Writes that gather during one commit go together in the next.
+Writes reach the records in the order in which they were asked for, and all writes after a failed one fail too.
+Otherwise a plan could be stored without the earlier repair that freed its resources. Writes that queue up during one
+commit are batched into the next.
 """
 
 from collections import deque
@@ -20,7 +21,7 @@ from overfly.model.job import JobRecord
 from overfly.model.ports import Records
 
 BATCH_WRITES, BATCH_BYTES = 40, 1_000_000
-"""etcd takes 128 operations and 1.5 MB in one transaction."""
+"""The limits of one batch of writes. They stay within etcd's 128 operations and 1.5 MB per transaction."""
 
 
 class Deposed(Exception):
@@ -46,7 +47,7 @@ class FencedWriter:
         self._deposed = False
 
     async def check(self) -> None:
-        """Raise `Deposed` unless this is still the latest term."""
+        """Raise `Deposed` unless the replicated records confirm that this writer's term is still the latest."""
         try:
             entry = await self._records.get(LEADER)
         except Unavailable as error:
@@ -57,7 +58,7 @@ class FencedWriter:
     async def save(self, *jobs: tuple[JobRecord, LiveJob | None]) -> None:
         """Write these jobs in one transaction: each one's record, and its plan if that is new.
 
-        A job's first plan is written only if its key is free.
+        If a job has its first plan and its key is already in the records, the transaction fails with `Deposed`.
         """
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
@@ -73,15 +74,21 @@ class FencedWriter:
         )
 
     async def mark_logged(self, key: str) -> None:
-        """Note that the job's end has been logged. `close` implies this."""
+        """Record that the end of job `key` is in the event log, by deleting its `unlogged/` marker.
+
+        `close` does this too.
+        """
         await self._write(_Write({}, delete=(UNLOGGED + key,)))
 
     async def close(self, key: str) -> None:
-        """Delete the plan of a job that has ended, once it needs its reservations no longer."""
+        """Delete an ended job's plan from the records. Call this once the job no longer needs its reservations."""
         await self._write(_Write({}, delete=(LIVE + key, UNLOGGED + key)))
 
     async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
-        """Write what is not about a job. It goes alone, since a batch cannot both put and delete one key."""
+        """Write or delete keys that belong to no job, such as planned outages.
+
+        The write is not batched with others, because one transaction cannot both put and delete the same key.
+        """
         await self._commit(put, delete, ())
 
     def _write(self, write: _Write) -> Future[None]:
@@ -125,7 +132,7 @@ class FencedWriter:
         try:
             revision = await self._records.commit(expect, put, delete)
         except Unavailable as error:
-            # The write may still land. A new term fences it, and rereading settles what happened.
+            # The write may still take effect. The next leader's term blocks it, or that leader reads its result.
             raise Deposed from error
         if revision is None:
             raise Deposed

@@ -13,7 +13,10 @@ T = TypeVar("T")
 
 
 def answered(call: Callable[P, Awaitable[T]]) -> Callable[P, Future[T | Answer]]:
-    """Make the coroutine start when it is called. `Unavailable` is answered with 503, and `InputError` with 422."""
+    """Decorate a coroutine function so that calling it starts it and returns a future.
+
+    `Unavailable` becomes an `Answer` with code 503, and `InputError` one with code 422.
+    """
 
     async def answer(*args: P.args, **kwargs: P.kwargs) -> T | Answer:
         try:

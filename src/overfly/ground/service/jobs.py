@@ -4,7 +4,8 @@ Every answer about a job comes from a linearizable read of the records, or from 
 never from a cache. That is why status cannot move backward between sites, and why a 404 can be trusted.
 
 All analysts share one space of keys, so an analyst can find out that a key is taken, and nothing more. Somebody
-else's job is answered with 403 and no record, and submitting it again is answered like any other job with that key.
+else's job is answered with 403 and no record, and submitting a job under its key is answered with 409, even if the two
+jobs are identical.
 """
 
 from dataclasses import dataclass
@@ -35,7 +36,7 @@ RUNS_WALL_S = 0.5
 
 @dataclass(eq=False)
 class JobService:
-    """The analysts' calls. One that returns something other than an `Answer` gives an `Answer` when it fails."""
+    """Implements the API's calls about jobs. On failure, every call returns an `Answer` with the HTTP error code."""
 
     _host: SiteHost
     fleet: Fleet
@@ -50,9 +51,12 @@ class JobService:
 
     @answered
     async def submit(self, raw: object, who: Principal) -> Answer:
-        """Validate a job, and pass it to the leader for admission. Without a leader, only a repeat is answered."""
+        """Validate a job, and pass it to the leader for admission.
+
+        If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
+        """
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        # After a pause the request may be hours old, and its client may long since have been refused elsewhere.
+        # If this site was just paused, the request may be hours old, and another site may have refused it since.
         if self._membership.leader is not None and not self._membership.has_just_woken:
             return await self._calls.ask_leader(LEADER_WALL_S, Admit, job, received_s, who)
         record = await self._registry.shown(job.key)
@@ -60,7 +64,7 @@ class JobService:
 
     @answered
     async def quote(self, raw: object, who: Principal) -> Quote | Answer:
-        """Return what this job would get, whatever its key. Nothing is reserved or written."""
+        """Return the schedule that the job would get, as a dry run. Its key may be in use, and nothing is reserved."""
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
         answer = await self._calls.ask_leader(LEADER_WALL_S, DryRun, job, received_s, who)
         return answer.quote or answer
@@ -72,7 +76,10 @@ class JobService:
 
     @answered
     async def product(self, key: str, who: Principal) -> Answer:
-        """Answer with the product's bytes. A large product is answered without them, and is read with `part`."""
+        """Answer with the job's record and its product's bytes.
+
+        For a large product, the caller reads the bytes with `part`.
+        """
         if (record := (status := await self.status(key, who)).record) is None:
             return status
         if record.delivery is None:
@@ -100,7 +107,7 @@ class JobService:
         if found is None or record is None or not who.may_see(record):
             return _withheld(key, record)
         if isinstance(found, JobHistory):
-            # A restore knows of some jobs only from the event logs.
+            # A job that was restored from the event logs alone has a record but no steps.
             return found if found.job.steps else Answer(409, record, f"it has no history: {record.reason}")
         # Only the leader has the latest reports. Without it, the history is as of the latest plan.
         reported = await self._calls.ask_leader(RUNS_WALL_S, AskRuns, key)
@@ -117,7 +124,10 @@ class JobService:
 
     @answered
     async def changes(self, after: int | None, who: Principal) -> Changes:
-        """Return what has changed since that cursor. Without a cursor, return only the current one."""
+        """Return the changes after the cursor `after` to jobs that `who` may see.
+
+        If `after` is None, return just the current cursor.
+        """
         found = await self._catalogue.changes(after)
         await self._registry.check_logged([change.job for change in found.changes])
         return replace(found, changes=tuple(change for change in found.changes if who.may_see(change.job)))
@@ -131,7 +141,10 @@ class JobService:
         return data
 
     async def why_no_product(self, record: JobRecord) -> Answer:
-        """Explain why a product cannot be had, always with 503, since a backup may bring back even a lost one."""
+        """Return a 503 answer that explains why the job's product cannot be read.
+
+        The code is 503 even for a lost product, since restoring a backup may bring it back.
+        """
         assert record.delivery is not None
         absence = await self._products.absence(record.key, record.delivery)
         if absence is None:

@@ -21,7 +21,10 @@ from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.ports import SiteHost
 
 _DECADE_S = 3653 * 86_400
-"""A later start is likely a Unix time, and a much later one is no date that the console can show."""
+"""The limit on an outage's length, and on how far ahead it may start.
+
+A later start is probably a Unix time given by mistake, and may be beyond the dates that the console can show.
+"""
 
 
 @dataclass(eq=False)
@@ -47,7 +50,10 @@ class OperatorService:
 
     @answered
     async def announce(self, outage: PlannedOutage) -> Answer:
-        """Record a planned outage. It replaces any of the same node and start."""
+        """Validate a planned outage and have the leader record it.
+
+        It replaces one with the same node and start time.
+        """
         now_s = self._host.now()
         if outage.node not in self._fleet.index:
             like = f"{self._fleet.names[0]!r} or {self._fleet.names[-1]!r}"
@@ -61,5 +67,5 @@ class OperatorService:
         return await self._calls.ask_leader(LEADER_WALL_S, Announce, outage)
 
     def withdraw(self, node: str, from_s: float | None) -> Future[Answer]:
-        """Withdraw the node's outage that starts at this time or, without a time, all its outages."""
+        """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
         return spawn(self._calls.ask_leader(LEADER_WALL_S, Withdraw, node, from_s))

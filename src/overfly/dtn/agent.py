@@ -58,7 +58,7 @@ class Agent(CustodyOwner):
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:
-        """Reroute what was to cross this contact, and report the contact as missed if it broke."""
+        """Handle the end of `contact`: reroute the bundles that were to use it, and report it as missed if `broken`."""
         cut_until_s = contact.end_s if contact.peer in self.links.up else 0
         self.links.closed(contact, broken=broken)
         self.forwarder.review([bundle for bundle in unsent if isinstance(bundle, ControlBundle)])

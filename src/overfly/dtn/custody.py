@@ -31,38 +31,44 @@ from overfly.model.plan import Hop, Output, Route
 from overfly.model.ports import PIECES, Host
 
 MAX_DETOURS = 4
-"""After this many detours, a piece rests where it is until ground control plans a new transfer."""
+"""The most detours that one piece may take. It then stays at its holder until ground control plans a transfer."""
 LATE_DETOUR_S = 240
-"""A detour is always taken if it makes the piece no more than this late."""
+"""A detour is always taken if the piece would arrive at most this long after the time when it is needed."""
 
 
 class CustodyOwner(Protocol):
-    """The node that `Custody` reports to. The defaults suit a station, which takes everything and sends nothing."""
+    """The callbacks through which `Custody` consults and informs its node.
+
+    The default methods suit a station, which accepts every piece and forwards none.
+    """
 
     def wants(self, job: str) -> bool:
         """Return whether the node still accepts this job's pieces."""
         return True
 
     def make_room(self, job: str, size_mb: float) -> bool:
-        """Free what can be freed, and return whether the store then has this much room for the job."""
+        """Evict data if possible, and return whether the store then has `size_mb` free for `job`."""
         return False
 
     @abstractmethod
     def arrived(self, held: Held) -> None:
-        """Handle a piece that has come to rest here."""
+        """Handle a piece that now stays at this node, because its route ends here or this node must keep a copy."""
 
     def saved(self, output: Output) -> None:
         """Handle an output whose every piece now has a second holder."""
         return
 
     def detoured(self, detour: Detour) -> None:
-        """Handle a piece that has been rerouted, or that has no way on."""
+        """Handle the news that a piece was rerouted, or that no new route was found for it."""
         return
 
 
 @dataclass(slots=True, eq=False)
 class Transit:
-    """A piece that is to be sent on. The transit is current while its route is among `held.source_routes`."""
+    """A stored piece that this node must forward, with the route that it is to take.
+
+    The transit is valid only while its route is in `held.source_routes`. Removing the route cancels it.
+    """
 
     held: Held
     source_route: SourceRoute
@@ -85,7 +91,7 @@ class Custody:
         self._sequence = 0
         self._waiting: list[Transit] = []
         self._first_opens_s = math.inf
-        """When the first contact opens that a waiting transit needs. There is nothing to review before then."""
+        """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
         self._spares: dict[str, Held] = {}
@@ -102,29 +108,36 @@ class Custody:
         )
 
     def send(self, pieces: Iterable[tuple[Held, SourceRoute]]) -> None:
-        """Send resting pieces. The routes are not made durable, since ground control repeats them after a restart."""
+        """Start sending pieces that this node stores, each along its source route.
+
+        The routes are not written to disk, because ground control sends its commands again after a restart.
+        """
         transits = [Transit(held, source_route) for held, source_route in pieces]
         for transit in transits:
             transit.held.source_routes.append(transit.source_route)
         self.forward(transits)
 
     def cancel(self, job: str, unwanted: Callable[[Held, SourceRoute], bool]) -> None:
-        """Cancel this node's own unwanted transfers, unless the radio has them already."""
+        """Cancel the queued transfers of `job` that start at this node and for which `unwanted` returns True.
+
+        Pieces that were already handed to the radio are not recalled.
+        """
         for transit in self._waiting:
             held, source_route = transit.held, transit.source_route
             if held.job == job and source_route.origin == self._host.name and unwanted(held, source_route):
                 self._retire(transit)
 
     def suspect(self, blamed_s: Mapping[str, float]) -> None:
-        """Record that these nodes may have lost what they held before these times."""
+        """Record that each node in `blamed_s` may have lost the data that it held before the time given for it."""
         for node, at_s in blamed_s.items():
             self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
 
     def adopt(self, until_s: float) -> list[Held]:
-        """Keep and return the relayed pieces that cannot leave before `until_s`, if their origin is suspected.
+        """Find the relayed pieces that may be the only copy, mark them to be kept at this node, and return them.
 
-        Pieces on a detour are kept whatever is known of their origin, because ground control cannot tell where they
-        are.
+        These are the pieces whose next contact opens after `until_s`, and whose origin is suspected of having lost
+        its copy. A piece on a detour counts even if its origin is not suspected, because ground control does not know
+        where that piece is.
         """
         orphans = []
         for transit in list(self._waiting):
@@ -140,7 +153,11 @@ class Custody:
         return orphans
 
     def orphaned(self, before_s: float) -> list[Held]:
-        """Return the pieces that arrived before this time, have not been sent on, and have an unreachable origin."""
+        """Return the pieces that were sent to this satellite before `before_s` and may now be the only copy.
+
+        That is so if a piece's origin has since become unreachable, and this satellite has not sent the piece to
+        another node.
+        """
         found = {
             held.key: held
             for received in self._received.values()
@@ -153,7 +170,7 @@ class Custody:
         return list(found.values())
 
     def has_copied(self, output: Output) -> bool:
-        """Return whether another holder has confirmed any piece of the output that rests here."""
+        """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
         return output in self._copied
 
     def forget(self, job: str) -> None:
@@ -170,7 +187,10 @@ class Custody:
             self.forward(waiting)
 
     def link_down(self, peer: str) -> set[str]:
-        """Reroute the pieces that were to cross to this peer, and return the jobs that this newly sets back."""
+        """Reroute the pieces that were to be sent to `peer`, whose contact has ended or failed.
+
+        Return the jobs whose pieces missed the contact, except those for which that miss was already reported.
+        """
         cut_off = [n for n, transit in self._unconfirmed.items() if transit.hop.to == peer]
         for sequence in cut_off:
             self._wait(self._unconfirmed.pop(sequence))
@@ -186,7 +206,10 @@ class Custody:
         return jobs
 
     def receive(self, peer: str, data_bundle: DataBundle) -> None:
-        """Take custody of a piece and confirm it to the peer, or refuse it. Then send it on, or let it rest."""
+        """Store a piece received from `peer` and acknowledge custody, or signal a refusal if it cannot be stored.
+
+        A stored piece is then forwarded along its route, or kept here if this is its last hop.
+        """
         piece, data, source_route = data_bundle.piece, data_bundle.data, data_bundle.source_route
         is_last_hop = source_route.destination == self._host.name or len(source_route.route) < 2
         onward = (
@@ -209,7 +232,7 @@ class Custody:
             self.forward([Transit(held, onward)])
 
     def signal(self, peer: str, signal: CustodySignal) -> None:
-        """Apply a custody signal: count the pieces that the peer accepted, and reroute those that it refused."""
+        """Handle a custody signal from `peer`: complete the hops that it accepted, and reroute the refused pieces."""
         for transit in self._answered(peer, signal.accepted):
             self._confirm(transit, peer)
         if signal.refused:
@@ -234,7 +257,11 @@ class Custody:
         return answered
 
     def _has_room(self, data_bundle: DataBundle) -> bool:
-        """Return whether the piece fits. Pieces without a reservation share the spare part of the store."""
+        """Return whether the store has room for the bundle's piece, evicting data if the piece is on its planned route.
+
+        Spare copies and detoured pieces in transit have no storage reserved, so together they may use only
+        `spare_storage_share` of the store.
+        """
         piece = data_bundle.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
@@ -252,7 +279,7 @@ class Custody:
         return unreserved_mb + piece.size_mb <= storage_mb * self._fleet.settings.spare_storage_share
 
     def _is_current(self, transit: Transit) -> bool:
-        """Return whether the transit still stands: it has not been replaced or cancelled, nor its piece released."""
+        """Return whether `transit` is still valid: its route is not replaced or cancelled, and its piece is stored."""
         held = transit.held
         return any(route is transit.source_route for route in held.source_routes) and self._store.holds(held)
 
@@ -317,7 +344,7 @@ class Custody:
             self._store.release([held])
 
     def _origin_holds(self, source_route: SourceRoute, peer: str) -> bool:
-        """Return whether the origin can be counted as a holder besides this node and the peer."""
+        """Return whether the route's origin counts as a holder of the piece, in addition to this node and `peer`."""
         return source_route.origin not in (peer, self._host.name) and not self._suspects_origin(source_route)
 
     def _suspects_origin(self, source_route: SourceRoute) -> bool:
@@ -343,7 +370,11 @@ class Custody:
                 self._owner.saved(output)
 
     def _is_worthwhile(self, source_route: SourceRoute, route: Route) -> bool:
-        """Return whether to take this detour. A very late piece does better to wait for a reserved route."""
+        """Return whether a piece should take the detour `route` instead of waiting for ground control to replan.
+
+        A detour to the ground is always taken, and so is one that is only slightly late. Any other is taken if its
+        lateness is at most the estimated round trip to ground control.
+        """
         late_s = route[-1].end_s - source_route.needed_s
         if source_route.destination == GROUND or late_s <= LATE_DETOUR_S:
             return True
@@ -351,7 +382,11 @@ class Custody:
         return down is None or late_s <= 2 * (down[-1].end_s - self._host.now())
 
     def _detour(self, transits: list[Transit]) -> None:
-        """Reroute pieces without asking ground control. Each leaves after the last, so no two want one slot."""
+        """Find a new route for each of these pieces without asking ground control, and report each result to the owner.
+
+        Each route leaves after the previous piece's first hop has ended, so that the pieces do not compete for
+        airtime. A piece that gets no route stays at this node.
+        """
         leave_s = now_s = self._host.now()
         rerouted = []
         for transit in sorted(transits, key=lambda t: t.source_route.needed_s):

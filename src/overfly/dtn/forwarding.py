@@ -14,7 +14,7 @@ from overfly.model.plan import Route
 from overfly.model.ports import Host
 
 MAX_DELAY_S = 1200
-"""A control bundle is dropped once it is this much later than its first route would have brought it."""
+"""How far past the arrival time of its first route a control bundle expires. It is then no longer rerouted."""
 
 MAX_WAITING = 2000
 MAX_REROUTES = 12
@@ -22,7 +22,7 @@ MAX_REROUTES = 12
 
 
 def address(source: str, destination: str, body: bytes, route: Route) -> ControlBundle:
-    """Return a control bundle that takes this route."""
+    """Return a new control bundle that carries `body` from `source` to `destination` along `route`."""
     return ControlBundle(source, destination, route[-1].end_s + MAX_DELAY_S, body, route)
 
 

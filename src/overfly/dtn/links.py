@@ -40,7 +40,7 @@ class Links:
         return self.up[peer].end_s if peer in self.up else math.inf
 
     def is_still_unreachable(self, peer: str, since_s: float) -> bool:
-        """Return whether a contact with the peer has failed since this time, and none has come up after that."""
+        """Return whether a contact with `peer` has failed since `since_s`, and no later contact with it has opened."""
         return self.missed_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))
 
     def is_open(self, hop: Hop) -> bool:
@@ -63,7 +63,11 @@ class Links:
         return is_over and hop.to not in self.missed_s
 
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
-        """Return the earliest route that avoids suspected nodes or, failing that, the earliest through them."""
+        """Return the route from this node that reaches `destination` earliest, leaving at `at_s`, or None.
+
+        The route avoids the nodes in `avoid` and the peers whose contacts failed recently. If no such route exists,
+        it may pass through them.
+        """
         now_s = self._host.now()
         suspected = {peer for peer, missed_s in self.missed_s.items() if now_s - missed_s < SUSPECT_S}
         suspected = suspected.union(avoid) - {destination, self._host.name}
@@ -75,7 +79,11 @@ class Links:
     def _first_live(
         self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]
     ) -> Route | None:
-        """Return the earliest route whose first contact has not failed, which the contact plan cannot know."""
+        """Return the earliest route whose first contact has not already ended or failed, or None.
+
+        The contact plan does not know of failures, so the search is repeated with later departures, up to four times
+        in all.
+        """
         for _ in range(4):
             route = self._router.route(self._host.name, destination, at_s, size_mb, avoid)
             if not route or not self.is_gone(route[0]):

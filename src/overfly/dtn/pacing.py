@@ -19,10 +19,10 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 
 SLOT_GRACE_S = 20
-"""A data bundle keeps its slot if it is this late, so that jitter does not send it to the back of the queue."""
+"""How far past its slot's end a data bundle may finish and still keep the slot's priority. This absorbs jitter."""
 
 _Queued = tuple[float, int, float, DataBundle]
-"""A queued data bundle, after the start of its slot, its sequence number and the time when it was offered."""
+"""A queue entry: the start of the bundle's slot, its sequence number, when it was offered, and the bundle."""
 
 
 class Pacer:
@@ -63,7 +63,7 @@ class Pacer:
             self._preempt(slot_s, now_s)
 
     def delay(self, frozen_s: float, now_s: float) -> None:
-        """Postpone everything that has not left yet, because the sender has just been frozen for `frozen_s`.
+        """Postpone all unsent bundles by `frozen_s`, the time for which the sending node has just been paused.
 
         The data bundle being sent resumes, unless it has now missed its slot and one with a slot is waiting.
         """
@@ -87,11 +87,11 @@ class Pacer:
             self._preempt(self._waiting[0][0], now_s)
 
     def next_s(self) -> float:
-        """Return when `take` will next have a bundle, or infinity if the link is idle."""
+        """Return the time at which `take` will next return a bundle, or infinity if the link is idle."""
         return min(self._ends_s, self._control[0][0]) if self._control else self._ends_s
 
     def take(self, now_s: float, burst_s: float = 0.0) -> list[Bundle]:
-        """Return the bundles whose last byte has left by now.
+        """Remove and return the bundles that have been fully transmitted by `now_s`.
 
         Control bundles and signals may run `burst_s` ahead of their rate, for a driver whose timers are coarse.
         """
@@ -109,13 +109,17 @@ class Pacer:
         return [*control_bundles, *(data_bundle for *_, data_bundle in queued), *self._too_long]
 
     def _slot_s(self, data_bundle: DataBundle, ends_s: float) -> float:
-        """Return the bundle's priority: the start of its slot, or infinity if it has none that it can keep."""
+        """Return the start of the bundle's reserved slot, which is its priority in the queue.
+
+        Return infinity, the lowest priority, if the bundle is on a detour, or if finishing at `ends_s` would miss its
+        slot.
+        """
         slot = data_bundle.source_route.route[0]
         reserved = not data_bundle.source_route.detours and ends_s <= slot.end_s + SLOT_GRACE_S
         return slot.start_s if reserved else math.inf
 
     def _preempt(self, slot_s: float, now_s: float) -> None:
-        """Stop the data bundle being sent if it would delay a waiting one that has this slot."""
+        """Requeue the data bundle being sent if it would delay a waiting bundle whose slot starts at `slot_s`."""
         if self._on_air is not None and slot_s < self._on_air[0] and self._ends_s > max(slot_s, now_s):
             heapq.heappush(self._waiting, self._on_air)
             self._start_next(now_s)

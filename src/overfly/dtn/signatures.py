@@ -24,10 +24,10 @@ from overfly.model.messages import Telecommand, Telemetry, decode_telecommand, d
 from overfly.model.ports import Host
 
 LIFETIME_S = 6 * 3600
-"""A control bundle is valid for this long after it was sent. By then its sender has long since repeated it."""
+"""How long a control bundle stays valid after it was sent. Its sender repeats the message long before that."""
 
 DUPLICATES_EVERY_S = 600
-"""A node logs its count of duplicates at most this often, so that a relay cannot fill its disk."""
+"""The least time between two log events that count duplicates, so that a relay cannot fill the disk with them."""
 
 _TAG_BYTES = 16
 _Message = TypeVar("_Message", Telecommand, Telemetry)

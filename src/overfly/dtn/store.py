@@ -3,8 +3,9 @@
 The event log must never claim more than is true, so `stored` is logged after the sync and `released` before the
 delete. Deletes are not synced, because a piece that comes back after a crash is simply freed again.
 
-A piece crosses within one contact. If a stalled host makes one durable after the driver's deadline, the store
-discards it as if it had never arrived. The same reading of the clock decides that and dates the `stored` event.
+A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
+driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
+that decision and as the time of the `stored` event.
 """
 
 import math
@@ -20,12 +21,12 @@ from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
 
 
 class Held(Struct, array_like=True, eq=False):
-    """A piece in the store, and the reasons to keep it. It is released once it is not resting and has no route."""
+    """A piece in this node's store. It is kept for as long as it is `resting` or has a route to be forwarded on."""
 
     key: str
     piece: Piece
     resting: bool
-    """Whether the piece stays here until it is no longer needed, whatever other holders there are."""
+    """Whether this node keeps the piece until its job no longer needs it, instead of only relaying it."""
     source_routes: list[SourceRoute]
     """One route for each destination for which this node has custody of the piece."""
 
@@ -37,7 +38,7 @@ class Held(Struct, array_like=True, eq=False):
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Held).decode
 _SCRUB_BYTES = 8_000_000
-"""A scrub yields to the rest of the node after reading this much."""
+"""How many bytes a scrub reads before it lets the node's other work run."""
 _NO_PIECES: dict[int, Held] = {}
 
 
@@ -48,7 +49,7 @@ def is_intact(piece: Piece, data: bytes) -> bool:
 def cut(
     output: Output, data: bytes, count: int, size_mb: float, lineage: dict[str, int], expires_s: float
 ) -> list[tuple[Piece, bytes]]:
-    """Cut a new output into its pieces."""
+    """Split an output's `data` into `count` equal pieces, and return each piece's metadata with its bytes."""
     parts = []
     for i in range(count):
         part = data[len(data) * i // count : len(data) * (i + 1) // count]
@@ -99,19 +100,22 @@ class Store:
         return {index for index, held in self.pieces(output).items() if held.resting}
 
     def holdings(self, job: str) -> tuple[Holding, ...]:
-        """Return the job's resting pieces, which are the ones that ground control may plan with."""
+        """Return the pieces of `job` that this node keeps, by output. Ground control may plan transfers from these.
+
+        Pieces that are only being relayed are left out.
+        """
         resting = ((output, self.resting(output)) for output in self.jobs.get(job, ()))
         return tuple(Holding(output, tuple(sorted(pieces))) for output, pieces in resting if pieces)
 
     def label(self, output: Output) -> Piece | None:
-        """Return the label of the output's first piece if all its pieces rest here, and otherwise None."""
+        """Return the metadata of the first piece of `output` if this node keeps all its pieces, and otherwise None."""
         pieces = self.pieces(output)
         if 0 in pieces and len(pieces) == pieces[0].piece.count == len(self.resting(output)):
             return pieces[0].piece
         return None
 
     def add(self, parts: Sequence[tuple[Piece, bytes]]) -> list[Held]:
-        """Store an output that was made here. Its pieces rest here."""
+        """Write the pieces of an output that this node made to disk, mark them to be kept here, and return them."""
         added = [self._put(piece, data, None) for piece, data in parts]
         self._disk.sync()
         self._log_runs("stored", added, **{"from": None})
@@ -125,9 +129,11 @@ class Store:
         source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
     ) -> Held | None:
-        """Make a received piece durable, or return None if the host took too long over it.
+        """Write a piece received from `source` to disk, and return its entry in the store.
 
-        The piece rests here unless it has a source route. `closes_s` is the end of the contact that brought it.
+        The piece is kept here unless it has a `source_route` to be forwarded on. `closes_s` is the end of the contact
+        that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is discarded and
+        None is returned.
         """
         host = self._host
         by_s = host.store_deadline_s(closes_s)

@@ -1,4 +1,4 @@
-"""What a satellite remembers of one job. It is kept in memory only, since ground control repeats it after a restart."""
+"""A satellite's state for one job. It is in memory only, because ground control resends commands after a restart."""
 
 import math
 from collections.abc import Iterable, Set
@@ -11,7 +11,7 @@ from overfly.model.plan import Output, Task, Transfer
 @dataclass(slots=True)
 class Assignment:
     reported_s: float
-    """When ground control last had reason to know that this satellite has a part in the job."""
+    """When this satellite last reported on the job to ground control or, before any report, first heard of it."""
     command: Command | None = None
     made: dict[Output, float] = field(default_factory=dict)
     """The outputs that were made here, and when."""
@@ -27,7 +27,7 @@ class Assignment:
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
     errors: list[StepError] = field(default_factory=list)
     set_back: bool = False
-    """Whether anything has ever gone off plan on this satellite."""
+    """Whether any of the job's work on this satellite has ever deviated from the plan."""
 
     @property
     def tasks(self) -> tuple[Task, ...]:
@@ -35,7 +35,7 @@ class Assignment:
 
     @property
     def is_off_plan(self) -> bool:
-        """Whether the job has been set back anywhere, as far as this satellite knows."""
+        """Whether this satellite knows that the job has deviated from its first plan, here or at another node."""
         return self.set_back or (self.command is not None and self.command.revision > 1)
 
     def to_run(self) -> list[Task]:
@@ -44,7 +44,7 @@ class Assignment:
         ]
 
     def expect(self, transfers: Iterable[Transfer]) -> None:
-        """Replace the waiting transfers with these, leaving out any that has been launched."""
+        """Make `transfers` the ones that wait to be sent, leaving out any that were already handed to custody."""
         self.to_send = {}
         for transfer in transfers:
             if transfer not in self.launched:
@@ -52,7 +52,7 @@ class Assignment:
         self._find_first_slot()
 
     def launch(self, output: Output, pieces: Set[int]) -> list[Transfer]:
-        """Return the output's transfers whose pieces are all among these, and mark them as launched."""
+        """Mark as launched, and return, each waiting transfer of `output` that needs only the pieces in `pieces`."""
         ready: list[Transfer] = []
         waiting: list[Transfer] = []
         for transfer in self.to_send.pop(output):
@@ -69,7 +69,11 @@ class Assignment:
         self.send_by_s = min(slots_s, default=math.inf)
 
     def unneeded(self) -> list[Output]:
-        """Return the outputs of tasks here that no transfer sends, and whose readers are all saved or unneeded."""
+        """Return the outputs of this satellite's tasks that can be deleted.
+
+        An output can be deleted if no transfer sends it, and every step that reads it has a saved output or is itself
+        no longer needed.
+        """
         if self.command is None:
             return []
         covered: set[str] = set()
@@ -86,14 +90,17 @@ class Assignment:
         return unneeded
 
     def unneeded_inputs(self) -> list[Output]:
-        """Return the inputs of tasks here that no transfer sends, and whose readers are all saved or unneeded."""
+        """Return the inputs of this satellite's tasks that can be deleted, by the same rule as in `unneeded`."""
         covered = {output.step for output in self.unneeded()}
         covered.update(task.output.step for task in self.tasks if task.output in self.saved)
         inputs = dict.fromkeys(source for task in self.tasks for source in task.inputs)
         return [source for source in inputs if self._is_read_only_by(source, covered)]
 
     def is_used_up(self, output: Output, ending: Task | None) -> bool:
-        """Return whether every step that reads the output has run here, or is the one that is ending."""
+        """Return whether no transfer sends `output`, and every step that reads it has already run on this satellite.
+
+        `ending` is a task that is just finishing, and counts as having run.
+        """
         ran = {task.output.step for task in self.tasks if task.output in self.made or task == ending}
         return self._is_read_only_by(output, ran)
 

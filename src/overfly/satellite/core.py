@@ -41,19 +41,22 @@ from overfly.satellite.unit import Unit
 SWEEP_S = 120
 SWEEPS_PER_SCRUB = 4
 REMIND_S = 1800
-"""A job is reported again after this long, in case the telecommand that ended it was lost."""
+"""The interval at which a job is reported again, in case the telecommand that ended it was lost."""
 CROWDED_REMIND_S = 200
-"""The same interval for a crowded store, which needs to hear soon what it may free."""
+"""Replaces `REMIND_S` while the store is nearly full, so that ground control says sooner what may be deleted."""
 REMEMBER_END_S = 3 * 3600
 """Commands and pieces of an ended job are refused for this long."""
 SPARE_WITHIN_S = 3 * 3600
-"""A spare copy is sent over a contact that opens within this time."""
+"""How far ahead the satellite looks for contacts over which to send a spare copy."""
 MAX_SINGLE_COPY_S = 3600
-"""A piece that may be the only copy for longer gets a spare unasked, as ground control may not know of it."""
+"""How long a piece may be the only copy before the satellite sends a spare copy without being commanded to."""
 NEAR_GROUND_S = 600
-"""A satellite whose telemetry takes longer than this to get down leaves spares without waiting for a repair."""
+"""The telemetry delay up to which a satellite waits for ground control to replace a lost copy.
+
+A satellite with a longer delay sends spare copies to its neighbours at once.
+"""
 MIN_OVERRUN_S = 1800
-"""A plug-in that has overrun its step by less than this is never stopped for its job's lateness."""
+"""How long a plug-in must have run past its step's planned end before it may be stopped for delaying its job."""
 ERROR_CHARACTERS = 300
 TELEMETRY_DELAY_S = 2
 """Telemetry waits this long, so that events that come together leave in one control bundle."""
@@ -110,7 +113,7 @@ class SatelliteCore(Agent):
             self._send_telemetry_soon()
 
     def _accept(self, command: Command) -> None:
-        """Replace the job's tasks and transfers with the command's, unless it is repeated or overtaken."""
+        """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
         if not self.wants(command.job):
             return
         assignment = self._assignment(command.job)
@@ -222,7 +225,7 @@ class SatelliteCore(Agent):
     # The store
 
     def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
-        """Evict outputs if that makes room for this much more, and return whether there is room."""
+        """Return whether the store has `size_mb` free for `job`, after evicting outputs if that frees enough."""
         max_used_mb = self.fleet.capabilities[self.host.name].storage_mb - size_mb
         if self.store.used_mb > max_used_mb:
             outputs = dict.fromkeys(evictable(self._assignments, self.store, self.custody, job, ending))
@@ -248,14 +251,14 @@ class SatelliteCore(Agent):
         return running is not None and output in running.task.inputs
 
     def _is_crowded(self) -> bool:
-        """Return whether the tasks to come may not fit unless something is freed first."""
+        """Return whether the stored data and the outputs of the pending tasks together exceed the plannable storage."""
         coming_mb = sum(task.size_mb for a in self._assignments.values() for task in a.to_run())
         return self.store.used_mb + coming_mb > self.fleet.plannable_storage_mb(self.host.name)
 
     # Pieces
 
     def _send_ready(self, assignment: Assignment, *outputs: Output) -> None:
-        """Hand to custody each waiting transfer of these outputs whose pieces are all here."""
+        """Start sending each waiting transfer of `outputs` whose pieces are all stored on this satellite."""
         pieces_to_send: list[tuple[Held, SourceRoute]] = []
         for output in outputs:
             if output in assignment.to_send and (resting := self.store.resting(output)):
@@ -270,7 +273,7 @@ class SatelliteCore(Agent):
         return SourceRoute(self.host.name, destination, transfer.route, transfer.needed_s, transfer.issued_s)
 
     def _spare(self, holdings: tuple[Holding, ...]) -> None:
-        """Leave spare copies of these pieces with neighbours, as ground control has asked."""
+        """Send spare copies of the pieces in `holdings` to neighbouring satellites, at ground control's request."""
         waiting = [
             held
             for holding in holdings
@@ -282,7 +285,11 @@ class SatelliteCore(Agent):
         self._leave_spares(waiting)
 
     def _orphans(self) -> list[Held]:
-        """Return the pieces whose origin is unreachable. If the ground is near, a repair gets time to come first."""
+        """Return the pieces that need a spare copy because their origin has become unreachable.
+
+        If telemetry can reach the ground soon, pieces that arrived recently are left out, to give ground control time
+        to plan a repair.
+        """
         now_s = self.host.now()
         if not (orphaned := self.custody.orphaned(now_s)):
             return []
@@ -291,7 +298,10 @@ class SatelliteCore(Agent):
         return self.custody.orphaned(now_s - MAX_SINGLE_COPY_S) if is_near else orphaned
 
     def _leave_spares(self, waiting: list[Held]) -> None:
-        """Send copies over the next crosslinks, filling half of each. Ground control asks again if none arrives."""
+        """Send a spare copy of each piece in `waiting` over the next crosslinks, using at most half of each contact.
+
+        Copies that fail to arrive are not retried here, because ground control asks for them again.
+        """
         now_s, name = self.host.now(), self.host.name
         for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S):
             peer, opens_s = contact.peer, contact.start_s
@@ -347,7 +357,7 @@ class SatelliteCore(Agent):
         self._send_telemetry_soon()
 
     def report_setback(self, job: str) -> None:
-        """Mark the job as off plan here, and tell ground control."""
+        """Record that the job has deviated from its plan on this satellite, and report that in the next telemetry."""
         self._assignment(job).set_back = True
         self._report_soon(job)
 
@@ -400,9 +410,10 @@ class SatelliteCore(Agent):
         return unsent | self._processor.late_jobs()
 
     def _stop_hopeless_plug_ins(self) -> None:
-        """Fail each plug-in that has overrun for so long that ground control will soon give its job up.
+        """Stop and fail each plug-in that is still running when ground control is about to give up on its job.
 
-        Its time limit is in wall time, which at a high speed can outlast the job. The job's reason must name it.
+        A plug-in's own time limit is in wall time, so in a fast run the job could fail first, with a reason that does
+        not mention the plug-in.
         """
         for execution in list(self._processor.overrunning.values()):
             task = execution.task
@@ -411,12 +422,18 @@ class SatelliteCore(Agent):
                 self.failed(task, f"the plug-in for {task.op} was still running hours after the deadline")
 
     def _last_useful_s(self, job: str) -> float:
-        """Return the last end of a step that leaves time for a repair before ground control gives the job up."""
+        """Return the latest time at which a step of `job` can end and leave ground control time to replan the job.
+
+        Return infinity if this satellite has no command for the job.
+        """
         command, policy = self._assignment(job).command, self.fleet.policy.repair
         return command.expires_s - EXPIRY_S + policy.grace_s - policy.keep_trying_s if command else math.inf
 
     def _sweep(self, count: int) -> None:
-        """Do the periodic work, which catches up on whatever a lost control bundle or a pause has left undone."""
+        """Run the periodic housekeeping: scrub the store, expire old jobs, repeat reports and retry waiting bundles.
+
+        This makes up for lost control bundles and for pauses. `count` is the number of sweeps so far.
+        """
         now_s = self.host.now()
         self.host.at(now_s + SWEEP_S, lambda: self._sweep(count + 1))
         if count % SWEEPS_PER_SCRUB == 0:

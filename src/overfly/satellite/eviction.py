@@ -22,7 +22,10 @@ from overfly.satellite.assignment import Assignment
 def evictable(
     assignments: Mapping[str, Assignment], store: Store, custody: Custody, job: str, ending: Task | None
 ) -> Iterator[Output]:
-    """Yield the outputs that may be evicted for `job`, in order. `ending` is its step that has just finished."""
+    """Yield the outputs that may be evicted to make room for `job`, in the order in which to evict them.
+
+    `ending` is the task that has just finished and needs the room, if there is one.
+    """
     only_here = [
         (assignment, output)
         for assignment in assignments.values()

@@ -26,17 +26,17 @@ TaskOutput = bytes | Spool
 
 
 class Owner(Protocol):
-    """The satellite core, as the camera and the processor see it."""
+    """The callbacks through which the camera and the processor consult and inform the satellite's core."""
 
     def is_product(self, task: Task) -> bool: ...
 
     def made(
         self, task: Task, data: TaskOutput, lineage: dict[str, int], event: str, **fields: object
     ) -> None:
-        """Store the output of a task that has ended, and log this event for it."""
+        """Store `data` as the output of a finished task, and log `event` with `fields`."""
 
     def drop(self, task: Task, kind: str) -> None:
-        """Record that this attempt will never run, and log a failure of this kind."""
+        """Record that this attempt of the task will never run, and log a `failure` event of the given `kind`."""
 
     def failed(self, task: Task, why: str) -> None:
         """Record that the task's plug-in raised, crashed, broke a limit, or returned an invalid raster."""
@@ -47,9 +47,10 @@ class Owner(Protocol):
 
 
 def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
-    """Merge the inputs' lineages, or return None if two come from different attempts of one step.
+    """Merge the lineages of a step's inputs. Return None if they disagree on which attempt of some step they used.
 
-    That can happen where a job's graph forks and joins again, after its capture has been repeated.
+    A lineage maps each step that contributed to an output to the attempt that was used. Lineages can disagree where a
+    job's graph forks and joins again, after its capture has been repeated.
     """
     merged: dict[str, int] = {}
     for lineage in lineages:
@@ -108,7 +109,7 @@ class Camera:
         self._owner.drop(task, "missed_access_window")
 
     def abandon(self, execution: Execution) -> None:
-        """Do nothing, since a spool notices by itself that its capture is no longer wanted."""
+        """Do nothing. A capture that is being written to disk notices by itself that it was abandoned, and stops."""
 
     def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
         task, target = execution.task, execution.task.target

@@ -21,7 +21,7 @@ from overfly.model.ports import Host
 
 
 class Execution:
-    """One run of a task, from its start."""
+    """One run of a task on the camera or the processor, with its start time and expected end."""
 
     def __init__(self, host: Host, task: Task, duration_s: float) -> None:
         self._host = host
@@ -30,7 +30,7 @@ class Execution:
         self.task = task
         self.start_s = host.now()
         self.plug_in: Future[bytes] | None = None
-        """The output, if a plug-in makes it."""
+        """The future that will hold the task's output, if a plug-in computes it."""
 
     @property
     def end_s(self) -> float:
@@ -42,7 +42,7 @@ class Execution:
 
 
 class Work(Protocol):
-    """What a unit does with its tasks. `payload.py` has the camera's and the processor's."""
+    """The interface through which a `Unit` runs its tasks. `Camera` and `Processor` in `payload.py` implement it."""
 
     def duration_s(self, task: Task) -> float: ...
 
@@ -50,7 +50,7 @@ class Work(Protocol):
         """Start the task, and return what to call at its end. Return None if it cannot start now."""
 
     def overdue(self, task: Task) -> None:
-        """Handle a task that is not running in its slot."""
+        """Handle a task that has missed its reserved slot, or that runs outside it."""
 
     def abandon(self, execution: Execution) -> None:
         """Stop whatever `prepare` has started."""
@@ -67,7 +67,7 @@ class Unit:
         self.pending: dict[Output, Task] = {}
         self.running: Execution | None = None
         self.overrunning: dict[Output, Execution] = {}
-        """The executions whose time is up, and that are waiting for their plug-in."""
+        """The executions whose planned duration has passed, but whose plug-in is still running."""
         self._postponed: set[Output] = set()
         """The tasks that a repair has given a later slot. They may run sooner if a detour brings their inputs."""
 
@@ -88,7 +88,7 @@ class Unit:
         self.advance()
 
     def interrupt(self) -> None:
-        """Stop the running task and queue it again. It has made nothing, so it still runs at most once."""
+        """Stop the running task and queue it again. It has produced no output, so this does not repeat an attempt."""
         if self.running is not None:
             task = self.running.task
             self.abandon(self.running)
@@ -100,8 +100,9 @@ class Unit:
     def runs(self, job: str, latest_s: float = math.inf) -> list[Run]:
         """Return the job's executions that are under way, each with its expected end.
 
-        Ground control replans the job whenever that end moves. So the overrun that is expected of a plug-in stays the
-        same until it has passed, and is then doubled, up to `latest_s`.
+        Ground control replans the job whenever an expected end changes. To keep that rare, the estimate for an
+        overrunning plug-in changes only once it has passed. The estimated overrun is then doubled, up to an end at
+        `latest_s`.
         """
         now_s, runs = self._host.now(), []
         for execution in self._under_way(job):
@@ -163,7 +164,7 @@ class Unit:
         self._host.at(task.start_s, when_due)
 
     def _is_in_the_way(self, task: Task) -> bool:
-        """Return whether the running task took a gap that has since been reserved for this one."""
+        """Return whether another job's task, which is running outside its own slot, would make `task` miss its slot."""
         running = self.running
         if (
             running is None

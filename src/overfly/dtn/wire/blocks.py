@@ -95,7 +95,7 @@ def write(value: object) -> bytes:
 
 
 def read(data: bytes, shape: type[T], place: str) -> T:
-    """Decode CBOR from a peer as a value of the given type. `place` names it in errors."""
+    """Decode CBOR from a peer as a value of type `shape`, or raise a `WireError` that starts with `place`."""
     try:
         value = cbor2.loads(data, semantic_decoders=_NO_TAGS, max_depth=8, allow_duplicate_keys=False)
     except cbor2.CBORDecodeError as error:
@@ -118,7 +118,10 @@ def _with_crc(block: Primary | Block) -> bytes:
 
 
 class _NoTags(Mapping[int, Any]):
-    """Stands in for every tag's decoder. Left alone, cbor2 would compile a peer's regular expressions."""
+    """A table of CBOR tag decoders that rejects every tag.
+
+    By default cbor2 decodes tags, and would for instance compile a regular expression sent by a peer.
+    """
 
     def __getitem__(self, tag: int) -> NoReturn:
         raise cbor2.CBORDecodeError(f"tag {tag} is not allowed")

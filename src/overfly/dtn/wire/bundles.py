@@ -142,7 +142,10 @@ class Codec:
 
 
 def overhead_bytes(bundle: Bundle) -> int:
-    """About how long `encode` makes it, less a data bundle's data, without the work. Taken from short names."""
+    """Estimate the encoded size of `bundle` in bytes, without encoding it. A data bundle's payload is not counted.
+
+    The constants assume short node names.
+    """
     if isinstance(bundle, ControlBundle):
         return 115 + len(bundle.body) + 35 * len(bundle.route) + 6 * len(bundle.avoid)
     if isinstance(bundle, CustodySignal):

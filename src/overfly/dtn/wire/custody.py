@@ -1,4 +1,4 @@
-"""Custody on the wire, after CCSDS 734.6-O-1 and draft-flentge-dtn-bpv7-custody-transfer.
+"""The wire format of custody transfer, after CCSDS 734.6-O-1 and draft-flentge-dtn-bpv7-custody-transfer.
 
 A data bundle asks for custody with an extension block. The answer is administrative record 13, which maps a
 disposition to runs of sequence numbers: `[13, {1: [[sequence id, first, length], ...], -1: [...]}]`.
@@ -13,9 +13,13 @@ from overfly.dtn.wire.errors import WireError
 from overfly.model.bundles import CustodySignal
 
 SEQUENCE_ID: Final = 1
-"""A node numbers all of its transfers in one sequence."""
+"""The only sequence id in use, because a node numbers all its data bundles in a single sequence."""
 MAX_ANSWERS = 100_000
-"""The limit for one signal. A run of any length takes a few bytes to send, but memory to expand."""
+"""The most data bundles that one custody signal may answer.
+
+A range of sequence numbers takes only a few bytes to send, so without a limit a peer could exhaust this node's
+memory.
+"""
 
 _RECORD_TYPE = 13
 _ACCEPTED: Final = 1

@@ -1,9 +1,9 @@
-"""The errors that bytes from a peer can cause."""
+"""The errors that are raised when a peer sends invalid or unauthenticated data."""
 
 
 class WireError(Exception):
-    """A peer sent something malformed. The message names the place."""
+    """A peer sent malformed data. The error message names the field or block at fault."""
 
 
 class Untrusted(WireError):
-    """A peer could not show who it is, or what it sent was not its own."""
+    """A peer failed to authenticate, or sent data in another node's name."""

@@ -36,7 +36,7 @@ class Type(IntEnum):
 
 
 class Reason(IntEnum):
-    """Why a session ends."""
+    """The reason codes of a SESS_TERM message, which ends a session."""
 
     UNKNOWN = 0
     VERSION_MISMATCH = 2
@@ -123,7 +123,10 @@ _FIXED: dict[int, tuple[struct.Struct, type[Message]]] = {
 
 
 def take_message(buffer: bytearray) -> Message | None:
-    """Remove and return the buffer's first message, whose type is known. Return None if it is incomplete."""
+    """Remove the first message from `buffer` and return it, or return None if it has not fully arrived.
+
+    The caller must have checked that the first byte is a known message type.
+    """
     message: Message
     try:
         if buffer[0] == Type.XFER_SEGMENT:
@@ -159,7 +162,10 @@ def _init(buffer: bytearray) -> tuple[Init, int]:
 
 
 def _extension(buffer: bytearray, offset: int, place: str, known: int) -> tuple[bytes, int]:
-    """Return the value of the one known extension item, or b"", and the offset after all the items."""
+    """Parse the extension items at `offset`, and return the value of item type `known` and the offset after them.
+
+    The value is empty if there is no such item. An unknown item that is marked critical raises `WireError`.
+    """
     (length,) = _U32.unpack_from(buffer, offset)
     if length > _MAX_EXTENSION_BYTES:
         raise WireError(f"{place}: {length} bytes of extension items")

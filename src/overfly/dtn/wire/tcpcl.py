@@ -6,11 +6,13 @@
                                 GREETING --SESS_INIT--> ASKED --admit()--> OPEN      at the passive end
     any state --SESS_TERM either way, or a WireError--> CLOSED
 
-- Bundles leave one after another, without waiting for acknowledgements, which overtake between segments.
+- Bundles are sent one after another, without waiting for acknowledgements. This end's acknowledgements go out between
+  the segments of its own bundles.
 - Anything malformed or out of turn raises WireError, once. `data_to_send` then has the SESS_TERM.
 - With `tls`, SECURING comes between HEADERS and GREETING. The caller then runs TLS, beginning with what
   `take_unread` gives, and calls `secured`. A peer that does not offer TLS is turned away.
-- Without it, each SESS_INIT may carry a proof of its sender. The session only passes those on.
+- Without `tls`, each SESS_INIT may carry a proof of its sender's identity. The session passes proofs to the caller,
+  and does not verify them.
 """
 
 from collections import deque
@@ -45,7 +47,7 @@ _EXPECTED = {
 
 
 class Greeted(Struct, frozen=True, gc=False):
-    """The peer has said who it is. The passive end answers with `admit` or `terminate`."""
+    """The event that the peer's SESS_INIT has arrived. The passive end must then call `admit` or `terminate`."""
 
     node_id: str
     proof: bytes = b""
@@ -115,7 +117,7 @@ class Session:
         self._greet()
 
     def prove(self, proof: bytes) -> None:
-        """Put a proof in this end's SESS_INIT, which must not have been sent yet."""
+        """Attach a proof of identity to this end's SESS_INIT. Call this before that message is sent."""
         self._ours.proof = proof
 
     def admit(self) -> None:
@@ -136,7 +138,10 @@ class Session:
         return transfer
 
     def terminate(self, reason: int, flags: int = 0) -> None:
-        """End the session now, giving up any transfer. Before the headers, there is nobody to tell."""
+        """Close the session and drop all unsent bundles.
+
+        SESS_TERM is sent only if the header and TLS phases are over.
+        """
         if self.state not in (State.HEADERS, State.SECURING, State.CLOSED):
             self._outbox.append(Term(flags, reason).pack())
         self.state = State.CLOSED

@@ -1,6 +1,6 @@
 """Checks promise 1: every call gets an answer that the contract allows, and no admitted job vanishes.
 
-A 503 and a timeout are always allowed. They leave open whether a submission took effect.
+A 503 and a timeout are always allowed. After either, a submission may or may not have taken effect.
 """
 
 from overfly.audit.context import Audit

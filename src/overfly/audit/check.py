@@ -1,7 +1,7 @@
 """`overfly check`: checks the record of a run against the contract.
 
-Nearly every rule is about one job, so jobs are checked one at a time. Only what spans jobs is kept: the use of
-cameras, processors, links and stores.
+Nearly every rule is about one job, so jobs are checked one at a time. Only the use of cameras, processors, links and
+stores is accumulated across jobs.
 """
 
 from collections.abc import Sequence
@@ -52,7 +52,7 @@ def check(folder: Path) -> Verdict:
 
 
 def _follow_data(audit: Audit, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
-    """Apply the rules that follow each output from node to node, and return their figures."""
+    """Check the rules about executions, transfers, storage, custody and products, and return their statistics."""
     executions, crossings, stores = Executions(audit), Crossings(audit), Stores(audit)
     custody, products = Custody(audit), Products(audit)
     for log in logs:
@@ -87,7 +87,10 @@ def _follow_data(audit: Audit, orbits: Orbits, logs: Sequence[JobLog]) -> Figure
 
 
 def _makes_sense(audit: Audit, log: JobLog, job: Job, sizes_mb: dict[str, float]) -> bool:
-    """Return whether the events name only nodes, steps and bytes that exist. The other rules rely on that."""
+    """Return whether the job's events name only nodes, steps and byte ranges that exist, and flag one that does not.
+
+    The other rules assume that they do.
+    """
     limits_mb = {step.id: sizes_mb[step.id] + SIZE_MB for step in job.steps if step.op != DOWNLINK}
     for event in log.events:
         if event.node not in audit.fleet.index:

@@ -1,6 +1,6 @@
 """Checks that a satellite hears of a job only through contacts, and only after the job's plan is committed.
 
-The check is generous: a command crosses an open contact in no time, and may wait at any node.
+The check is lenient: it assumes that a command crosses an open contact instantly, and may wait at any node.
 """
 
 import math
@@ -56,8 +56,10 @@ def _issued_s(audit: Audit, log: JobLog, command: Ordered) -> float | None:
 def _latest_departures_s(audit: Audit, commands: Sequence[Ordered]) -> list[float]:
     """Return, for each command, the latest time at which it can have left the ground and still arrived when it did.
 
-    One sweep answers them all. Satellites that are linked know the same, and groups only grow until a
-    contact closes, so it is enough to share the latest time within a group just before that, or when asked.
+    One sweep through time handles all the commands. It tracks, for each satellite, the latest departure from the
+    ground that can have reached it. Satellites that are connected by open contacts share that time. A connected group
+    only grows until a contact closes, so the time needs to be propagated only just before a contact closes, and when
+    a command arrives.
     """
     contacts = audit.record.contacts
     moments = [(command.t, _ASK, i) for i, command in enumerate(commands)]

@@ -48,7 +48,10 @@ def check_contacts(audit: Audit, orbits: Orbits) -> None:
 
 
 def _sampled(audit: Audit, contacts: list[Contact]) -> tuple[Ints, Ints, Floats, Ints]:
-    """Return the two nodes and the time of every sample, and the index of each contact's first sample."""
+    """Sample `contacts` in time, and return four arrays.
+
+    They are each sample's node `a`, its node `b` and its time, and the index of each contact's first sample.
+    """
     ends = np.array([(audit.fleet.index[c.a], audit.fleet.index[c.b]) for c in contacts])
     start_s, end_s = np.array([(c.start_s, c.end_s) for c in contacts]).T
     slack_s = np.minimum(SKEW_S, (end_s - start_s) / 2)

@@ -13,14 +13,14 @@ from overfly.traffic.workload import run_limit_s
 
 
 class Notice(NamedTuple):
-    """A node's knowledge of trouble at another node: the time that it describes, and when the node learned it."""
+    """A node's knowledge of a failure at another node: when the failure was reported, and when this node heard."""
 
     about_s: float
     heard_s: float
 
 
 class Audit:
-    """One check of one run: its record, the faults that were injected, and the verdict that rules add to."""
+    """The state that all rules share while one run is checked: its record, its faults, and the verdict so far."""
 
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -31,7 +31,7 @@ class Audit:
         self.verdict = Verdict()
         self.flag = self.verdict.flag
         self.noticed: defaultdict[tuple[str, str], list[Notice]] = defaultdict(list)
-        """What each node has learned of trouble at another node, keyed by the two names in that order."""
+        """What each node has learned of failures at other nodes, keyed by (observing node, failed node)."""
         self.setbacks: defaultdict[str, list[Failure]] = defaultdict(list)
         """The failure events that name each job."""
         for failure in record.failures:
@@ -47,7 +47,7 @@ class Audit:
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
 
     def _follow_repairs(self, events: Sequence[JobEvent]) -> None:
-        """Record what satellites learn from commands.
+        """Add to `noticed` the failures that satellites learned of through the commands in one job's `events`.
 
         A command tells a satellite of the faulty nodes that its plan, and each earlier plan of the job, was made to
         avoid.

@@ -18,7 +18,7 @@ from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.model.fleet import Fleet
 
 Part = Literal["command", "access", "queue", "work", "gathering", "downlink", "repair"]
-"""The kinds of leg.
+"""The categories of time on the critical path. Each `Leg` belongs to one.
 
 `command` includes admission, and `access` includes the capture itself. `queue` and `work` are the wait for a
 processor and the time on it.
@@ -36,7 +36,7 @@ class Leg(NamedTuple):
 
 
 def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
-    """Return the legs in order of time.
+    """Return the critical path of a delivered job, as consecutive legs from its start to its delivery.
 
     The list is empty unless the record shows the delivery and every step before it.
     """
@@ -70,7 +70,10 @@ def time_spent_s(legs: Iterable[Leg]) -> dict[Part, float]:
 
 
 class _Walk:
-    """Collects legs backward in time from the delivery. It never moves forward, since clocks may disagree a little."""
+    """Builds a job's critical path by walking backward in time from its delivery.
+
+    The walk never steps forward, even if clock skew puts two events out of order.
+    """
 
     def __init__(self, log: JobLog) -> None:
         self.legs: list[Leg] = []
@@ -85,20 +88,26 @@ class _Walk:
         self._resumptions: list[Ordered | Kept] = [*again, *log.all(Kept)]
 
     def back(self, part: Part, step: str, node: str, to_s: float) -> None:
-        """Add a leg that reaches back to `to_s`, unless the walk is already there."""
+        """Add a leg from `to_s` to the walk's current time, and move the walk to `to_s`, if that is earlier."""
         to_s = max(to_s, self._log.start_s)
         if to_s < self._now_s:
             self.legs.append(Leg(part, step, node, to_s, self._now_s))
             self._now_s = to_s
 
     def wait(self, part: Part, step: str, node: str, since_s: float) -> None:
-        """Add the legs of a wait at a node. The time before the node's latest restart or new command is repair."""
+        """Add the legs for the time that `step` waited at `node` since `since_s`.
+
+        The time before the node last restarted or got a replanned command counts as `repair`, and the rest as `part`.
+        """
         resumed_s = (e.t for e in self._resumptions if e.node == node and since_s < e.t <= self._now_s)
         self.back(part, step, node, max(resumed_s, default=since_s))
         self.back("repair", step, node, since_s)
 
     def last_piece(self, outputs: Collection[Output], nodes: Collection[str], by_s: float) -> Stored | None:
-        """Return the piece that completed these outputs at these nodes. Only a piece's first arrival counts."""
+        """Return the `stored` event of the last piece of `outputs` to reach any of `nodes` by `by_s`, or None.
+
+        If a piece arrived more than once, only its first arrival counts.
+        """
         firsts: dict[tuple[Output, float], Stored] = {}
         for piece in self._log.all(Stored):
             if piece.node in nodes and piece.t <= by_s + SKEW_S and piece.output in outputs:
@@ -106,7 +115,7 @@ class _Walk:
         return max(firsts.values(), key=lambda piece: piece.t, default=None)
 
     def carry(self, part: Part, piece: Stored | None) -> None:
-        """Follow a piece back, holder by holder, to where it was made."""
+        """Add a leg for each hop that `piece` took, going backward to the node that made it."""
         if piece is None:
             return
         self.back(part, piece.step, piece.node, piece.t)
@@ -125,7 +134,10 @@ class _Walk:
             self.back(part, made.step, made.node, made.t)
 
     def command(self, capture: Captured) -> None:
-        """Add the legs before a capture. If a later plan asked for it, all the time before that plan is repair."""
+        """Add the legs from the job's start to `capture`: the command's uplink, and the wait for the access window.
+
+        If a revised plan asked for the capture, the time between the first plan and that one counts as `repair`.
+        """
         step, node = capture.step, capture.node
         known = self._plans[: bisect_right(self._plans, capture.start, key=lambda plan: plan.t)]
         asking = next((plan for plan in known if plan.revision == capture.attempt), None)

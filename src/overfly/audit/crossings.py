@@ -1,4 +1,4 @@
-"""Checks that each piece came from a node that held it, within one working contact that had room for it.
+"""Checks that each piece came from a node that held it, within one working contact with enough capacity.
 
 Time for which the sender was paused is not airtime. Between stations there are no contacts and no rates, but nothing
 crosses a partition.
@@ -18,7 +18,7 @@ from overfly.audit.verdict import Rule
 
 
 class Crossings:
-    """Collects the arrivals of pieces, one job at a time. `finish` then fits every piece into a contact."""
+    """Checks the transfers of pieces. `add` collects each job's arrivals, and `finish` matches them to contacts."""
 
     def __init__(self, audit: Audit) -> None:
         self._audit = audit
@@ -26,11 +26,13 @@ class Crossings:
         """Each piece that arrived, with the span in which its sender held it, keyed by sender and receiver."""
         self._carried_mb: defaultdict[tuple[Contact, str], float] = defaultdict(float)
         self._around_pause: defaultdict[tuple[Contact, str], list[tuple[float, float]]] = defaultdict(list)
-        """For each contact in which the sender was paused: when the sender got each piece that crossed, and its
-        size.
+        """The pieces that crossed each contact during which the sender was paused.
+
+        Each entry is the time at which the sender got the piece, and the piece's size.
         """
         self._arrived_s: defaultdict[Contact, list[float]] = defaultdict(list)
-        """The arrival times in each contact. It has only the pieces that cannot have crossed in another contact."""
+        """The times at which pieces arrived over each contact, leaving out pieces that may have used another contact.
+        """
         self.moved_mb = {"crosslinks": 0.0, "passes": 0.0, "ground": 0.0}
 
     def add(self, traces: Traces) -> None:
@@ -73,9 +75,10 @@ class Crossings:
                 self._check_miss(miss)
 
     def _earliest_s(self, event: Stored, allowed_s: float) -> float:
-        """Return the earliest time at which the piece's last byte can have arrived.
+        """Return the earliest time at which the last byte of the piece that `event` logs can have arrived.
 
-        The receiver may have been paused before it logged the piece.
+        The `stored` event may come up to `allowed_s` after the arrival, or later if the receiver was paused in
+        between.
         """
         earliest_s = event.t - allowed_s
         for pause in self._audit.outages.during(event.node, earliest_s - allowed_s, event.t, ("pause",)):
@@ -137,10 +140,11 @@ class Crossings:
     def _excess_mb(
         self, contact: Contact, sender: str, pieces: list[tuple[float, float]], by_s: float
     ) -> float:
-        """Return how much the pieces exceed what the sender could send by `by_s`.
+        """Return by how many MB `pieces` exceed what `sender` could have sent over `contact` by `by_s`.
 
-        Airtime from before the sender had a piece is of no use to that piece. So the pieces that it got from any
-        moment on must fit in the airtime from that moment on, or an idle start of the contact would hide a pause.
+        Each piece is given as the time at which the sender got it, and its size. A piece cannot be sent before the
+        sender has it. So, for every moment, the pieces that the sender got after that moment must fit in the airtime
+        after it. Otherwise idle time at the start of the contact would hide a pause.
         """
         excess_mb, sent_mb, by_s = -math.inf, 0.0, min(by_s, contact.end_s)
         for since_s, size_mb in sorted(pieces, reverse=True):
@@ -150,12 +154,15 @@ class Crossings:
         return excess_mb
 
     def _room_mb(self, contact: Contact, sender: str, from_s: float, until_s: float) -> float:
-        """Return how much the sender can send in this span of the contact, with the clock skew in its favour."""
+        """Return the most MB that `sender` can send over `contact` between two times, allowing for clock skew."""
         paused_s = self._audit.outages.seconds(sender, from_s, until_s, ("pause",))
         return self._mbps(contact, sender) / 8 * (until_s - from_s - paused_s + SKEW_S)
 
     def _check_volume(self, contact: Contact) -> None:
-        """Check a contact's total traffic. `control_mb` has no direction, so it may use what is left in either."""
+        """Check that the job data and control traffic of `contact` together fit in its capacity.
+
+        The record gives `control_mb` without a direction, so both directions' capacities are added up.
+        """
         ends = (contact.a, contact.b)
         room_mb = sum(self._room_mb(contact, end, contact.start_s, contact.end_s) for end in ends)
         data_mb = sum(self._carried_mb.get((contact, end), 0.0) for end in ends)

@@ -19,16 +19,19 @@ from overfly.model.job import Job
 EXPIRY_S = 6 * 3600
 """Nothing in orbit is needed this long after its job's deadline."""
 SINGLE_LIMIT_S = 3 * 3600
-"""The longest that data may stay at one holder while a copy could be made.
+"""The longest time for which data may have only one holder while a second copy could be made.
 
-The contract sets no limit, so the check takes this long to mean never.
+The contract sets no limit, so the check treats a longer wait as a copy that is never made.
 """
 _CHANCES = 3
-"""The contacts that the last holder must have had: one to learn of the loss, one to send, and one to spare."""
+"""How many contacts a satellite with the only copy must have had before a missing second copy is a violation.
+
+It needs one to learn of the loss and one to send the copy, and the third is a margin.
+"""
 
 
 class Gap(NamedTuple):
-    """The time for which a part had a single holder, after its second copy was lost."""
+    """An interval in which a byte range of an output had a single holder, after its second copy was lost."""
 
     lost: Holding
     survivor: str
@@ -126,7 +129,10 @@ class Custody:
 
 
 def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap | None:
-    """Return the gap that this loss opens, or None unless it leaves the part with exactly one holder."""
+    """Return the interval for which `part` had a single holder after the copy `lost` was destroyed.
+
+    The interval ends at `needed_s` at the latest. Return None unless the loss left exactly one holder.
+    """
     left = [h for h in part.holdings if h.from_s <= lost.until_s < h.until_s]
     if len(left) != 1:
         return None
@@ -136,7 +142,7 @@ def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap |
 
 
 def overdue(audit: Audit, gap: Gap) -> bool:
-    """Return whether the second copy took too long to be made again.
+    """Return whether `gap`, an interval in which some data had a single holder, lasted longer than is allowed.
 
     Time does not count while the surviving holder or ground control is down, or while the node that lost its copy
     cannot know that yet.
@@ -180,7 +186,10 @@ def _steps_needed_s(log: JobLog, job: Job, saved_s: dict[Output, float]) -> dict
 
 
 def _taken_later(trace: Trace, part: Part, holding: Holding) -> Stored | None:
-    """Return a copy that came from this holder but became durable only after the holder had released it."""
+    """Return a `stored` event that shows a receiver storing `part` only after its sender had released it, or None.
+
+    `holding` is the sender's copy.
+    """
     for event in trace.events:
         passed_on = type(event) is Stored and event.source == holding.node and event.t > holding.until_s
         if passed_on and part in trace.parts_of(event) and holding.node not in part.holders(event.t):

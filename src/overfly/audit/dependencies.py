@@ -40,7 +40,7 @@ class Dependencies:
         self._follow_control()
 
     def hit(self, node: str, outage: Outage, by_s: float) -> bool:
-        """Return whether this fault overlapped something that the job had at the node by that time."""
+        """Return whether `outage` overlapped, before `by_s`, a time in which the job depended on `node`."""
         by_s += self._audit.tolerance.act_s
         from_s, until_s = outage.end_s if outage.kind in ONE_SHOT else outage.begin_s, outage.end_s
         if not self._audit.record.summary.simulated:
@@ -63,9 +63,10 @@ class Dependencies:
         return self._overlap(self._booked[node] + self._held[node] + self._served[node], from_s, until_s)
 
     def _back_s(self, outage: Outage) -> float:
-        """Return when a station serves again after a fault.
+        """Return the time by which the station that `outage` struck can be expected to serve again.
 
-        A control site must first catch up, which needs the other sites.
+        A control site must first catch up from the other sites, so a time in which ground control has no majority
+        extends this.
         """
         spells = self._audit.outages.without_control
         ends_s = (end_s for start_s, end_s in spells if start_s <= outage.end_s and outage.begin_s <= end_s)
@@ -89,7 +90,8 @@ class Dependencies:
                 from_s, until_s = (plan.t, replaced_s)
                 if plan.spans is not None:
                     from_s, until_s = plan.spans.get(node, (math.inf, -math.inf))
-                # The ground cannot know that a node will be back in time, so it gives up what it has reserved there.
+                # Ground control cannot know whether a blamed node will be back in time, so it gives up its
+                # reservations there. The job therefore depends on that node from the time of the plan.
                 self._booked[node].append(Span(min(from_s, plan.t) if node in given_up else from_s, until_s))
 
     def _follow_data(self) -> None:
@@ -109,9 +111,7 @@ class Dependencies:
             self._held[node].append(Span(from_s, self._log.ended_s))
 
     def _follow_control(self) -> None:
-        """Collect the spans in which the job needed ground control to admit it, send its commands or accept its
-        product.
-        """
+        """Collect the spans in which the job waited for ground control: for admission, commands or delivery."""
         audit, log = self._audit, self._log
         # A job that did not have to wait lost nothing, whichever sites were down.
         waits = [

@@ -1,4 +1,4 @@
-"""The lines of a record, as the contract names them, and how they are read.
+"""The types of the events and API calls in a run's record, and the functions that read them from its files.
 
 A file may be gzipped. A torn last line is ignored, and so are events and fields that the contract does
 not name. Any other line that cannot be read is an error.
@@ -65,10 +65,10 @@ class Booked(JobEvent):
     revision: int | None = None
     """The plan's number within its job, from 1.
 
-    It is also the attempt of each step that the plan adds. A record may lack it.
+    Each step that this plan adds has this number as its attempt. The field is optional in a record.
     """
     spans: dict[str, tuple[float, float]] | None = None
-    """The span of time in which the plan uses each node. A record may lack this too."""
+    """The interval in which the plan uses each node. The field is optional in a record."""
 
 
 class Ordered(JobEvent):

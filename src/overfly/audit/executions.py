@@ -17,7 +17,7 @@ from overfly.audit.verdict import Rule
 from overfly.model.job import CAPTURE, Job, Step
 
 _SUN_MODEL_DEG = 0.05
-"""Two sound formulas for the Sun differ by less than this."""
+"""The tolerance on the Sun's elevation. Two correct formulas for the Sun's position differ by less than this."""
 _SAMPLE_S = 10
 
 
@@ -28,7 +28,7 @@ class _Run(NamedTuple):
 
 
 class Executions:
-    """Checks the executions of one job at a time. `finish` checks what spans jobs, or is cheaper to do in bulk."""
+    """Checks captures and processing steps. `add` checks one job, and `finish` checks overlaps and view geometry."""
 
     def __init__(self, audit: Audit) -> None:
         self._audit = audit

@@ -3,11 +3,12 @@
 An event excuses a job if all of this holds for one node that it names:
 - The node really had a fault, which had begun by the time of the event.
 - The fault overlapped something that the job had at that node: a reservation, data, or a wait for ground control.
-- The event came in time. After the deadline, that means while the job was still under way in orbit, or as soon as
-  the ground had recovered from a fault of its own. A list that is made as a late job ends is neither.
+- The event was logged in time. An event after the deadline counts only if the job was still under way in orbit, or if
+  ground control had just recovered from a fault of its own. So a node cannot excuse a late job by listing faults as
+  the job ends.
 
-A host's overrun may cost time and nothing else, so it excuses a late job that it affected, but never a failed one. A
-plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
+An overrun of a host may delay a job but must not break it, so it excuses a late job that it affected, but never a
+failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
 """
 
 import math
@@ -24,7 +25,7 @@ from overfly.imaging.registry import BUILT_IN
 from overfly.model.job import CAPTURE, DOWNLINK
 
 OVERRUN_REACH_S = 600
-"""How far an `overrun` event reaches in each direction if its node is blamed for a job's setback.
+"""How far before and after an `overrun` event its node is assumed to have lagged, if a job's failure blames it.
 
 A node does not log every lag.
 """
@@ -52,7 +53,7 @@ def check_feasibility(audit: Audit, log: JobLog) -> None:
 
 
 def explained(audit: Audit, log: JobLog) -> bool:
-    """Return whether a fault excuses the job, or would excuse it if it were late."""
+    """Return whether a logged failure names a real fault that excuses the job for being late or for failing."""
     dependencies = Dependencies(audit, log)
     return any(_objection(audit, log, dependencies, failure) is None for failure in audit.setbacks[log.key])
 
@@ -99,7 +100,7 @@ def relied_on(log: JobLog, by_s: float = math.inf) -> set[str]:
 
 
 def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: Failure) -> str | None:
-    """Return why this event does not excuse the job, or None if it does."""
+    """Return the reason why `failure` does not excuse the job for being late or failing, or None if it does."""
     if failure.t > log.ended_s + SKEW_S:
         return "came after the end"
     if not (faults := list(_faults(audit, failure))):
@@ -117,7 +118,7 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
 
 
 def _faults(audit: Audit, failure: Failure) -> Iterator[tuple[str, Outage]]:
-    # The injector logs a fault once it holds, which can be after a node has noticed it.
+    # The injector logs a fault only after it has taken effect, so a node may log the failure first.
     for node in failure.about:
         for outage in audit.outages.of(node):
             if (

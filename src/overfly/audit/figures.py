@@ -1,4 +1,4 @@
-"""Works out the figures of a run from its record, and checks that `summary.json` agrees with them."""
+"""Computes a run's statistics from its record, and checks that `summary.json` agrees with them."""
 
 import math
 from bisect import bisect_right
@@ -17,11 +17,14 @@ Figures = dict[str, Figure]
 
 _SIZES = {"1": range(1, 2), "2_to_4": range(2, 5), "5_to_8": range(5, 9), "9_or_more": range(9, 1 << 30)}
 _MISS_ECHO_S = 3 * 3600
-"""A new plan that comes this long after a `miss` fault is no longer attributed to it."""
+"""How long after a `miss` fault a new plan may still be attributed to that fault."""
 
 
 def percentiles(name: str, values: Iterable[float], ranks: Sequence[int] = (50, 95, 99)) -> Figures:
-    """Return percentiles by nearest rank, keyed by `name` with the rank filled in. No values give an empty dict."""
+    """Return the nearest-rank percentiles `ranks` of `values`, each under the key `name.format(rank)`.
+
+    The result is empty if there are no values. An infinite percentile is given as None.
+    """
     ordered = sorted(values)
     picked = {name.format(p): ordered[math.ceil(p * len(ordered) / 100) - 1] for p in ranks if ordered}
     return {key: value if value < math.inf else None for key, value in picked.items()}
@@ -56,10 +59,10 @@ def job_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
 
 
 def repair_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    """Return the figures about faults and repairs.
+    """Return the run's statistics about faults and replanned jobs.
 
-    A new plan names nodes and not faults, so the figures per miss hold only for a run that has no other kind of
-    fault.
+    A `replanned` event names the nodes that it blames, but not the fault. So the statistics per `miss` fault are
+    valid only for a run that has no other kind of fault.
     """
     figures: Figures = {
         "faults": len(audit.outages.all),
@@ -73,7 +76,7 @@ def repair_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
     depended: dict[tuple[int, str], bool] = {}
     for log in logs:
         for event in log.all(Replanned):
-            # Either end of the dead contact may be blamed. The miss's own node is the better sign.
+            # A new plan may blame either end of the failed contact. Prefer a miss whose own node is blamed.
             causes = [
                 (miss.nodes[0] in event.about, miss.end_s, i)
                 for i, miss in enumerate(misses)

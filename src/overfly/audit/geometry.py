@@ -29,7 +29,7 @@ class Orbits:
         self._satellites = [_propagator(elements) for elements in fleet.satellites]
 
     def positions(self, satellite: Ints, time_s: Floats) -> Floats:
-        """Return the position of each satellite at its time. It is NaN where SGP4 fails, as it does after re-entry."""
+        """Return the position of each `satellite[i]` at `time_s[i]`. It is NaN if SGP4 fails, as after re-entry."""
         days = self._epoch_days + time_s / 86400
         teme = np.empty((len(days), 3))
         order = np.argsort(satellite, kind="stable")
@@ -52,7 +52,7 @@ class Orbits:
 
 
 def ground_points(lat_deg: Floats, lon_deg: Floats) -> tuple[Floats, Floats]:
-    """Return the points on the WGS84 ellipsoid, and the local vertical at each."""
+    """Return the positions of these coordinates on the WGS84 ellipsoid, and the local vertical at each."""
     lat, lon = np.radians(lat_deg), np.radians(lon_deg)
     up = np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
     normal_km = _WGS84_KM / np.sqrt(1 - _WGS84_E2 * np.sin(lat) ** 2)
@@ -70,16 +70,17 @@ def distance_km(a: Floats, b: Floats) -> Floats:
 
 
 def grazing_km(a: Floats, b: Floats) -> Floats:
-    """Return the lowest height above the sphere of the line of sight between two satellites."""
+    """Return the lowest altitude, over a spherical Earth, of the line of sight between positions `a` and `b`."""
     line = b - a
     nearest = np.clip(-_dot(a, line) / np.maximum(_dot(line, line), 1e-12), 0, 1)
     return distance_km(a, -nearest[:, None] * line) - SPHERE_KM
 
 
 def samples(start_s: Floats, end_s: Floats, step_s: float) -> tuple[Ints, Floats, Ints]:
-    """Sample each span, both ends included.
+    """Sample each interval from `start_s[i]` to `end_s[i]` at most `step_s` apart, including both ends.
 
-    Returns each sample's span, each sample's time, and the index of each span's first sample.
+    Returns three arrays: each sample's interval index, each sample's time, and the index of each interval's first
+    sample.
     """
     counts = np.ceil((end_s - start_s) / step_s).astype(np.int64).clip(1) + 1
     first = np.cumsum(counts) - counts

@@ -1,8 +1,8 @@
 """Replays `stored`, `kept` and `released` events to find which nodes held each byte of an output, and when.
 
-Pieces may be of any size, so an output is cut into parts at every edge that an event names. A copy is
-destroyed when its disk is erased, when its node is killed for good, when a starting node does not find it,
-or when it goes as corrupt.
+Pieces may be of any size, so an output is cut into *parts* at every piece boundary that an event names. A copy counts
+as destroyed when its disk is erased, when its node is killed for good, when a restarted node does not find it, or
+when it is released as corrupt.
 """
 
 import math
@@ -20,7 +20,7 @@ from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 
 LOSS_NOTICE_S = 3600
-"""The time after which a station is taken to know that a copy was lost.
+"""How long after a copy is lost a station is assumed to know of the loss.
 
 Any node knows of a loss once it has logged it, or has received a command from a repair that was about it. A
 satellite hears nothing except through contacts, so no time limit applies to it.
@@ -28,7 +28,7 @@ satellite hears nothing except through contacts, so no time limit applies to it.
 
 
 class Holding(Struct, gc=False):
-    """An unbroken span in which one node held one part."""
+    """An unbroken interval in which one node held one `Part`, which is a byte range of an output."""
 
     node: str
     from_s: float
@@ -38,12 +38,12 @@ class Holding(Struct, gc=False):
 
 
 class Part(Struct, gc=False):
-    """A range of an output's bytes that no event divides."""
+    """A byte range of an output that lies between two piece boundaries, and so is always stored or released whole."""
 
     offset_mb: float
     size_mb: float
     holdings: list[Holding]
-    """The holdings of this part, in the order of their start."""
+    """The intervals in which nodes held this byte range, sorted by their start."""
 
     def __str__(self) -> str:
         return f"MB {self.offset_mb:.2f} to {self.offset_mb + self.size_mb:.2f}"
@@ -62,7 +62,7 @@ class Part(Struct, gc=False):
 
 
 class Trace:
-    """The parts of one output, each with its holders over time."""
+    """The storage history of one output: its byte ranges, and which nodes held each range at what times."""
 
     def __init__(self, events: list[PieceEvent], size_mb: float) -> None:
         self.events = events
@@ -83,7 +83,7 @@ class Trace:
         return self._spans[piece.offset_mb, piece.size_mb]
 
     def saved_s(self) -> float:
-        """Return when the output's last byte got a second holder."""
+        """Return when the output was saved: the time by which each of its bytes had had two holders, or infinity."""
         return max(part.doubled_s() for part in self.parts)
 
 
@@ -91,7 +91,10 @@ Traces = dict[Output, Trace]
 
 
 def assumed_holders(audit: Audit, part: Part, time_s: float, node: str) -> set[str]:
-    """Return the holders that `node` may count: the real ones, and those whose loss it has not yet heard of."""
+    """Return the nodes that `node` may believe to hold `part` at `time_s`.
+
+    These are the real holders, and those whose copy was destroyed without `node` having heard of it yet.
+    """
     holders = set()
     for holding in part.holdings:
         if holding.from_s > time_s + SKEW_S:
@@ -151,17 +154,20 @@ def _replay(audit: Audit, trace: Trace) -> None:
 
 
 def _unbroken(audit: Audit, holding: Holding, life: int) -> bool:
-    """Return whether a holding lasted until this start of its node.
+    """Return whether the copy in `holding` stayed on its node's disk until that node's start number `life`.
 
-    A node may be killed again before it has listed its disk, which breaks nothing. After any fault but a reboot, the
-    data may have been gone in between.
+    A node may be killed again before it has logged what is on its disk. A gap in the `kept` events is therefore
+    accepted if every kill was a reboot. After any other fault, the data may have been missing in between.
     """
     deaths = (audit.outages.death(holding.node, earlier) for earlier in range(holding.life, life))
     return holding.life == life - 1 or all(death and death[1] == "reboot" for death in deaths)
 
 
 def _lose(audit: Audit, holding: Holding, since: PieceEvent) -> None:
-    """End a holding that its node did not find again, if the node was killed after it began."""
+    """Mark `holding` as destroyed if its node was killed, since no later `kept` event shows that the copy survived.
+
+    A copy that a plain reboot lost is flagged as a violation. `since` is the event that began the holding.
+    """
     death = audit.outages.death(holding.node, holding.life)
     if death is None:
         return
@@ -174,7 +180,10 @@ def _lose(audit: Audit, holding: Holding, since: PieceEvent) -> None:
 
 
 def _corrupted(audit: Audit, holdings: Iterable[Holding], time_s: float) -> bool:
-    """Return whether a fault can have flipped their bytes by then. Otherwise `corrupt` does not excuse a release."""
+    """Return whether a `corrupt` fault had struck any node of `holdings` by `time_s`.
+
+    Without such a fault, a node that releases a piece as corrupt is not excused.
+    """
     return any(
         outage.kind == "corrupt" and outage.begin_s <= time_s + audit.tolerance.act_s
         for holding in holdings
@@ -183,7 +192,7 @@ def _corrupted(audit: Audit, holdings: Iterable[Holding], time_s: float) -> bool
 
 
 def _damaged(audit: Audit, since: PieceEvent, time_s: float) -> bool:
-    """Return whether the copy that began with this event can have been on its disk when that was damaged.
+    """Return whether a `damage` fault before `time_s` can have struck the copy that the event `since` logged.
 
     Damage never spreads, so it excuses neither another node's copy nor one that was stored afterwards.
     """

@@ -1,4 +1,4 @@
-"""Checks that the faults were those of the fault file, and that they were real."""
+"""Checks that the injected faults match the run's fault file, and that they really stopped the nodes they name."""
 
 from collections.abc import Iterable
 from itertools import chain
@@ -12,7 +12,7 @@ from overfly.audit.verdict import Rule
 def check_injection(audit: Audit) -> None:
     record = audit.record
     check_inactive_nodes(audit, record.starts)
-    # An overrun is the host's to report, whatever state the node is in.
+    # An overrun describes the host, so it may be logged even while the node is down or paused.
     check_inactive_nodes(audit, (failure for failure in record.failures if failure.kind != "overrun"))
     if record.scheduled_faults is not None:
         _check_schedule(audit)
@@ -60,7 +60,7 @@ def _check_schedule(audit: Audit) -> None:
 
 
 def _overdue(audit: Audit, due_s: float, time_s: float) -> bool:
-    """Return whether something due at `due_s` should have happened by `time_s`. An overrun of the host excuses it."""
+    """Return whether `time_s` is later than `due_s` by more than the tolerance, with no host overrun to excuse it."""
     act_s = audit.tolerance.act_s
     return time_s > due_s + act_s and not any(
         due_s <= t <= min(time_s, due_s + act_s) + act_s for t in audit.overruns_s

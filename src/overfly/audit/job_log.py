@@ -28,7 +28,7 @@ class Line(NamedTuple):
 
 
 def status_shown(call: Call) -> str | None:
-    """Return the status that an answer shows the client, either in its body or by its code."""
+    """Return the job status that the answer to `call` shows, in its body or by its HTTP code, or None."""
     if call.code == 200 and call.call == "product":
         return "delivered"
     if call.code == 200 and call.call == "cancel":
@@ -38,7 +38,7 @@ def status_shown(call: Call) -> str | None:
 
 @dataclass
 class JobLog:
-    """Everything that a record says about one key."""
+    """Everything in a run's record about one job key: its workload lines, API calls and node events."""
 
     key: str
     lines: list[Line] = field(default_factory=list)
@@ -66,16 +66,17 @@ class JobLog:
         return min(knowing, key=lambda call: call.returned, default=None)
 
     def carried(self, submit: Call) -> list[Line]:
-        """Return the workload lines that a submission may have carried."""
+        """Return the workload lines whose job may have been the body of the call `submit`."""
         if submit.line is not None:
             return [line for line in self.lines if line.number == submit.line]
         return [line for line in self.lines if line.at_s <= submit.sent + SKEW_S]
 
     @cached_property
     def line(self) -> Line | None:
-        """Return the first valid line that was admitted, or else the first valid line.
+        """Return the workload line of this job: the first valid one that was admitted, or else the first valid one.
 
-        Where calls do not say which line they carry, each refusal before the admission used one up.
+        If the calls do not record their line numbers, each refusal before the admission is taken to have been for one
+        earlier line.
         """
         valid = [line for line in self.lines if line.job]
         accepted = [call for call in self.submits if call.code in (200, 201)]
@@ -105,13 +106,13 @@ class JobLog:
 
     @cached_property
     def made(self) -> dict[Output, Captured | Computed]:
-        """Return the first event that claims to have made each output."""
+        """Map each output of the job to the first `captured` or `computed` event that claims to have made it."""
         executions = [event for event in self.events if isinstance(event, Captured | Computed)]
         return {event.output: event for event in reversed(executions)}
 
     @cached_property
     def endings(self) -> dict[str, float]:
-        """Return each way in which the job is said to have ended, with the earliest time that shows it."""
+        """Map each final status that the record shows for the job to its earliest time, in order of time."""
         signs = [("delivered", event.t) for event in self.all(Delivered)]
         signs += [("failed", event.t) for event in self.all(Failed)]
         signs += [(shown, call.returned) for call in self.calls if (shown := status_shown(call)) in ENDINGS]

@@ -1,7 +1,7 @@
-"""Reads from a record when each node really had a fault, and when it started.
+"""Reads from a run's record when each node had an injected fault, and when each node started or restarted.
 
-`begin` is logged once a fault holds and `end` just before it is lifted, so a fault is certain between the
-two and may reach a little beyond them.
+A fault's `begin` is logged after it has taken effect, and its `end` just before it is lifted. So the fault is
+certainly active between the two events, and may extend a little beyond them.
 """
 
 import math
@@ -54,7 +54,10 @@ class Outages:
         for start in record.starts:
             self._starts[start.node].append(start.t)
         self.records_lost_s = math.inf
-        """The first time at which most control sites had lost their disks at once. Promise 1 does not cover that."""
+        """When at least half of the control sites had first lost their disks at once.
+
+        Promise 1 does not apply from then.
+        """
         self.without_control: list[tuple[float, float]] = []
         """The spans from the loss of a majority of the control sites until all of them are back."""
         self._follow_control(record.fleet.sites)
@@ -63,27 +66,30 @@ class Outages:
         return self._of.get(node, [])
 
     def during(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> list[Outage]:
-        """Return the node's faults of these kinds that hold at some moment of the span."""
+        """Return the faults of `node` of the given `kinds` that overlap the interval from `start_s` to `end_s`."""
         return [o for o in self.of(node) if o.begin_s < end_s and o.end_s > start_s and o.kind in kinds]
 
     def throughout(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> Outage | None:
-        """Return a fault of the node that certainly holds for the whole span, or None."""
+        """Return a fault of `node`, of one of `kinds`, that certainly lasts from `start_s` to `end_s`, or None."""
         for outage in self.of(node):
             if outage.begin_s + SKEW_S < start_s and end_s < outage.end_s - SKEW_S and outage.kind in kinds:
                 return outage
         return None
 
     def seconds(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> float:
-        """Return how much of the span the node's faults of these kinds take up."""
+        """Return for how many seconds between `start_s` and `end_s` the node had faults of the given `kinds`."""
         overlapping = self.during(node, start_s, end_s, kinds)
         return sum(min(o.end_s, end_s) - max(o.begin_s, start_s) for o in overlapping)
 
     def life(self, node: str, time_s: float) -> int:
-        """Return how many times the node has started by then. A *life* lasts from one start to the next."""
+        """Return how many times `node` has started by `time_s`. Each start begins a new *life* of the node."""
         return bisect_right(self._starts[node], time_s)
 
     def death(self, node: str, life: int) -> tuple[float, str] | None:
-        """Return when and by which kind of fault a life ended. Returns None if the node may still have its data."""
+        """Return the time and the kind of the fault that killed `node` after its start number `life`.
+
+        Return None if the node was not killed, or if it has not restarted yet and may still have its data.
+        """
         starts = self._starts[node]
         born_s = starts[life - 1] if life else -math.inf
         next_s = starts[life] if life < len(starts) else math.inf

@@ -1,6 +1,6 @@
 """Checks promise 3 and delivery: a job has one product, with one lineage and the right bytes, at two ground sites.
 
-The bytes are worked out afresh from the accepted captures, so a mixed-up input anywhere shows.
+Each product is recomputed from the captures that were accepted, so a wrong input at any step changes its checksum.
 """
 
 import hashlib
@@ -24,7 +24,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 
 _BATCH = 100
-"""The number of products that one worker makes at a time. A single batch is made without workers."""
+"""The number of products that a worker process recomputes at a time. A single batch is done in this process."""
 
 
 class _Recipe(NamedTuple):
@@ -143,7 +143,7 @@ def _wrong_lineage(log: JobLog, job: Job, accepted: Delivered) -> str | None:
 
 
 def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: list[_Recipe]) -> list[str]:
-    """Return the SHA-256 of each product, or the reason why it cannot be made again."""
+    """Recompute the product of each recipe, and return its SHA-256, or an error message if that fails."""
     imager = Imager(fleet, stand_ins)
     digests = []
     for recipe in recipes:

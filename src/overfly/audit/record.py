@@ -64,7 +64,7 @@ class Summary(Struct, frozen=True):
     peak_memory_mb: float
     simulated: bool = False
     stand_ins: tuple[str, ...] = ()
-    """The operations that were not installed where the run was played."""
+    """The operations that had no plug-in installed during the run, and were replaced by a built-in one."""
 
 
 @dataclass

@@ -1,7 +1,7 @@
 """Checks promise 4: a job's status never moves backward, in real time, across all clients and sites.
 
-Calls that overlap may be answered in either order. An ending that ground control has logged binds every
-later call, just as an answer does.
+Calls that overlap may be answered in either order. Once ground control has logged that a job ended, every later call
+must show that, just as if a client had been told.
 """
 
 from typing import NamedTuple

@@ -15,7 +15,7 @@ from overfly.audit.verdict import Rule
 
 
 class Stores:
-    """Collects what satellites held, one job at a time. `finish` then adds up each store."""
+    """Checks storage use. `add` collects what satellites held for one job, and `finish` sums it for each satellite."""
 
     def __init__(self, audit: Audit) -> None:
         self._audit = audit

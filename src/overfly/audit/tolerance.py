@@ -1,4 +1,4 @@
-"""The tolerances that the contract gives the check."""
+"""The tolerances in time and size that the contract allows when a run is checked."""
 
 from typing import NamedTuple
 
@@ -8,7 +8,7 @@ SIZE_MB = 0.01
 
 
 class Tolerance(NamedTuple):
-    """The allowances that grow with the speed of a run. Both include the skew between clocks."""
+    """The time tolerances that grow with the speed of a run. Both include the allowed clock skew."""
 
     store_s: float
     """The time allowed from a piece's last byte to its `stored` event."""

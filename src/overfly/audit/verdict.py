@@ -1,4 +1,4 @@
-"""The result of a check, which is its violations and figures, and its rendering as text."""
+"""The result of checking a run: the rule violations and the run's statistics, and their rendering as text."""
 
 from collections import Counter
 from dataclasses import dataclass, field
@@ -7,7 +7,7 @@ from enum import StrEnum
 SHOWN_PER_RULE = 10
 
 Figure = float | None
-"""A figure of a run. None stands for infinite, or for a percentile of no values."""
+"""One statistic of a run. None means that it is infinite, or that it is a percentile of no values."""
 
 
 class Rule(StrEnum):

@@ -1,4 +1,4 @@
-"""A client for a fleet that is up.
+"""A Python client for the HTTP API of a running fleet.
 
     with Client.from_folder(Path("fleet-data")) as client:
         job = client.wait(client.order("mosaic", json.loads(geojson)).key)
@@ -56,7 +56,10 @@ class Update(NamedTuple):
 
 
 def files_for(key: str, to: Path) -> Files:
-    """Return the paths that `Client.download` would write. It makes their folder, and checks that they can go there."""
+    """Return the paths that `Client.download` would write for job `key`, and create their folder.
+
+    Raises `InputError` if the folder cannot be made, or if the STAC item would overwrite a file of another kind.
+    """
     product = to if to.suffix in (".tif", ".tiff") else to / product_file(key)
     files = Files(product, product.with_suffix(".png"), product.with_suffix(".json"))
     try:
@@ -113,7 +116,7 @@ class Client:
             why = error.strerror if isinstance(error, OSError) else error
             raise InputError(f"{path}: {why}; `overfly up --data DIR` writes it once it serves") from None
         ca = path.parent / endpoints.ca if endpoints.ca else None
-        # The first site leads unless it has failed, and questions asked there slow admission.
+        # The first site is normally the leader, and requests there slow admission. So it is tried last.
         first, others = endpoints.urls[:1], endpoints.urls[1:]
         urls = random.sample(others, len(others)) + first
         return cls(urls, token or endpoints.token, ca=ca, retry_for_s=retry_for_s)
@@ -167,7 +170,10 @@ class Client:
             query = replace(query, after=page.next)
 
     def changes(self, after: Cursor | None = None, *, key: str | None = None) -> Iterator[Update]:
-        """Yield every change after the cursor, or from now on. If a site fails, the next continues where it stopped."""
+        """Yield each change to a job's record after the cursor `after`, or from now on if that is None.
+
+        `key` limits the changes to one job. If a site fails, the stream resumes at the next site.
+        """
         cursor = after
         while True:
             path = f"/v1/changes?{_query_string(after=cursor, key=key)}"
@@ -251,15 +257,18 @@ class Client:
         self._call("DELETE", f"/v1/outages?{_query_string(node=node, from_s=from_s)}")
 
     def snapshot(self) -> Snapshot:
-        """Return the job records at one moment, for a backup. Only an operator may."""
+        """Return a snapshot of the job records, for a backup. This needs an operator's token."""
         return self._ask(Snapshot, "GET", "/v1/backup")
 
     def segment(self, number: int) -> list[SavedJob]:
-        """Return the jobs in one segment of the archive, for a backup. Only an operator may."""
+        """Return the jobs in one segment of the archive, for a backup. This needs an operator's token."""
         return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
 
     def fetch_product(self, key: str, path: Path) -> Path:
-        """Write just the product to a file, which gets its name only once it matches its checksum."""
+        """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.
+
+        The bytes go to a temporary file, which is renamed to `path` only once it matches the product's checksum.
+        """
         job = self.status(key)
         if job.delivery is None:
             raise NotFound(f"job {key!r} has no product: it is {job.status}")
@@ -283,7 +292,7 @@ class Client:
         return path
 
     def _extend(self, key: str, part: Path) -> bool:
-        """Append the rest of the product to a partial file, and return whether the site sent it to its end."""
+        """Download the product's missing bytes into the partial file `part`. Return False if the response broke off."""
         rest = {"Range": f"bytes={_size(part)}-"} if _size(part) else {}
         with closing(self._call("GET", f"{_path(key)}/product", stream=True, headers=rest)) as response:
             if response.status_code == 416:
@@ -317,7 +326,11 @@ class Client:
         stream: bool = False,
         headers: Mapping[str, str] | None = None,
     ) -> httpx.Response:
-        """Send a request to one site after another until one answers. An answer in the 400s raises its error."""
+        """Send a request to one site after another until one answers, and return the response.
+
+        A 4xx response, other than 416, raises the matching error. `NoAnswer` is raised if no site answers within
+        `retry_for_s`.
+        """
         give_up_s = time.monotonic() + self._retry_for_s
         headers = {"Content-Type": "application/json"} if body else headers
         pause_s = 0.05
@@ -354,13 +367,13 @@ def _path(key: str) -> str:
 
 
 def _query_string(**parameters: object) -> str:
-    """Encode the parameters that are set. None and an infinite time both mean that there is no limit."""
+    """Encode `parameters` as a URL query, leaving out values that are None or infinite, which mean no limit."""
     given = {name: value for name, value in parameters.items() if value not in (None, math.inf, -math.inf)}
     return urlencode(given, doseq=True, errors="replace")
 
 
 def _segment(text: str) -> str:
-    # Dots too, or "." and ".." would be tidied out of the URL.
+    # Escape dots too, or URL normalisation would remove the segments "." and "..".
     return quote(text, safe="", errors="replace").replace(".", "%2E")
 
 

@@ -16,7 +16,7 @@ from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
 
 ON_TOKEN = "on token"
-"""The key, in a request's scope, of a callback that the server wants called with the name of a valid token's holder."""
+"""The ASGI scope key of the server's callback, which is called with the holder's name once a token is verified."""
 
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
@@ -50,7 +50,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
 
 
 def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
-    """Return a `send` that checks the token again before each part of a streamed answer, and ends it if that fails."""
+    """Wrap `send` so that a streamed response checks `token` before each chunk, and ends once it is not valid."""
     has_length = False
 
     async def checked(message: Message) -> None:
@@ -111,7 +111,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
 
     @routes.delete("/{name}")
     async def revoke(name: str) -> dict[str, str]:
-        """Revoke a token. Its jobs go on."""
+        """Revoke a token. The jobs that were submitted with it keep running."""
         with as_http_errors(_UNSURE):
             await tokens.revoke(unquote(name))
         return {"name": unquote(name)}

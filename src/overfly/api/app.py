@@ -1,5 +1,6 @@
-"""Assembles the API. Authentication, limits and status reads run in a site's API process, and the routers in the
-site.
+"""Assembles the HTTP API from its middleware and routers.
+
+Authentication, rate limits and status reads run in a site's API process. The routers run in the site's own process.
 
 - Everything under /v1 needs a bearer token. `holder_of` gives a route the principal that it stands for.
 - An error is JSON with a `reason`. Whatever a client sends gets a 4xx.

@@ -48,8 +48,10 @@ async def _answer(reading: Awaitable[object]) -> Response:
 
 
 async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
-    """Read the jobs and the archive's head in one read, so that a job that is being archived is in exactly one of
-    them.
+    """Return a backup snapshot of the job records, the planned outages and `tokens`.
+
+    The jobs and the archive's segment count come from a single read. So a job that is being archived is either in the
+    snapshot or in a counted segment, and never in both or neither.
     """
     outages = tuple(await read_outages(site.host.records))
     entries = await site.host.records.changed(JOBS_AND_HEAD, 0)

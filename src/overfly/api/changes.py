@@ -1,4 +1,4 @@
-"""The stream of changes, as server-sent events.
+"""Serves the stream of changes to job records, as server-sent events.
 
     id: 4711
     event: job
@@ -6,9 +6,10 @@
 
 - An id is a cursor. With it, as `after` or `Last-Event-ID`, a watcher goes on at any site, and misses no job's
   latest state. An id with no event only moves the cursor, and shows that the stream is alive.
-- However many watch, the site reads and encodes each change once. One who falls behind reads for themselves, so
-  nothing is queued for them.
-- A stream ends when the site cannot be sure, and after a few minutes. The guard ends it if its token is revoked.
+- However many clients watch, the site reads and encodes each change once. A watcher that falls behind makes its own
+  reads until it has caught up, so nothing is queued for it.
+- A stream ends when the site cannot read the records, and in any case after a few minutes. `access.guard` ends it if
+  its token is revoked.
 """
 
 import asyncio
@@ -33,11 +34,11 @@ POLL_WALL_S = 0.25
 KEEP_ALIVE_WALL_S = 3.0
 LONGEST_WALL_S = 300.0
 _MAX_CATCHING_UP = 4
-"""The number of watchers that may read the records at one time. Each read can hold the loop for some milliseconds."""
+"""How many lagging watchers may read the records at once. Each read can block the event loop for milliseconds."""
 
 
 class _Batch(NamedTuple):
-    """All changes after one cursor, up to another."""
+    """The job changes that follow the cursor `after`, up to `cursor`, each with its record encoded as JSON."""
 
     after: int
     cursor: int

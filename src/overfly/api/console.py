@@ -15,7 +15,7 @@ _TYPES = {
     "txt": "text/plain",
 }
 _HEADERS = {
-    # The browser itself then sees to it that nothing comes from outside.
+    # This policy makes the browser refuse any resource from another origin.
     "Content-Security-Policy": "default-src 'self'; img-src 'self' blob:; frame-ancestors 'none'; form-action 'none'",
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-cache",

@@ -1,4 +1,4 @@
-"""Encodes and decodes the cursors that clients see.
+"""Encodes and decodes the cursors with which clients resume the stream of job changes.
 
 Within a site a cursor is a revision of the records, which counts everybody's writes. An operator gets that number.
 An analyst gets it encrypted, with a new nonce each time, so two cursors do not even show whether anything happened
@@ -31,9 +31,10 @@ class Cursors:
         return base64.urlsafe_b64encode(nonce + hidden).decode()
 
     def read(self, cursor: str, who: Principal) -> int:
-        """Return the revision of a cursor.
+        """Decode a cursor that `who` has sent into a revision of the job records. An invalid cursor raises a 422.
 
-        An analyst may give no number but 0, since trying numbers would reveal revisions.
+        The only plain number that an analyst may send is 0, because trying other numbers would reveal how many writes
+        other users have made.
         """
         if cursor == "0" or (who.is_operator and cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
             return int(cursor)

@@ -25,7 +25,7 @@ Schema = dict[str, Any]
 
 class _Call(NamedTuple):
     answer: object
-    """A type that is sent as JSON, or a media type."""
+    """The type of the JSON response, or the media type of a response that is not JSON."""
     codes: tuple[int, ...]
     """The status codes of the call, besides 401 and 503, which any call can get."""
     body: object = None

@@ -64,7 +64,10 @@ async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Ma
 def _choose(
     size_bytes: int, delivery: Delivery, asked: Mapping[str, str]
 ) -> tuple[range, int, dict[str, str]]:
-    """Return the bytes to send, the status code and the headers. A range that is not understood is ignored."""
+    """Apply the `Range` header in `asked`, and return the byte range to send, the status code and the headers.
+
+    A `Range` that is not understood is ignored, and the whole product is sent.
+    """
     tag = f'"{delivery.sha256}"'
     headers = {"Accept-Ranges": "bytes", "ETag": tag}
     found = _ONE_RANGE.fullmatch(asked.get("range", ""))

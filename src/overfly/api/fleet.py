@@ -33,7 +33,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("")
     async def describe(request: Request) -> Response:
-        """List the fleet's nodes, in the order by which the other calls number them. Any token may."""
+        """List the fleet's nodes, in the order by which the other calls number them. Any token may call this."""
         satellites = [satellite.name for satellite in fleet.satellites]
         nodes = {
             "name": fleet.name,
@@ -51,7 +51,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("/clock")
     async def tell_time() -> Response:
-        """Get the mission time and the speed of the clock. Any token may."""
+        """Get the mission time and the speed of the clock. Any token may call this."""
         return as_json(200, clock())
 
     @routes.get("/overview", dependencies=[OPERATORS_ONLY])
@@ -64,7 +64,10 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("/sky/{number}", dependencies=[OPERATORS_ONLY])
     async def sky(number: int) -> Response:
-        """Get the positions and contacts in one interval of time, which is the present one or one near it."""
+        """Get satellite positions and contacts for one ten-minute interval.
+
+        Intervals are numbered from mission time 0, and `number` must be within two of the current one.
+        """
         if number < 0 or abs(number - int(host.now() // INTERVAL_S)) > 2:
             raise HTTPException(
                 404, f"that interval is not near: the present one is {host.now() // INTERVAL_S:.0f}"

@@ -1,4 +1,4 @@
-"""Serves the contract's four calls, dry runs, and a job's history."""
+"""Serves the API calls about one job: submit, status, product, cancel, dry run and history."""
 
 from fastapi import APIRouter, Request, Response
 

@@ -1,9 +1,10 @@
-"""Limits the requests of each token's holder. This runs in the API process, before a request is relayed to the site.
+"""Rate-limits the requests of each API token. This runs in the API process, before a request goes to the site.
 
-The site's loop is also ground control's. So a request reaches it only once its body is whole and of a legal size.
-An analyst has only a few requests there at a time, and they start at a pace that falls with the size of their
-bodies and answers, and with the time that reads take, because those show the site's work. The others wait here for
-their turn. Beyond the limits the answer is 503, which tells a client to ask again.
+The site's event loop also runs ground control, and must not be overloaded. So a request is relayed only once its body
+is complete and within the size limit. An analyst may have only a few requests at the site at a time. The rate at
+which they start falls with the size of their bodies and answers, and with the time that reads take, because those
+measure the site's work. Other requests wait here for their turn. Beyond the limits the answer is 503, which tells a
+client to ask again.
 """
 
 import asyncio
@@ -18,28 +19,31 @@ from overfly.model.principal import Principal
 
 
 class Allowance(NamedTuple):
-    """The limits for one role."""
+    """The request limits that apply to each token of one role, analyst or operator."""
 
     in_progress: int
     """The most requests that may be arriving, waiting or being answered, including open streams of changes."""
     at_site: int
-    """The most of those that the site may be working on. A stream of changes counts only until it has begun."""
+    """The most requests that the site may be working on at once. A stream of changes counts only until it begins."""
     requests_per_s: float = math.inf
     body_bytes_per_s: float = math.inf
     json_bytes_per_s: float = math.inf
     """The rate limit on the bytes of JSON answers."""
     reading_s_per_s: float = math.inf
-    """The rate limit on the time from a GET's turn until its answer begins. All four rates share one budget."""
+    """The seconds per second that the site may spend on GETs before their answers begin.
+
+    All four rate limits draw on one budget.
+    """
 
 
 ALLOWANCES = {"analyst": Allowance(128, 8, 200, 400e3, 4e6, 0.5), "operator": Allowance(4096, 4096)}
 BURST_WALL_S = 1.0
-"""The number of seconds of unused rate that a holder can save up."""
+"""How many seconds' worth of unused rate a token can save up for a burst."""
 TURN_WALL_S = 5.0
-"""The longest wait for a turn."""
+"""The longest that a request waits to be relayed to the site before it is answered with 503."""
 
 _LONGEST_READ_WALL_S = 0.1
-"""A read that takes longer is waiting for another site, which costs this one nothing."""
+"""The most time that one read is charged for. A longer read is waiting for another site, and not doing work."""
 _BUSY = "this token is asking too much of this site at once; ask again in a second"
 
 
@@ -57,7 +61,7 @@ def with_limits(site: ASGIApp) -> ASGIApp:
 
 
 class _Account:
-    """One holder's use of the site."""
+    """The rate limiter for one token's holder. It delays or refuses the requests that exceed their limits."""
 
     def __init__(self, site: ASGIApp, allowance: Allowance) -> None:
         self._site, self._allowance = site, allowance
@@ -65,7 +69,7 @@ class _Account:
         self._turns = asyncio.Semaphore(allowance.at_site)
         self._queue = asyncio.Lock()
         self._paid_wall_s = -math.inf
-        """The time at which the rates will have paid for all that was used."""
+        """The time by which all past requests will have been paid for at the allowed rates, as in a leaky bucket."""
 
     async def serve(self, scope: Scope, receive: Receive, send: Send) -> bool:
         """Serve a request. Returns False, without answering it, if the request is beyond the allowance."""
@@ -120,7 +124,7 @@ class _Account:
 
 
 def replaying(body: bytes, receive: Receive) -> Receive:
-    """Return a `receive` that gives a body that was already read, and after that whatever the real one gives."""
+    """Return an ASGI `receive` that first gives `body`, which was already read, and then defers to `receive`."""
     unread: list[Message] = [{"type": "http.request", "body": body}]
 
     async def again() -> Message:

@@ -39,7 +39,7 @@ def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
         limit: Annotated[int, Parameter(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
         """List jobs, newest first. An analyst gets only their own. Ask for pages until `next` is null."""
-        # Ignored, a misspelt filter would pass every job.
+        # Reject unknown parameters. If a misspelt filter were ignored, every job would match.
         if name := next((name for name in request.query_params if name not in _PARAMETERS), None):
             raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, _PARAMETERS)}")
         since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s

@@ -1,7 +1,7 @@
 """A control site's Prometheus metrics.
 
-Counters follow the site's own events, so only a leader's rise: sum them over the sites. Gauges of the fleet are
-read when they are scraped, and are 0 at a site that does not lead.
+Counters count the site's own events, so most of them rise only at the leader: sum them over the sites. Gauges about
+the fleet are read when they are scraped, and are 0 at a site that is not the leader.
 """
 
 import asyncio

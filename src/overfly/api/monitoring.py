@@ -19,7 +19,7 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
 
     @routes.get("/readyz")
     async def ready() -> Response:
-        """Check that the site is ready. The answer is 200 while it hears a leader, and otherwise 503."""
+        """Check that the site is ready. The answer is 200 while it is in touch with a leader, and otherwise 503."""
         if site.serving:
             return as_json(200, {"status": "ready"})
         return as_json(503, {"reason": "this site hears no leader; ask another"})

@@ -23,7 +23,7 @@ def outage_routes(service: OperatorService) -> APIRouter:
 
     @routes.post("", status_code=201)
     async def add_outage(request: Request) -> Response:
-        """Announce an outage. It replaces one of the same node and start, so it is safe to repeat."""
+        """Announce an outage. It replaces any outage with the same node and start, so the call is safe to repeat."""
         try:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
         except msgspec.ValidationError as error:

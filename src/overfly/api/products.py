@@ -17,7 +17,10 @@ def product_routes(service: JobService) -> APIRouter:
     routes = APIRouter(prefix="/v1/jobs/{key}", tags=["jobs"])
 
     async def head_of(request: Request, key: str) -> Answer:
-        """Return the answer to a request for the product, but with only the first parts of a large one."""
+        """Fetch the product of job `key` from the job service. Of a large product, fetch only the first `HEAD_BYTES`.
+
+        The result is rounded up to a whole number of parts.
+        """
         answer = await awaited(service.product(key_in(key), holder_of(request)))
         record = answer.record
         if answer.code != 200 or record is None or record.delivery is None or record.delivery.parts is None:
@@ -31,7 +34,7 @@ def product_routes(service: JobService) -> APIRouter:
                 break
         return Answer(200, record, body=head)
 
-    # Satellites are forked from the process that loads this module, so it leaves GEOS until later.
+    # Import GEOS only when it is needed, because satellites are forked from the process that loads this module.
     def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
         from overfly.products.stac import stac_item
 

@@ -19,7 +19,7 @@ PAUSE_WALL_S = 0.02
 
 _CHECKS = ("/healthz", "/readyz")
 _PAGE = re.compile(r"(/[\w-][\w.-]{0,63}){0,4}/?", re.ASCII)
-"""The form of a page's path. A file has at most two spellings, so the number of cached pages is bounded."""
+"""The valid paths of public pages. A file can be named by at most two such paths, which bounds the cache."""
 _MAX_WAITING = 64
 
 

@@ -50,7 +50,7 @@ class _Relayed(TypedDict, total=False):
 
 
 def relay_to(path: Path) -> ASGIApp:
-    """Return the API process's end: an app that passes each request to the site that listens at `path`."""
+    """Return the ASGI app with which the API process forwards each request to the site's Unix socket at `path`."""
 
     async def relay(scope: Scope, receive: Receive, send: Send) -> None:
         try:
@@ -80,7 +80,7 @@ def relay_to(path: Path) -> ASGIApp:
 async def answer_relayed(
     api: ASGIApp, listener: socket.socket, on_bug: Callable[[Exception], None]
 ) -> asyncio.Server:
-    """Start the site's end: a server that answers relayed requests with `api`."""
+    """Start the site's server on `listener`, which answers the requests that the API process relays with `api`."""
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         async def receive() -> Message:

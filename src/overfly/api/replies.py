@@ -17,14 +17,14 @@ BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
 TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most"
 MAX_VALUES = 20_000
-"""The most JSON values in one body. The cost of decoding and checking a body depends on this more than on its size."""
+"""The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
 MAX_NESTING = 32
 
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[]{},"))
 
 
 def key_in(segment: str) -> str:
-    """Return the key that a percent-encoded segment of a path stands for."""
+    """Decode a percent-encoded URL path segment into a job key."""
     try:
         return unquote_to_bytes(segment.encode("latin-1")).decode()
     except UnicodeDecodeError:
@@ -81,7 +81,10 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
 
 @contextmanager
 def as_http_errors(unavailable: str | None = None) -> Iterator[None]:
-    """Turn the errors of bad input and of the records into HTTP errors. `unavailable` is the reason for a 503."""
+    """Convert input errors, refusals and unavailable records into HTTP errors: 422, 404, 409 or 503.
+
+    `unavailable`, if given, replaces the reason of a 503.
+    """
     try:
         yield
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:

@@ -1,5 +1,4 @@
-"""Serves HTTP on the running loop, and bounds the bytes, the time and the number of connections that clients can
-use.
+"""Serves HTTP on the running event loop, with limits on request size, request time and open connections.
 
 uvicorn parses and answers, but it has no limit on a request's head, on the time that a request takes to arrive, on
 pipelined requests, or on a client that does not read. So its protocol is subclassed here to add them.
@@ -34,7 +33,7 @@ ARRIVAL_WALL_S = 15.0
 It counts from the first byte, or from the opening of a new connection.
 """
 UNREAD_WALL_S = 30.0
-"""How long a client may read nothing of an answer that is waiting for it."""
+"""How long a client may go without reading any of a pending response before its connection is closed."""
 IDLE_WALL_S = 120
 MAX_ANONYMOUS = 1024
 """The most connections that have not shown a valid token yet."""
@@ -92,9 +91,10 @@ async def serve(
             holders.discard(sock)
 
     async def keep_time() -> None:
-        """Apply the time limits.
+        """Enforce the timeouts of every connection, and refresh the `Date` header, for as long as the server runs.
 
-        Time is counted in rounds, so that a pause of the site does not count against clients.
+        Time is counted in iterations of this loop and not by the clock, so that a pause of the site does not time
+        clients out.
         """
         while True:
             state.default_headers = [(b"date", formatdate(usegmt=True).encode())]
@@ -206,7 +206,7 @@ class _Connection(HttpToolsProtocol):
             self._answering.message_event.set()
 
     def _reject(self, code: int, reason: str) -> None:
-        """Close the connection, with an answer unless one to this request or an earlier one is under way."""
+        """Close the connection, after sending the error `code` and `reason` unless another response is in progress."""
         if self.transport.is_closing():
             return
         cycle = self.cycle

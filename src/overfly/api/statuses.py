@@ -1,9 +1,9 @@
 """Answers status requests in a site's API process, because most requests are for a status.
 
-It gives only two answers: the record, after a linearizable read that began once the request had come, or 503 if
-that read fails. Whatever it does not find goes on to the site, which alone can tell that its archive is whole, and
-so alone says 404. An old archive does no harm here: it may lack a job, but what it has never changes.
-A delivery that no leader has logged yet goes on to the site too, which knows whether it may be shown.
+It gives only two answers itself: the job's record, after a linearizable read that began after the request arrived, or
+503 if that read fails. A request for a job that it does not find is passed to the site. Only the site can tell that
+its archive is complete, so only the site answers 404. An out-of-date archive does no harm here: it may lack a job,
+but an archived job never changes.
 """
 
 import asyncio
@@ -31,7 +31,7 @@ def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], Job
     reads = _SharedReads(records)
 
     logged: set[str] = set()
-    """Deliveries that are known to be in the log, so that asking again takes only one read."""
+    """The keys of jobs whose delivery is known to be logged, so that their status takes one read instead of two."""
 
     async def find(key: str) -> JobRecord | None:
         entry = await reads.get(JOB + key)
@@ -70,13 +70,16 @@ def _key_asked_for(scope: Scope) -> str | None:
 
 
 class _SharedReads:
-    """Batches reads into one round trip. It starts after the last caller has asked, so it is fresh for all of them."""
+    """Batches concurrent reads of the job records into one round trip.
+
+    A batch is read only after its last key was requested, so every caller gets a linearizable result.
+    """
 
     def __init__(self, records: Records) -> None:
         self._records = records
         self._keys: list[str] = []
         self._entries: Future[Future[list[Entry | None]]] = Future()
-        """The next read, once it has started."""
+        """The future through which the waiting callers get the next batch's read, once that read has started."""
         self._next_wall_s = 0.0
 
     async def get(self, key: str) -> Entry | None:

@@ -46,7 +46,10 @@ class FleetAddress:
 
 
 def with_address_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Replace a command's `address` parameter with the fields of `FleetAddress`. Typer cannot share options."""
+    """Wrap `command` so that its `address` parameter appears as the options --data, --url and --token.
+
+    Typer has no way to share a group of options between commands.
+    """
     own, fields = dict(inspect.signature(command).parameters), inspect.signature(FleetAddress).parameters
     if own.pop("address", None) is None:
         return command

@@ -1,4 +1,4 @@
-"""The list of commands."""
+"""Builds the `overfly` Typer application, and registers every command with it."""
 
 from collections.abc import Callable
 from typing import Annotated

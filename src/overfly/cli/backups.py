@@ -59,7 +59,7 @@ def restore(
     verify: Annotated[bool, typer.Option("--verify", help="Only verify the backup. Write nothing.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Make a new fleet from a backup, and say what that cannot undo. A damaged backup is refused."""
+    """Make a new fleet from a backup, and list what could not be restored. A damaged backup is refused."""
     from overfly.backup.folder import Backup
     from overfly.backup.later_events import read_later_events
     from overfly.backup.restore import restore_cluster, restore_fleet

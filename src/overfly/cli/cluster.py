@@ -1,4 +1,4 @@
-"""Commands for a fleet on many hosts. docs/operations.md shows them at work."""
+"""Commands that set up and run a fleet on many hosts. docs/operations.md has examples."""
 
 from datetime import UTC, datetime, timedelta
 from pathlib import Path

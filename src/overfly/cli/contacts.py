@@ -73,7 +73,7 @@ def route(
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Find the earliest arrival on a contact plan. Exits 4 if there is no route."""
+    """Find the route that arrives earliest on a contact plan. Exits 4 if there is no route."""
     from overfly.interchange.arrival import earliest_route
     from overfly.interchange.files import read_schedule
 

@@ -1,4 +1,4 @@
-"""A first run: a few mission hours on real processes, with churn, a check and products to look at."""
+"""`overfly demo`: runs a fleet with churn for a few mission hours, checks the run, and saves its products."""
 
 import os
 import sys
@@ -17,7 +17,7 @@ KESTREL_CORES = 16
 KESTREL_MEMORY_GB = 16
 QUICKLOOKS = 24
 CHURN_TAIL_HOURS = 1.5
-"""Satellites keep failing after the last order, while its job is in orbit."""
+"""How long churn continues after the last order, so that the last jobs also meet faults."""
 
 
 class Preset(NamedTuple):

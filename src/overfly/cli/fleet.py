@@ -1,4 +1,4 @@
-"""Commands that run a fleet, and the one that checks what it did."""
+"""Commands that run or simulate a fleet, and the command that checks a run's record."""
 
 import sys
 from collections.abc import Callable
@@ -53,7 +53,7 @@ def simulate(
     products: Products = None,
     as_json: AsJson = False,
 ) -> None:
-    """Play a workload with the same node code, on virtual time."""
+    """Play a workload in a simulator, which runs the real node code on virtual time."""
     from overfly.simulation.run import simulate as drive
     from overfly.traffic.scenario import Scenario
 
@@ -106,7 +106,7 @@ def up(
 
 
 def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_json: bool = False) -> None:
-    """Show a driver's progress, and then its summary."""
+    """Call `driver`, which runs a workload, while showing its progress. Then print the summary that it returns."""
     from overfly.cli import display
 
     with display.progress() as on_status:

@@ -1,4 +1,4 @@
-"""Commands that order from a fleet that is up."""
+"""Commands that submit, list, follow, download and cancel jobs on a running fleet."""
 
 import json
 import math

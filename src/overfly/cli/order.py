@@ -1,4 +1,4 @@
-"""`overfly order`: a product of an area, with no job file to write."""
+"""`overfly order`: orders a product of a GeoJSON area, without the user having to write a job file."""
 
 from enum import StrEnum
 from pathlib import Path
@@ -42,7 +42,7 @@ def order(
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
-    """Order a product of an area. It is cut into tiles of 20 km, and the steps come from a recipe."""
+    """Order a product of an area. The area is cut into tiles of 20 km, and the steps come from a recipe."""
     terms = Terms(
         key=key,
         priority="urgent" if urgent else "routine",

@@ -1,4 +1,4 @@
-"""Commands with which an operator says that a node will be out, so that plans keep clear of it."""
+"""Commands with which an operator announces a node's planned outages, so that plans avoid the node then."""
 
 import math
 from typing import Annotated
@@ -24,7 +24,7 @@ def add(
     ] = "+0",
     as_json: AsJson = False,
 ) -> None:
-    """Announce an outage. New plans avoid it, and jobs that it would set back are planned again now."""
+    """Announce an outage. New plans avoid it, and jobs whose plans it would break are planned again now."""
     from overfly.model.outage import PlannedOutage
 
     try:
@@ -61,7 +61,7 @@ def remove(
     from_s: Annotated[float | None, typer.Option("--from", help="Only the outage with this start.")] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Call off a node's outages. New plans may use it at once."""
+    """Call off a node's outages. New plans may use the node at once."""
 
     with address.connect() as client:
         client.remove_outage(node, from_s)

@@ -1,4 +1,4 @@
-"""Commands that say what happened: to one job, and in whole runs."""
+"""The `explain` and `report` commands, which describe what happened to one job and in whole runs."""
 
 from pathlib import Path
 from typing import Annotated

@@ -62,7 +62,7 @@ def quota(
     capture_gb: CaptureGb = None,
     as_json: AsJson = False,
 ) -> None:
-    """Change an analyst's quota. Jobs that are under way go on."""
+    """Change an analyst's quota. Jobs that are under way keep running."""
 
     if jobs is None and capture_gb is None:
         raise InputError("give --jobs, --capture-gb or both; `overfly token list` shows the quotas")
@@ -78,7 +78,7 @@ def _line(holder: Principal) -> str:
 
 
 def revoke(address: FleetAddress, name: Name, as_json: AsJson = False) -> None:
-    """Revoke a token. Its jobs go on, and a new token of that name will own them."""
+    """Revoke a token. Its jobs keep running, and a new token with the same name will own them."""
 
     with address.connect() as client:
         client.revoke_token(name)

@@ -1,8 +1,8 @@
 """Finds the earliest arrival of one bundle on a contact plan, by Dijkstra's search.
 
-A bundle is sent whole within one contact, arrives a light time after its last byte left, and may wait at any
-node. Nothing else is on the links. The fleet's own search (`orbits/search.py`) knows no light time, and adding
-it would cost every plan something; a test holds the two against each other.
+A bundle is sent whole within one contact, arrives a light time after its last byte left, and may wait at any node.
+The links are assumed to carry no other traffic. The planner's own search (`orbits/search.py`) ignores light time,
+because including it would slow every plan. A test checks that the two searches agree.
 """
 
 import heapq

@@ -1,4 +1,4 @@
-"""Chooses the format of a contact plan file. A file is read by its contents, since ION's files can have any name."""
+"""Chooses the format of a contact plan file: by its suffix for writing, and by its contents for reading."""
 
 import gzip
 import re

@@ -1,4 +1,4 @@
-"""HDTN's contact plan: a JSON object whose `contacts` each go one way.
+"""Reads and writes HDTN's contact plan format: a JSON object with a list of one-way `contacts`.
 
 Times are seconds from when the plan is loaded, or Unix times if HDTN is told so. The file does not say which,
 so a plan that lies wholly after 2001 is taken to be in Unix time. The rate is `rateBitsPerSec`, or in older

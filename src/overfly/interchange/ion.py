@@ -1,4 +1,4 @@
-"""ION's ionrc(5): commands to `ionadmin`, of which those on contacts and ranges make the plan.
+"""Reads and writes contact plans in ION's ionrc(5) format, as `ionadmin` commands about contacts and ranges.
 
 A time is a date, or `+seconds` after the reference time, which `@` sets. Rates are in bytes a second. A contact
 goes one way. A range from a lower node number to a higher also holds the other way, unless that has its own.
@@ -72,7 +72,7 @@ class _Admin:
     def __init__(self, epoch: datetime | None) -> None:
         self._epoch, self._reference_s = epoch, 0.0
         self._undated = False
-        """Whether something has been added at a time that has no date."""
+        """Whether a relative time has been read while no date was known for it to count from."""
         self._contacts: defaultdict[tuple[int, int], dict[float, OneWay]] = defaultdict(dict)
         self._ranges: defaultdict[tuple[int, int], dict[float, _Range]] = defaultdict(dict)
 

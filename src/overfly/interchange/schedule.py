@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 
 class OneWay(NamedTuple):
-    """One direction of a contact. Its times are the sender's."""
+    """One direction of a contact. `start_s` and `end_s` bound the time of sending, not of arrival."""
 
     source: str
     to: str
@@ -34,7 +34,7 @@ class OneWay(NamedTuple):
 class Schedule(NamedTuple):
     contacts: Sequence[OneWay]
     numbers: dict[str, int]
-    """The number of each node that has both a name and a number."""
+    """Each named node's number, by which ION and HDTN identify it."""
     epoch: datetime | None = None
     """The date of second 0, if it is known."""
     warnings: Sequence[str] = ()

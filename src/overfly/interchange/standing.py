@@ -1,7 +1,7 @@
-"""A fleet's standing contact plan, as a schedule.
+"""Converts a fleet's own contact plan to a `Schedule`, which can be exported.
 
-ION and HDTN know nodes by number. A fleet's nodes are numbered from 1, satellites first, and the files that
-Overfly writes also list the names, where those programs will not look.
+ION and HDTN identify nodes by number. A fleet's nodes are numbered from 1, satellites first. The exported files also
+list the names, in comments or fields that those programs ignore.
 """
 
 from overfly.interchange.schedule import OneWay, Schedule
@@ -10,7 +10,7 @@ from overfly.orbits.contacts import ContactPlan
 
 
 def fleet_schedule(fleet: Fleet, start_s: float, end_s: float) -> Schedule:
-    """Return every standing contact that overlaps the span, uncut.
+    """Return a schedule of the fleet's contacts that overlap `start_s` to `end_s`, each with its full duration.
 
     A contact's two directions are next to each other.
     """

@@ -28,11 +28,11 @@ class Execution(Struct, frozen=True):
     start_s: float
     end_s: float
     note: Literal["", "planned", "not used"] = ""
-    """This is `planned` until a report confirms it, and `not used` if the product came from another attempt."""
+    """`planned` if no telemetry has confirmed this execution yet, or `not used` if the product used another attempt."""
 
 
 class Route(Struct, frozen=True):
-    """The pieces of a step's output that took one path."""
+    """A path through the fleet, with the total size and last arrival of the pieces of one output that took it."""
 
     step: str
     attempt: int

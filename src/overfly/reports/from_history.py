@@ -62,8 +62,10 @@ def _setback(revision: Revision, start_s: float) -> Setback:
 
 
 def _time_spent_s(history: JobHistory, arrival_s: float) -> dict[Part, float]:
-    """Return the time on the critical path, by walking back from the arrival to the input that came last at each
-    step.
+    """Return how the job's latency divides among the categories of its critical path, according to its plan.
+
+    The path is found by walking back from the delivery at `arrival_s`, following at each step the input that arrived
+    last.
     """
     spent_s, now_s = dict.fromkeys(PARTS, 0.0), arrival_s
     tasks = {task.step: task for task in history.tasks}

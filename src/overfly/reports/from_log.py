@@ -1,4 +1,4 @@
-"""Explains a refusal by a running fleet. A refusal leaves no job record, so it is read from the operator's log."""
+"""Explains why a running fleet refused a job. A refusal leaves no job record, so this reads the operator's log."""
 
 from contextlib import suppress
 from pathlib import Path

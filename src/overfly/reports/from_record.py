@@ -128,7 +128,7 @@ def _answers(change: Replanned, failure: Failure) -> bool:
 
 
 def _faults_behind(blames: list[Failure | Replanned], outages: Outages, since_s: float) -> set[Setback]:
-    """Return the latest fault of each blamed node, unless that fault was over before the job was submitted."""
+    """Return a setback for the latest fault of each node that `blames` names, unless it ended before `since_s`."""
     setbacks = set()
     for blame in blames:
         for node in blame.about:

@@ -1,4 +1,4 @@
-"""Computes what a report shows of one run. It trusts the run's record, since checking that is the audit's task."""
+"""Computes the statistics that a report shows for one run. The record is trusted: `overfly check` verifies it."""
 
 import math
 from collections import Counter
@@ -28,7 +28,7 @@ _MAX_STEPS = 64
 
 
 class Jobs(NamedTuple):
-    """The figures of all valid jobs, with one row for each job."""
+    """Statistics of a run's valid jobs, as parallel arrays with one row for each job."""
 
     keys: list[str]
     start_s: Floats
@@ -37,7 +37,7 @@ class Jobs(NamedTuple):
     captures: Floats
     replanned: NDArray[np.bool_]
     spent_s: Floats
-    """The time on the critical path, with a column for each part. It is zero for a job that was not delivered."""
+    """Seconds on the critical path, with one column for each of `PARTS`. The row of an undelivered job is zero."""
 
 
 class Use(NamedTuple):
@@ -106,7 +106,7 @@ def _jobs(logs: Sequence[JobLog], fleet: Fleet) -> Jobs:
 
 
 def _link_use(record: Record, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
-    """Return the share of the crosslinks' capacity in both directions, and of the downlinks', that job data used."""
+    """Return the share of crosslink capacity, and of downlink capacity, that job data used in each time bin."""
     stations = {station.name for station in record.fleet.stations}
     pieces = [p for log in logs for p in log.all(Stored) if p.source and p.source not in stations]
     shares = []
@@ -127,7 +127,7 @@ def _processor_use(fleet: Fleet, logs: Sequence[JobLog], edges_s: Floats) -> Flo
 
 
 def _store_use(audit: Audit, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
-    """Return the share of a store that is in use: the mean over all satellites, and that of the fullest."""
+    """Return the share of storage in use in each time bin: the mean over all satellites, and the maximum."""
     fleet, stores = audit.fleet, Stores(audit)
     for log in logs:
         if log.job:
@@ -141,7 +141,10 @@ def _store_use(audit: Audit, logs: Sequence[JobLog], edges_s: Floats) -> tuple[F
 
 
 def _mean_level(spans: Sequence[Sequence[float]] | Sequence[float], edges_s: Floats) -> Floats:
-    """Return the mean, in each time bin, of the sum of some spans. Each span is a start, an end and a height."""
+    """Return the time average of a sum of rectangular pulses, in each bin between `edges_s`.
+
+    Each of `spans` is one pulse: its start, its end and its height.
+    """
     start_s, end_s, height = np.array(spans, np.float64).reshape(-1, 3).T
     time_s = np.concatenate([edges_s[:1], start_s, end_s, edges_s[-1:]]).clip(edges_s[0], edges_s[-1])
     order = np.argsort(time_s, kind="stable")

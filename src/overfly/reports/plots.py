@@ -41,7 +41,7 @@ class Plot(NamedTuple):
     draw: Callable[[Axes, Runs], None]
 
     def svg(self, runs: Runs) -> str:
-        # The salt makes ids differ between the plots of a page, and not between two makings of it.
+        # The salt makes SVG ids differ between the plots of a page, but stay the same each time the page is built.
         with matplotlib.style.context({**_STYLE, "svg.hashsalt": self.title}):
             figure, text = Figure(figsize=(5.2, 3.1), layout="constrained"), io.StringIO()
             self.draw(figure.add_subplot(), runs)

@@ -34,7 +34,10 @@ th:first-child { text-align: left; padding-left: 0; font-weight: normal; color: 
 
 
 def measure_all(folders: Sequence[Path]) -> list[Measures]:
-    """Measure each run. It is named after its folder, or after its whole path if two folders have the same name."""
+    """Compute the statistics of the run in each folder.
+
+    A run is named after its folder. If two folders have the same name, all runs are named by their paths.
+    """
     if len(folders) > len(COLOURS):
         raise InputError(f"a report compares {len(COLOURS)} runs at most; name fewer folders")
     names = [folder.resolve().name for folder in folders]

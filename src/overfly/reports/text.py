@@ -70,7 +70,7 @@ def _why_late(explanation: Explanation) -> str:
         return f"It was set back: {explanation.reason}."
     if not explanation.setbacks:
         return "No failure names it, which breaks a promise."
-    # The first plan already went round most faults that were there before the job.
+    # The first plan already avoided most faults that began before the job, so prefer a later setback.
     since = (setback for setback in explanation.setbacks if setback.at_s >= explanation.start_s)
     first = next(since, explanation.setbacks[0])
     more = (

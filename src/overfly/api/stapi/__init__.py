@@ -1,8 +1,8 @@
 """The Sensor Tasking API, at /v1/stapi. It keeps nothing of its own: an order is a job, and its id the job's key.
 
 - It is loaded by the first request for it, in a thread. Until then it costs no process any time or memory.
-- A bug in the native API ends the site. A bug here is a 500 and a line in the site's log: this code writes
-  nothing but through the job service, and most of it is a library's.
+- An unexpected exception in the native API stops the site. Here it only gives a 500 and a line in the site's log,
+  because this code changes state only through the job service, and most of it is a library's.
 """
 
 import asyncio

@@ -87,7 +87,7 @@ def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
 
 
 def _explained(error: HTTPException) -> Response:
-    """Return an error in the form that the library's description gives. For a 422 that is a list."""
+    """Return the response for `error` in the format of `stapi-fastapi`, in which a 422 has a list as its `detail`."""
     faults = [{"loc": ["body"], "msg": error.detail, "type": "value_error"}]
     return as_json(
         error.status_code, {"detail": faults if error.status_code == 422 else error.detail}, error.headers
@@ -95,9 +95,10 @@ def _explained(error: HTTPException) -> Response:
 
 
 async def _vet(request: Request) -> bytes:
-    """Return the request's body as bounded, strict JSON.
+    """Validate a STAPI request's host and body, and return the body as JSON for `stapi-fastapi` to parse.
 
-    The filter is taken out, since the library's check of it would stall the loop.
+    The `filter` is moved from the body to the request's scope, because the library's check of it would block the
+    event loop.
     """
     try:
         AnyHttpUrl(str(request.base_url))
@@ -118,7 +119,7 @@ async def _vet(request: Request) -> bytes:
 
 
 def _positions_in(value: object) -> int:
-    """Count the innermost lists of a geometry. Any other value in the place of such a list counts as one."""
+    """Count the coordinate positions in a GeoJSON geometry. A malformed value in a position's place counts as one."""
     if isinstance(value, dict):
         return max(1, _positions_in(value.get("coordinates", value.get("geometries"))))
     if isinstance(value, list) and (len(value) > 3 or any(isinstance(item, list | dict) for item in value)):

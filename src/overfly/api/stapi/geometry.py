@@ -1,4 +1,4 @@
-"""Does the geometry of STAPI's areas in a process of its own, under hard limits of time and memory.
+"""Cuts STAPI areas into tiles, and outlines tiles, in a worker process with hard limits on time and memory.
 
 How long GEOS takes, and how much memory, can grow with the square of an area's positions, and a thread cannot be
 stopped. So a site starts one worker when it is first needed, and gives it one area at a time. The kernel ends a
@@ -32,7 +32,7 @@ class Limits(NamedTuple):
 
 LIMITS = Limits(cpu_s=2.0, memory_mb=256)
 _WORKER_TIMEOUT_WALL_S = 60.0
-"""How long to wait for a worker that gets no processor time. This includes the worker's start."""
+"""The wall-time limit on a request to the worker, including its start, in case it gets no processor time."""
 _ANSWER_BYTES = 1 << 22
 _OVER_LIMIT = (-signal.SIGPROF, -signal.SIGABRT, -signal.SIGSEGV, 3)
 """The exit codes of a worker that ran out of time or memory."""
@@ -54,7 +54,10 @@ class _Answer(Message, frozen=True):
 
 
 class GeometryWorker:
-    """The site's handle on the worker. A bad area raises `InputError`, and any other failure raises `Unavailable`."""
+    """Sends geometry requests to the worker process, one at a time, and starts that process when it is needed.
+
+    A bad area raises `InputError`, and any other failure raises `Unavailable`.
+    """
 
     def __init__(self, limits: Limits = LIMITS) -> None:
         self._limits = limits
@@ -71,7 +74,7 @@ class GeometryWorker:
         async with self._turn:
             if self._worker is None or self._worker[0].poll() is not None:
                 self._worker = await self._start()
-            # It is put back only with its answer, so no request can get the answer to another.
+            # The worker is reused only once it has answered, so no request can get the answer to an earlier one.
             (process, channel), self._worker = self._worker, None
             try:
                 channel.send(request)

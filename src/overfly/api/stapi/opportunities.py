@@ -24,9 +24,9 @@ from overfly.model.job_format import job_to_json
 
 MAX_PER_PAGE = 10
 _PAGE_BYTES = 32_000
-"""Each opportunity repeats the geometry, so a page holds fewer of them if that is large."""
+"""The budget for geometry in one page of opportunities. Each one repeats the area, so a large area means fewer."""
 _OVERFLIGHT_S = 600
-"""The gap between two opportunities. It is longer than a satellite in low orbit has a target in view."""
+"""The least time between the first captures of two opportunities. It exceeds one overflight in low orbit."""
 
 
 class PlanSummary(OpportunityProperties):
@@ -73,7 +73,10 @@ class Opportunities:
     def _opportunity(
         self, router: ProductRouter, asked: OpportunityPayload, quote: Quote, request: Request
     ) -> Opportunity[Any, Any]:
-        """Return the opportunity for a quote. Admission would accept its `datetime`, so it can be ordered unchanged."""
+        """Convert a dry run's `quote` into a STAPI opportunity, with a link that orders it.
+
+        The opportunity's `datetime` is an interval that admission would accept, so a client can order it unchanged.
+        """
         until_s = min(quote.start_s + quote.earliest_deadline_s, quote.due_s)
         span = date_of(self._service, quote.start_s), date_of(self._service, until_s)
         summary = PlanSummary(

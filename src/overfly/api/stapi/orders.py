@@ -1,4 +1,4 @@
-"""Orders and their statuses, read from jobs' histories. Every job that ends in a mosaic or a change is an order."""
+"""Serves STAPI orders and their statuses from job histories. Every mosaic or change job counts as an order."""
 
 from typing import Any
 from urllib.parse import quote
@@ -26,7 +26,7 @@ from overfly.products.stac import COG_TYPE
 
 MAX_PER_PAGE = 50
 _PAGE_STEPS = 1000
-"""A page ends early once its jobs have this many steps, since the work of writing it grows with them."""
+"""A page of orders ends early once its jobs have this many steps in all, since the work grows with the steps."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
 _ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "image/png"}
@@ -40,7 +40,7 @@ class Orders:
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
     ) -> ResultE[Order[Any]]:
         job = await job_for(router.product.id, asked, asked.order_parameters, request, self._geometry)
-        # The same order, sent later, makes a job with other times. So a repeat is known by its steps.
+        # A repeated order makes a job with other times, so it is recognised by its steps and priority.
         history = await self._history(job.key, request) if asked.order_parameters.key else None
         if history is None or (history.job.steps, history.job.priority) != (job.steps, job.priority):
             job = timed(job, self._service, *(seconds_of(self._service, date) for date in asked.datetime))
@@ -116,9 +116,9 @@ class Orders:
         return order
 
     def _statuses(self, history: JobHistory) -> list[OrderStatus]:
-        """Return the statuses so far, oldest first.
+        """Return the STAPI statuses that the job in `history` has had so far, oldest first.
 
-        The records keep no time for those in between, so the plan's times are used.
+        The job records have no timestamps for the intermediate statuses, so those are taken from the plan.
         """
         record, captures = history.record, [task for task in history.tasks if task.op == CAPTURE]
         entries: list[tuple[float, Code]] = [(record.submitted_s, Code.received)]

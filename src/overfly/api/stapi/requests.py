@@ -17,7 +17,7 @@ from overfly.products.recipes import Terms, job_over
 
 SUN = "view:sun_elevation"
 FILTER = "stapi filter"
-"""The key under which a request's filter is kept in its scope."""
+"""The ASGI scope key under which a request's CQL2 filter is kept."""
 
 
 class Constraints(Queryables):
@@ -57,7 +57,10 @@ async def job_for(
     request: Request,
     geometry: GeometryWorker,
 ) -> Job:
-    """Return the job for a request. `timed` sets its times later, since they count from the moment of submission."""
+    """Build the job that a STAPI order or opportunity search asks for, by applying `recipe` to its area.
+
+    The job's start and deadline are left for `timed` to set, because they count from the moment of submission.
+    """
     asked.filter = request.scope[FILTER]
     terms = Terms(key=how.key, priority=how.priority, min_sun_elevation_deg=_min_sun_deg(asked.filter))
     with as_http_errors():

@@ -1,8 +1,8 @@
-"""Admission control: what a new job's plan must leave unused.
+"""Admission control: the time and storage that a new job's plan must leave unused for the job to be accepted.
 
-Every job keeps a margin before its deadline, for small slips. A routine job also leaves headroom, so that under
-overload it is refused while an urgent job or a repair still fits. That is more time while the processors are heavily
-reserved, and a share of each store.
+Every job must be delivered some margin before its deadline, to absorb small delays. A routine job must also leave
+headroom, so that under overload it is refused while an urgent job or a repair still fits. The headroom is a longer
+margin when the processors are heavily reserved, and a share of each satellite's storage.
 """
 
 import math
@@ -17,13 +17,13 @@ class Admission:
     def __init__(
         self, request: PlanRequest, ledger: Ledger, policy: AdmissionPolicy, largest_parts: int = 0
     ) -> None:
-        """`largest_parts` is the most that the job needs of any one store."""
+        """`largest_parts` is the job's peak need of storage on one satellite, in parts of `FULL`."""
         self._policy = policy
         self._start_s = request.start_s
         self._is_urgent = request.job.priority == "urgent"
         self._busy_share = 0.0
         self.headroom = 0
-        """The parts of each store that the plan must leave free."""
+        """How much of each satellite's storage the plan must leave free, in parts of `FULL`."""
         if not self._is_urgent and request.progress is None:
             self.headroom = max(0, min(int(policy.storage_share * FULL), (FULL - 2 * largest_parts) // 2))
             from_s, (busy, saturated) = max(request.now_s, request.start_s), policy.processor_loads
@@ -33,7 +33,11 @@ class Admission:
         self.deliver_by_s = request.due_s - margin_s
 
     def earliest_deadline_s(self, delivery_s: float) -> float:
-        """Return a deadline that would admit this delivery. It has a little to spare, as the job comes back later."""
+        """Return a deadline, in seconds from the job's start, under which delivery at `delivery_s` would be accepted.
+
+        A refusal suggests it to the user. It has some slack, because the load may change before the job is
+        resubmitted.
+        """
         latency_s = 1.05 * (delivery_s - self._start_s) + 60
         deadline_s = 60 * math.ceil(latency_s / 60)
         while deadline_s - self._margin_s(deadline_s) < latency_s:

@@ -1,6 +1,7 @@
-"""Stage 5: turns a finished draft into the plan that ground control commits.
+"""Planner stage 5: turns a finished draft into the plan that ground control commits.
 
-Nodes get their names, steps their attempts, and satellites their commands, and the reservations take their final form.
+It replaces node numbers with names, gives each step an attempt number, routes a command to each satellite whose work
+changes, and packs the reservations for storage.
 """
 
 import math
@@ -19,20 +20,20 @@ from overfly.resources.catalog import COMMAND_QUEUE
 from overfly.resources.timelines import Rows
 
 _TASK_BYTES, _HOP_BYTES, _COMMAND_BYTES = 150, 40, 200
-"""Generous sizes of a command's parts on the wire."""
+"""Upper estimates of the encoded size of one task, one hop, and the fixed part of a command."""
 
 _Duties = dict[str, list[Task | Transfer]]
 
 
 class UplinkFull(Exception):
-    """A command that was to leave the ground at this time finds no room on its way up."""
+    """Raised when a command due to leave the ground at `leaves_s` finds a full command queue on its route."""
 
     def __init__(self, leaves_s: float) -> None:
         self.leaves_s = leaves_s
 
 
 def build_plan(draft: Draft, delivery_s: int, protected: set[str], residual: ResidualPlan | None) -> Plan:
-    """Return the plan for this draft. Raise `UplinkFull` if one of its commands does not fit."""
+    """Return the plan that `draft` describes. Raise `UplinkFull` if a command finds no room on its route."""
     key, revision = draft.graph.job.key, residual.plan.revision + 1 if residual else 1
     tasks = _tasks(draft, revision, residual)
     transfers = _transfers(draft, tasks, delivery_s)
@@ -117,13 +118,13 @@ def _duties(tasks: Iterable[Task], transfers: Iterable[Transfer]) -> _Duties:
 
 
 def _command_routes(draft: Draft, duties: _Duties, before: _Duties) -> dict[str, CommandRoute]:
-    """Route and reserve a command to each satellite whose duties change."""
+    """Reserve a route for a command to each satellite whose `duties` differ from `before`, and return the routes."""
     routes = {}
     for satellite in duties | before:
         now, then = duties.get(satellite, []), before.get(satellite, [])
         if then and Counter(now) == Counter(then):
             continue
-        # Only a satellite that merely loses work can be out of reach here.
+        # A satellite gets new work only if a command can reach it. So one without a route is only losing work.
         if way := draft.problem.reach.command_route(satellite):
             size = sum(_TASK_BYTES if isinstance(d, Task) else _HOP_BYTES * (1 + len(d.route)) for d in now)
             if not _reserve_command(draft, way, _COMMAND_BYTES + size + _HOP_BYTES * len(way.route)):
@@ -133,7 +134,11 @@ def _command_routes(draft: Draft, duties: _Duties, before: _Duties) -> dict[str,
 
 
 def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:
-    """Reserve room in each sender's command queue. The commands of one bin may queue for half the command guard."""
+    """Reserve room for a command in the queue of each node that sends it along `way`.
+
+    Return whether it fits. A queue is full when the commands of one time bin would take half of `command_guard_s` to
+    transmit.
+    """
     fleet, sender = draft.problem.fleet, way.station
     for hop in way.route:
         if fleet.is_station(sender):
@@ -151,11 +156,12 @@ def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:
 
 
 def _final_rows(draft: Draft) -> Rows:
-    """Return the draft's own reservations, with storage held no longer than is now known to be needed."""
+    """Return the reservations that `draft` has added, with each storage reservation given its final end time."""
     graph, rows = draft.graph, draft.since(draft.start).rows
     is_open_ended = rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0
     rows[is_open_ended, tl.END] = draft.hold_until_s
-    # The aggregator's own pipelines can free their intermediate outputs once their exports have a backup.
+    # A tile pipeline that runs on the aggregator can free its intermediate outputs once its final outputs have a
+    # backup.
     for i in np.flatnonzero(is_open_ended & (rows[:, tl.PURPOSE] == tl.HOLD_INTERMEDIATE)):
         exports = graph.pipelines[graph.capture_of[graph.steps[rows[i, tl.STEP]].id]].exports
         backups = [flow for flow in draft.flows if flow.step in exports]

@@ -1,8 +1,8 @@
 """Plans one job, or what is left of one, on the capacity that other jobs have left.
 
 The planner starts with a quick search of the next hours, and goes on to wider and more thorough tiers only if that
-finds nothing in time. The tiers do not depend on the deadline, so the delivery that a refusal quotes is one that the
-job really gets when it comes back with a longer deadline.
+finds nothing in time. The tiers do not depend on the deadline. So if a job is refused and resubmitted with the longer
+deadline that the refusal suggests, the same plan can be found again.
 """
 
 from datetime import UTC, datetime
@@ -35,7 +35,7 @@ from overfly.resources.ledger import Ledger
 
 _HOUR_S = 3600
 _HORIZON_S = 30 * _HOUR_S
-"""Nothing is planned later than this after a job's start, so that a plan never wraps around the ledger's ring."""
+"""Nothing is planned later than this after a job's start, because the ledger is a ring buffer of only 36 hours."""
 
 
 class Planner:
@@ -68,14 +68,14 @@ class Planner:
         return answer
 
     def _needs_reserve(self, request: PlanRequest) -> bool:
-        """Return whether a refused routine job would meet its deadline on the capacity that is kept for others."""
+        """Return whether a refused routine job would meet its deadline if it were planned as an urgent one."""
         if request.progress or request.job.priority == "urgent":
             return False
         answer = self.plan(replace(request, job=replace(request.job, priority="urgent")))
         return isinstance(answer, Plan) or answer.reason == refusals.NO_MARGIN
 
     def _plan_with_uplink(self, request: PlanRequest, graph: JobGraph) -> Plan | Refusal:
-        """Plan the job, and again with later commands for as long as the uplinks have no room for them."""
+        """Plan the job. While the uplinks have no room for its commands, retry with the commands sent later."""
         prices, delays_s = self._forecaster.prices(request.now_s), self._policy.search.command_delays_s
         from_s = request.now_s
         for delay_s in delays_s:
@@ -85,13 +85,14 @@ class Planner:
                     Problem(self._fleet, self._contacts, self.ledger, request, graph, reach, prices)
                 )
             except UplinkFull as full:
-                # In a sparse fleet, commands pile up for a pass that is further off than any of the delays.
+                # In a sparse fleet the full pass may be later than the longest delay. Count the delays from that pass
+                # instead.
                 if full.leaves_s > from_s + delays_s[-1]:
                     from_s = full.leaves_s
         return Refusal(refusals.NO_UPLINK)
 
     def _solve(self, problem: Problem) -> Plan | Refusal:
-        """Search in tiers of growing effort, until one finds a plan that is in time."""
+        """Search with growing effort, and return the first plan that meets the deadline, or else a refusal."""
         request, graph, progress = problem.request, problem.graph, problem.request.progress
         if progress and request.afresh:
             progress = reopen(problem, progress)
@@ -135,7 +136,7 @@ class Planner:
     def _run(
         self, tier: Tier, work: Work, scenes: list[Scene], gather_by_s: int, residual: ResidualPlan | None
     ) -> Plan | None:
-        """Run one tier of the search, through all stages."""
+        """Schedule `work` within the limits of `tier`. Return the plan, or None if the work does not fit."""
         with self.ledger.trial():
             draft = Draft(tier, residual)
             rest = finish_pipelines(draft, work)
@@ -146,18 +147,22 @@ class Planner:
             return build_plan(draft, delivery_s, place_backups(draft, work, delivery_s), residual)
 
     def _last_s(self, request: PlanRequest) -> int:
-        """Return where the search ends: at the deadline, or later if it is cheap to learn what deadline would do."""
+        """Return the latest mission time that the search considers, which is normally the job's deadline.
+
+        For a new job with a short deadline it is some hours later, so that a refusal can suggest a deadline that
+        would work. It is never beyond the planning horizon.
+        """
         from_s = max(request.now_s, request.start_s)
         at_least_s = 0 if request.progress else _HOUR_S * min(max(4 * self._sparseness, 4), 24)
         return int(min(max(request.due_s, from_s + at_least_s), from_s + _HORIZON_S))
 
     def _first_span_s(self, effort: Effort) -> int:
-        """Return the span of access windows to begin with. A larger fleet has enough of them sooner."""
+        """Return how many seconds of access windows to compute at first. A larger fleet needs a shorter span."""
         return int(effort.capture_s * min(max(self._sparseness, 0.15), 1))
 
 
 def warm_up() -> None:
-    """Compile or load every kernel, by planning a small job. Call this before forking."""
+    """Compile or load the planner's numba functions by planning a small job. Call it before forking, to share them."""
     epoch = datetime(2027, 1, 1, tzinfo=UTC)
     fleet = Fleet(
         name="warm-up",

@@ -1,4 +1,4 @@
-"""Words the reason for a refusal, for an analyst. If a plan exists but is late, the reason is its longest delay."""
+"""Explains to the analyst why a job was refused. If a plan exists but is late, the reason is its longest delay."""
 
 from typing import NamedTuple
 
@@ -30,7 +30,7 @@ class Breakdown(NamedTuple):
     """A plan's latency, split along its critical path."""
 
     capture_s: float
-    """The time until the capture is over, which includes the command's way up."""
+    """The time from the job's start to the end of the capture, including the time to uplink the command."""
     queue_s: float
     """The time spent waiting for a processor."""
     compute_s: float
@@ -63,7 +63,7 @@ def no_access(capture: Step) -> str:
 
 
 def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
-    """Return the reason if some part of the job would not fit even in an empty store."""
+    """Return a reason for refusal if part of the job is too large even for an empty satellite, or else None."""
     storage_mb, (part, needs_mb) = fleet.satellite.storage_mb, graph.largest_need()
     spare_mb = storage_mb * fleet.settings.spare_storage_share
     if needs_mb <= storage_mb - spare_mb:
@@ -75,7 +75,11 @@ def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
 
 
 def no_plan(shortages: Ints) -> str:
-    """Name what stood in the way most. Links and passes count first, as they are tried only once the rest is found."""
+    """Return the reason why no plan was found, given how often each kind of resource ran short in the search.
+
+    Passes and crosslinks take precedence: they are tried only after cameras and processors have been found, so their
+    counts are lower.
+    """
     for late_stage in (PASSES, LINKS):
         if shortages[late_stage] > shortages[STORAGE]:
             return _SHORTAGE[late_stage]
@@ -85,7 +89,11 @@ def no_plan(shortages: Ints) -> str:
 
 
 def too_slow(parts: Breakdown, first_access_s: float, shortages: Ints) -> str:
-    """Name the longest delay of a late plan. Time lost to skipped overflights counts against what made it skip them."""
+    """Return the reason why a plan is late, which is the cause of the longest delay in `parts`.
+
+    Any wait for a capture beyond `first_access_s` is blamed on whichever of processors, cameras and storage ran short
+    most often.
+    """
     passed_over = max((PROCESSORS, CAMERAS, STORAGE), key=lambda kind: shortages[kind])
     delays_s = dict.fromkeys([FEW_OVERFLIGHTS, *_SHORTAGE.values()], 0.0)
     delays_s[FEW_OVERFLIGHTS] = first_access_s

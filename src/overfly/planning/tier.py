@@ -1,4 +1,4 @@
-"""One tier of the planner's search, which the candidates and placement stages share."""
+"""The limits and state of one round, or tier, of the planner's search. Each tier searches harder than the last."""
 
 import numpy as np
 
@@ -7,12 +7,12 @@ from overfly.planning.problem.problem import Problem
 from overfly.planning.routing.search import network_for
 
 CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES = range(5)
-"""What can run out."""
+"""The kinds of resource that can run short during planning, as indexes into `Tier.shortages`."""
 
 
 class Tier:
     def __init__(self, problem: Problem, effort: Effort, from_s: int, limit_s: int, headroom: int) -> None:
-        """Nothing is placed after `limit_s`, and each store keeps `headroom` parts free."""
+        """Set up a search that schedules nothing after `limit_s`, and leaves `headroom` parts of each store free."""
         self.problem, self.effort, self.limit_s = problem, effort, limit_s
         search = problem.policy.search
         self.net = network_for(
@@ -23,6 +23,7 @@ class Tier:
         self.range = (
             1.0 if effort.thorough else min(1.0, search.reference_satellites / problem.ground) ** 0.25
         )
-        """A factor on how far to search. A dense fleet offers as much choice within a smaller neighbourhood."""
+        """A multiplier on how far to search for an aggregator. It is lower in a dense fleet, which has more nearby."""
         self.shortages = np.zeros(PASSES + 1, np.int64)
-        """How often each of the things that can run out has stood in the way. A refusal names the worst."""
+        """How often each kind of resource has run short in this search. A refusal uses the counts to give its reason.
+        """

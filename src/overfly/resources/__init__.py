@@ -1,4 +1,4 @@
-"""What jobs compete for, and who has reserved it.
+"""The cameras, processors, links and storage that jobs compete for, and the reservations of them.
 
 `catalog` lists the fleet's resources, `timelines` holds their use over time, and `ledger` keeps every job's
 reservations.

@@ -18,9 +18,9 @@ from overfly.resources.timelines import FULL
 class Kind(NamedTuple):
     name: str
     is_exclusive: bool
-    """An exclusive resource serves one reservation at a time. Any other is a level, which reservations share."""
+    """An exclusive resource serves one reservation at a time. Any other has a capacity that reservations share."""
     count: Callable[[Capabilities], int]
-    """How many of them a node has."""
+    """Returns how many resources of this kind a node with the given capabilities has."""
 
 
 KINDS = (
@@ -38,7 +38,10 @@ class Resources:
     def __init__(self, fleet: Fleet) -> None:
         self.ids: list[str] = []
         self.first = np.full((len(KINDS), len(fleet.names)), -1, np.int64)
-        """By kind and node: the number of its first resource of that kind, or -1. Any others follow it."""
+        """The number of a node's first resource of a kind, or -1 if it has none, indexed by kind and node.
+
+        Its other resources of that kind have the numbers that follow.
+        """
         self.exclusive_count = 0
         nodes = []
         for row, kind in zip(self.first, KINDS, strict=True):
@@ -50,12 +53,12 @@ class Resources:
                     self.exclusive_count += count * kind.is_exclusive
         self.number = {resource_id: number for number, resource_id in enumerate(self.ids)}
         self.node = np.array(nodes, np.int64)
-        """By resource: the node that has it."""
+        """For each resource number, the node that the resource belongs to."""
         self.parts_per_mb = FULL / np.array([fleet.plannable_storage_mb(name) for name in fleet.names])
-        """By node: how much of its store's level one MB takes."""
+        """For each node, the share of its plannable storage that one MB takes, in parts of `FULL`."""
 
 
 @njit(cache=True, inline="always")
 def parts_of(size_mb: float, parts_per_mb: float) -> int:
-    """Return the level that this much data takes in a store, rounded up."""
+    """Return the share of a node's storage that `size_mb` takes, in parts of `FULL` and rounded up."""
     return max(1, math.ceil(min(size_mb * parts_per_mb, 2 * FULL)))

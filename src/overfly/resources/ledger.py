@@ -1,7 +1,8 @@
 """The ledger: which job has reserved which resource, when, and for what.
 
-It is the sum of the live plans and nothing else. A job holds its plan's reservations until it ends or gets a new
-plan, and then exactly those are removed, so nothing has to expire as time passes.
+It holds the reservations of the current plans of unfinished jobs, and nothing else. A job holds its plan's
+reservations until it ends or gets a new plan, and then exactly those are removed, so nothing has to expire as time
+passes.
 """
 
 import zlib
@@ -21,9 +22,9 @@ from overfly.resources.catalog import STORE, Resources
 from overfly.resources.timelines import BIN_S, BINS, Ints, Rows
 
 MAX_RESERVATIONS = 1 << 17
-"""The limit for one change to the ledger."""
+"""The most reservations that one plan or one change to the ledger can have. It is the size of the undo log."""
 _MAX_CAPTURES = 255
-"""A plan with more captures counts as having this many, so that a bin's total cannot overflow."""
+"""A plan with more captures counts as having this many, so that the 16-bit sums in `_camera_weight` cannot overflow."""
 
 
 class Reservation(NamedTuple):
@@ -34,7 +35,7 @@ class Reservation(NamedTuple):
     start_s: int
     end_s: int
     share: float
-    """The share of the resource that it takes, which is 1 if that is exclusive."""
+    """The share of the resource that is reserved. It is 1 for an exclusive resource, such as a camera."""
     purpose: str
     step: int
 
@@ -55,16 +56,19 @@ class Ledger:
             log_length=np.zeros(1, np.int64),
         )
         self.camera_s, self.processor_s = np.zeros((2, BINS, self._satellites), np.int8)
-        """By bin and satellite: the seconds that are reserved, trials apart. These add up faster than the bits."""
+        """The reserved seconds of camera and processor time, by time bin and satellite, without trial reservations.
+
+        They repeat what `timelines.busy` holds, in a form that is faster to sum.
+        """
         self._camera_weight = np.zeros((BINS, self._satellites), np.int16)
-        """The same, with each second counted once for every capture of the plan that has it."""
+        """Like `camera_s`, but with each second multiplied by the number of captures in the plan that reserved it."""
 
     def fits(self, change: Sequence[Reservations]) -> bool:
-        """Return whether these jobs could all swap what they hold for these reservations."""
+        """Return whether all reservations in `change` would fit, if they replaced their jobs' current ones."""
         old = self._concatenate([self.held[new.owner] for new in change if new.owner in self.held])
         rows = self._concatenate(change)
         tl.apply(self.timelines, old, -1)
-        # Sunk bytes go first, since they take their room whatever else has been reserved.
+        # Add the SUNK reservations first. They always succeed, and the others must fit in the room that they leave.
         fits = tl.try_reserve_all(
             self.timelines, rows[np.argsort(~rows[:, tl.FLAGS] & tl.SUNK, kind="stable")]
         )
@@ -73,7 +77,7 @@ class Ledger:
         return bool(fits)
 
     def apply(self, change: Sequence[Reservations]) -> None:
-        """Swap what each of these jobs holds for its new reservations. Empty ones release the job."""
+        """Replace each job's reservations with those in `change`. An empty entry releases all that its job holds."""
         for new in change:
             if old := self.held.pop(new.owner, None):
                 self._enter(old, -1)
@@ -83,7 +87,10 @@ class Ledger:
 
     @contextmanager
     def trial(self, replacing: Reservations | None = None) -> Iterator[None]:
-        """Let the planner reserve on trial, with one job's reservations released, and then put everything back."""
+        """Open a block for trial reservations, in which the reservations in `replacing` are temporarily released.
+
+        On exit, all trial reservations are undone, and `replacing` is restored.
+        """
         self.apply([Reservations(replacing.owner)] if replacing else [])
         try:
             yield
@@ -92,7 +99,7 @@ class Ledger:
             self.apply([replacing] if replacing else [])
 
     def pack(self, owner: str, rows: Rows) -> Reservations:
-        """Turn rows into the form that is stored and sent, in which resources go by their ids."""
+        """Compress reservation `rows` for storing and sending, with resources named by their stable ids."""
         columns = rows.T.astype("<i4", order="C")
         numbers, columns[tl.RESOURCE] = np.unique(rows[:, tl.RESOURCE], return_inverse=True)
         ids = [self.resources.ids[number] for number in numbers.tolist()]
@@ -116,7 +123,10 @@ class Ledger:
         ]
 
     def overbooked_stores(self, reservations: Reservations, from_s: float) -> list[int]:
-        """Return the nodes whose stores are overbooked, at some time from then on, while these hold data there."""
+        """Return the nodes whose storage is overbooked at a time after `from_s` when `reservations` hold data there.
+
+        Only SUNK reservations are checked, since only those are accepted without room.
+        """
         rows, stores = self.unpack(reservations), self.resources.first[STORE]
         sunk = rows[(rows[:, tl.FLAGS] & tl.SUNK > 0) & np.isin(rows[:, tl.RESOURCE], stores)]
         overbooked = {
@@ -133,9 +143,12 @@ class Ledger:
         return reserved_s / (len(bins) * self._satellites * BIN_S)
 
     def camera_time_s(self, satellites: Ints, start_s: Ints, end_s: Ints, captures: int) -> tuple[int, int]:
-        """Return the camera time that is reserved in these spans: by all plans, and by those with fewer captures.
+        """Return the seconds of camera time reserved on `satellites`, each between its `start_s` and `end_s`.
 
-        Spans are widened to whole bins, and plans that share a bin count as being of their mean size.
+        The first total is for all plans, and the second for plans with fewer than `captures` captures.
+
+        The intervals are widened to whole time bins. Plans that share a bin are judged by their mean number of
+        captures.
         """
         captures = min(captures, _MAX_CAPTURES)
         return _camera_time_s(self.camera_s, self._camera_weight, satellites, start_s, end_s, captures)

@@ -1,10 +1,11 @@
 """The use of every resource over time, and the compiled functions that reserve it.
 
-- Time is whole seconds on a ring. Two times a ring apart share a cell, which can only make a resource look busier.
-- An exclusive resource has one bit for each second.
-- A level has one number for each bin of time, in parts of `FULL`.
+- Time is in whole seconds, in a ring buffer of 36 hours. Two times that far apart share a cell, which can only make a
+  resource look busier.
+- An exclusive resource, such as a camera, has one bit for each second.
+- A shared resource, such as storage, has a *level* for each bin of time: how much is reserved, in parts of `FULL`.
 - A reservation is one row of integers. Adding and removing rows commute, so replicas agree in any order.
-- The planner reserves on trial. Such rows go on an undo log, and `undo` takes them back.
+- The planner makes trial reservations. These are recorded in an undo log, and `undo` removes them.
 """
 
 from typing import NamedTuple
@@ -18,9 +19,9 @@ Ints = NDArray[np.int64]
 Rows = NDArray[np.int32]
 
 BIN_S = 64
-"""The length of a level's bin, and of one word of an exclusive resource's bits."""
+"""The length of a time bin in seconds. At one bit a second, an exclusive resource's bin is one 64-bit word."""
 BINS = 2048
-"""The length of the ring, which is 36 hours."""
+"""The number of time bins in the ring buffer, which covers 36 hours."""
 FULL = 1_000_000
 NEVER = 2**31 - 1
 
@@ -34,34 +35,41 @@ CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND = ra
 """What a reservation is for. An intermediate output is one that only its own tile pipeline reads."""
 
 UNTIL_JOB_ENDS = 1
-"""A flag: the reservation lasts until its node is told that the job has ended, so it moves with the delivery."""
+"""A flag: the reservation lasts until the satellite learns that the job has ended, so its end follows the delivery."""
 SUNK = 2
-"""A flag: these bytes are in the store already, or on their way, so they count whether or not they fit."""
+"""A flag: the data is already stored or on its way, so the reservation is accepted even if it does not fit."""
 
 
 class Timelines(NamedTuple):
     busy: NDArray[np.uint64]
-    """By word and exclusive resource, so that memory is touched only as time reaches it."""
+    """One bit for each reserved second, indexed by time bin and exclusive resource.
+
+    Time comes first, so that memory pages are touched only when their time is in use.
+    """
     level: NDArray[np.int32]
-    """By resource and bin. The rows of exclusive resources are never touched."""
+    """How much of each shared resource is reserved, indexed by resource and time bin. Exclusive resources' rows stay 0.
+    """
     log: Rows
-    """The reservations that are on trial, oldest first."""
+    """The undo log: the trial reservations, oldest first."""
     log_length: Ints
-    """Its one element is the number of rows in the log."""
+    """The number of rows in use in `log`, as an array of one element so that compiled code can change it."""
     headroom: int = 0
-    """The parts of each level that trial reservations leave free."""
+    """How much of each shared resource trial reservations must leave free, in parts of `FULL`."""
 
 
 @njit(cache=True, inline="always")
 def _bits(word: int, start_s: int, end_s: int) -> np.uint64:
-    """Return the seconds of this word that lie in the interval."""
+    """Return a bit mask of the seconds in time bin `word` that lie between `start_s` and `end_s`."""
     low, high = max(start_s - word * BIN_S, 0), min(end_s - word * BIN_S, BIN_S)
     return (~np.uint64(0) >> np.uint64(BIN_S - high + low)) << np.uint64(low)
 
 
 @njit(cache=True)
 def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: int, limit_s: int) -> int:
-    """Return the start of the first free interval of this length that ends by the limit, or NEVER."""
+    """Return the earliest start from `from_s` at which `resource` is free for `length_s`, ending by `limit_s`.
+
+    Return NEVER if there is none.
+    """
     while from_s + length_s <= limit_s:
         end_s = from_s + length_s
         for word in range((end_s - 1) // BIN_S, from_s // BIN_S - 1, -1):
@@ -106,7 +114,7 @@ def try_reserve(
     step: int,
     flags: int,
 ) -> bool:
-    """Make one reservation on trial, if it fits."""
+    """Make one trial reservation, which `undo` can remove. Return False, and change nothing, if it does not fit."""
     at = timelines.log_length[0]
     if at == len(timelines.log):
         return False
@@ -126,7 +134,10 @@ def try_reserve(
 
 @njit(cache=True)
 def try_reserve_all(timelines: Timelines, rows: Rows) -> bool:
-    """Make these reservations on trial, up to the first that does not fit."""
+    """Make a trial reservation for each of `rows` in order, and return whether all of them fit.
+
+    It stops at the first that does not fit. The earlier ones stay reserved until the caller calls `undo`.
+    """
     for r in rows.astype(np.int64):
         if not try_reserve(timelines, r[RESOURCE], r[START], r[END], r[PARTS], r[PURPOSE], r[STEP], r[FLAGS]):
             return False
@@ -137,7 +148,10 @@ def try_reserve_all(timelines: Timelines, rows: Rows) -> bool:
 def reserve_first_gap(
     timelines: Timelines, resource: int, from_s: int, length_s: int, limit_s: int, purpose: int, step: int
 ) -> int:
-    """Reserve the first gap of an exclusive resource on trial. Return its start, or NEVER."""
+    """Make a trial reservation of the first `length_s` free seconds of `resource` between `from_s` and `limit_s`.
+
+    Return its start, or NEVER if there is no such gap. The resource must be an exclusive one.
+    """
     start_s = first_gap(timelines.busy, resource, from_s, length_s, limit_s)
     if start_s == NEVER or not try_reserve(
         timelines, resource, start_s, start_s + length_s, 0, purpose, step, 0
@@ -148,6 +162,6 @@ def reserve_first_gap(
 
 @njit(cache=True)
 def undo(timelines: Timelines, mark: int) -> None:
-    """Take back all that was reserved on trial since the log had this length."""
+    """Remove the trial reservations that were made since the undo log had `mark` rows."""
     apply(timelines, timelines.log[mark : timelines.log_length[0]], -1)
     timelines.log_length[0] = mark

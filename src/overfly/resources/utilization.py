@@ -16,7 +16,7 @@ FULLEST = 6
 
 
 def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -> Load:
-    """Return the fullest crosslinks, passes and stores of the next half hour."""
+    """Return the crosslinks, passes and satellite stores that are most heavily reserved in the next half hour."""
     satellites, names, until_s = len(fleet.satellites), fleet.names, now_s + AHEAD_S
     table = contacts.near(now_s).contacts
     upward = table.first[satellites]
@@ -51,7 +51,7 @@ def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -
 
 
 def _reserved_s(ledger: Ledger, resources: Ints, start_s: Ints, end_s: Ints) -> Ints:
-    """Return how many seconds of each span are reserved on its resource."""
+    """Return, for each of `resources`, how many seconds are reserved between its `start_s` and `end_s`."""
     if not len(resources):
         return resources
     first = int(start_s.min()) // BIN_S

@@ -1,1 +1,4 @@
-"""Stage 2: which satellites could capture the tiles, and which should merge them. Nothing stays reserved."""
+"""Planner stage 2: estimates which satellites could capture a job's tiles, and which should merge them.
+
+This stage leaves no reservations behind.
+"""

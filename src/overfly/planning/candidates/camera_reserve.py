@@ -1,12 +1,14 @@
-"""Where cameras are crowded, a routine job leaves some overflights to urgent jobs and to smaller ones.
+"""Withholds some overflights from routine jobs where cameras are in demand, to leave room for urgent and small jobs.
 
-One large job takes the access windows of several small ones, so with a single queue all would wait for a few. Where
-more is asked than the cameras can take, it is then the largest jobs that wait long or are refused.
+One large job uses as many access windows as several small ones, so under first come, first served a few large jobs
+would delay all the others. With these rules, when demand exceeds camera time, it is the largest jobs that wait or are
+refused.
 
-- Overflights are kept only over a scene whose cameras are heavily reserved in the next hour.
-- A routine job leaves a few to urgent jobs, and a large one leaves a few more.
-- It also leaves the share that smaller jobs have reserved in the next hour, since more like them will come.
-- An overflight opens to everyone once it is near, small jobs first, so that none is kept in vain.
+- Overflights are withheld only over a scene whose cameras are heavily reserved in the next hour.
+- A routine job leaves a few overflights to urgent jobs, and a large routine job leaves a few more to small jobs.
+- A job also leaves the share of camera time that smaller jobs have reserved in the next hour, as a forecast of their
+  demand.
+- A withheld overflight is released as its time draws near, to small jobs first, so that it does not go unused.
 - Urgent jobs and repairs may use every overflight.
 """
 
@@ -17,12 +19,12 @@ from overfly.planning.problem.problem import Problem
 
 _NEXT_HOUR_S = 3600
 _MIN_WINDOWS = 2
-"""Fewer access windows than this are no sign of a queue, however full they are."""
+"""Camera load is measured against at least this many access windows, so one full window is not seen as high demand."""
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
 def open_overflights(problem: Problem, flights: Overflights) -> Overflights:
-    """Return the overflights that this job may use."""
+    """Return `flights` without the overflights that are withheld from this job for urgent and smaller jobs."""
     if problem.has_priority or not len(flights.satellite):
         return flights
     policy = problem.policy.admission
@@ -39,7 +41,8 @@ def open_overflights(problem: Problem, flights: Overflights) -> Overflights:
     )
     crowding = np.interp(reserved_s / offered_s, policy.camera_loads, (0, 1))
     share = min(1.0, float(crowding * (kept + by_smaller_s / offered_s)))
-    # Satellites with near numbers cross a place in turn. This sequence spreads any share evenly among them.
+    # Satellites with consecutive numbers cross a place one after another. Multiples of the golden ratio spread the
+    # withheld overflights evenly among them, whatever the share.
     is_kept = flights.satellite * _GOLDEN_RATIO % 1 < np.where(
         ahead_s < policy.camera_far_s, share, share / 2
     )

@@ -1,8 +1,9 @@
 """Compiled estimates of how well each satellite would do as the aggregator, for all satellites at once.
 
-An *opportunity* is the k-th tile that one overflight could capture and process. One search from each opportunity
-tells when that tile could be at any node, and a node has a scene's n tiles once n opportunities have reached it.
-The estimates ignore that the tiles compete for links, so they only choose which aggregators to try.
+An *opportunity* is a chance to capture and process one tile: an overflight with time for three tiles gives three
+opportunities. One route search from each opportunity tells when its tile could reach each node. A node could have all
+n tiles of a scene once the tiles of n opportunities have reached it. The estimates ignore that the tiles compete for
+links, so they only choose which aggregators to try.
 """
 
 from typing import NamedTuple
@@ -20,9 +21,13 @@ from overfly.resources.catalog import CAMERA, PROCESSOR, STORE, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room, undo
 
 FLIGHT, RANK, READY, COST = range(4)
-"""The columns of an opportunity."""
+"""The columns of a row that describes one chance to capture a tile.
+
+They are the overflight's index, how many tiles that overflight captures before this one, when this tile has been
+processed, and the cost of its processor time.
+"""
 _QUEUE_S = 600
-"""A longer wait for a processor counts as a shortage."""
+"""A wait for a processor that is longer than this is counted as a shortage, which a refusal may report."""
 
 
 class TypicalTile(NamedTuple):
@@ -31,10 +36,13 @@ class TypicalTile(NamedTuple):
     capture_s: int
     steps_s: Ints
     waiting_mb: float
-    """The storage that it takes while it waits for the processor."""
+    """The storage that the tile takes while it waits for the processor."""
     export_mb: float
     block_mb: float
-    """The search moves this much of the export whole. The rest follows at the pace of the slowest hop."""
+    """How much of the tile's output the route search treats as one unit.
+
+    The rest is assumed to follow on the same route, at the rate of its slowest hop.
+    """
 
 
 @njit(cache=True)
@@ -48,7 +56,10 @@ def find_opportunities(
     limit_s: int,
     shortages: Ints,
 ) -> Ints:
-    """Return the opportunities that are ready by the limit, soonest first."""
+    """Return a row for each chance that `flights` offer to capture and process a tile by `limit_s`, soonest first.
+
+    When a camera, processor or store is too busy for a tile, its count in `shortages` is incremented.
+    """
     found = np.empty((flights.start_s.size, 4), np.int64)
     count = 0
     for flight, satellite in enumerate(flights.satellite):
@@ -87,7 +98,11 @@ def spread(
     block_mb: float,
     limit_s: int,
 ) -> Ints:
-    """Return, by node, when the data could be there, and in a second row how much link time that takes."""
+    """Estimate when `size_mb` of data from `sources` could reach each node.
+
+    Return two rows, indexed by node: the arrival time, and the seconds of link time used. Both are NEVER for a node
+    that is not reached.
+    """
     block_mb = min(block_mb, size_mb)
     search(net, timelines, sources, ready_s, EVERYWHERE, block_mb, limit_s, 0)
     reached = np.full((2, len(net.tree)), NEVER)
@@ -98,20 +113,24 @@ def spread(
 
 @njit(cache=True, inline="always")
 def _all_blocks(tree: Ints, node: int, blocks: float) -> tuple[int, int]:
-    """Return when the blocks that follow the first have arrived too, and the link time of them all."""
+    """Return when `blocks` equal blocks of data would all have reached `node`, and their total link time.
+
+    `tree` holds the route of the first block. The others follow it at the rate of its slowest hop.
+    """
     return tree[node, ARRIVAL] + int((blocks - 1) * tree[node, SLOWEST]), int(blocks * tree[node, AIRTIME])
 
 
 class Gathering(NamedTuple):
-    """When each opportunity's tile could be at each node, and at what cost."""
+    """Estimates of when, and at what cost, each tile that could be captured in a scene could reach each node."""
 
     row: Ints
-    """By node. Nodes that no tile reaches share row 0, so an estimate costs only as much as it reaches."""
+    """For each node, its row in `arrivals_s` and `costs_s`. All nodes that no tile reaches share row 0, to save work.
+    """
     arrivals_s: Ints
-    """By row and opportunity, like `costs_s`."""
+    """When each tile could arrive, indexed by the node's row and the opportunity. `costs_s` is indexed likewise."""
     costs_s: Ints
     soonest_s: Ints
-    """By node: the earliest time at which all tiles could be there."""
+    """For each node, the earliest time at which it could have all of the scene's tiles."""
 
 
 @njit(cache=True)
@@ -126,7 +145,11 @@ def gather(
     slack_s: int,
     travel_s: int,
 ) -> Gathering:
-    """Search from each opportunity. Skip what takes over `travel_s`, or ends `slack_s` behind the best node so far."""
+    """Search for routes from each of `opportunities`, and return when its tile could reach each node, or only `goal`.
+
+    To save time, the search skips routes that take longer than `travel_s`, and arrivals that are more than `slack_s`
+    later than the earliest time so far at which some node has all the tiles.
+    """
     nodes, wanted = len(net.tree), flights.start_s.shape[1]
     arrivals_s = np.empty((nodes + 1, len(opportunities)), np.int64)
     costs_s = np.empty_like(arrivals_s)
@@ -163,9 +186,10 @@ def gather(
 
 @njit(cache=True)
 def choose(gathering: Gathering, wanted: int, cost_weight: float) -> tuple[Ints, Ints]:
-    """Return, by node, the best time to have all tiles there once costs are counted, and those costs.
+    """For each node, choose the `wanted` tile captures that minimise last arrival + `cost_weight` * total cost.
 
-    It is worth waiting for one more opportunity if that replaces a more expensive one.
+    Return the last arrival and the total cost, each indexed by node. A later capture is chosen if it replaces an
+    expensive one and saves more than the delay.
     """
     soonest_s = gathering.soonest_s
     gathered_s, paid_s = soonest_s.copy(), np.zeros_like(soonest_s)
@@ -185,7 +209,10 @@ def choose(gathering: Gathering, wanted: int, cost_weight: float) -> tuple[Ints,
 
 @njit(cache=True)
 def _sort_by_arrival(arrivals_s: Ints, order: Ints) -> int:
-    """Put the opportunities that arrive at all into `order`, and count them. Insertion sort suits near order."""
+    """Fill `order` with the indexes of `arrivals_s` in order of time, leaving out NEVER, and return their count.
+
+    It uses insertion sort, because the times are nearly sorted already.
+    """
     count = 0
     for i in range(len(arrivals_s)):
         if arrivals_s[i] < NEVER:
@@ -210,7 +237,11 @@ def estimate_merge(
     limit_s: int,
     shortages: Ints,
 ) -> tuple[Ints, NDArray[np.float64]]:
-    """Return, by satellite, when it could have run the merge stage, and what its processor time would cost."""
+    """Return, for each satellite, when it could finish the job's merge steps, and the cost of that processor time.
+
+    The steps last `steps_s`, and their inputs arrive at `gathered_s`. The time is NEVER for a satellite that cannot
+    finish by `limit_s`, or that has no room for `size_mb`.
+    """
     done_s, costs_s = np.full(net.satellites, NEVER), np.zeros(net.satellites)
     for node in range(net.satellites):
         if gathered_s[node] >= limit_s:
@@ -241,7 +272,11 @@ def estimate_downlinks(
     limit_s: int,
     slack_s: int,
 ) -> Ints:
-    """Return, for each aggregator, when its product would be on the ground, and in a second row the link time."""
+    """Estimate the product's downlink from each of `aggregators`, if it is ready there at `done_s`.
+
+    Return two rows, with a column for each aggregator: when the product reaches the ground, and the link time used.
+    Both are NEVER if it would arrive after `limit_s`, or more than `slack_s` after the best arrival found so far.
+    """
     down = np.full((2, len(aggregators)), NEVER)
     mark = timelines.log_length[0]
     for i, node in enumerate(aggregators):

@@ -17,19 +17,22 @@ from overfly.resources.timelines import NEVER, Ints
 
 _SAME_OVERFLIGHT_S = 600
 _OVERLAP_S = 300
-"""Consecutive spans overlap by this much, so that a window which one span cut short is found whole in the next."""
+"""Access windows are computed one span of time after another.
+
+The spans overlap by this much, so that a window cut off at the end of one span is found whole in the next.
+"""
 
 
 class Overflights(NamedTuple):
     satellite: Ints
     start_s: Ints
-    """By overflight and tile: when the capture could start, or NEVER."""
+    """The earliest start of a capture, indexed by overflight and tile. It is NEVER if the tile is not in view."""
     end_s: Ints
-    """By overflight and tile: when the capture must be over."""
+    """The latest end of a capture, indexed by overflight and tile."""
 
 
 class Scene:
-    """Access windows are computed only as far ahead as they are asked for."""
+    """A group of a job's tiles that lie close together, and their access windows, which are computed on demand."""
 
     def __init__(self, sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> None:
         self.pipelines = pipelines
@@ -37,12 +40,15 @@ class Scene:
         self._from_s = max(problem.now_s, math.ceil(problem.request.start_s))
         self._known_s = self._from_s
         self._windows = np.empty((4, 0), np.int64)
-        """Its rows are the satellite, the start, the end and the tile."""
+        """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""
         self.first_s = self.covered_s = NEVER
-        """When the first capture has had an access window, and when all of them have."""
+        """The start of the scene's first access window, and the time by which every tile's first window has started."""
 
     def find(self, span_s: int, limit_s: int) -> Step | None:
-        """Find each capture's first access window. Return a capture that has none by the limit, if there is one."""
+        """Compute access windows until every tile has one, looking `span_s` ahead at first and doubling that each time.
+
+        Set `first_s` and `covered_s`. Return a capture step that has no window by `limit_s`, or None if all have one.
+        """
         firsts_s = np.full(len(self.pipelines), NEVER)
         while firsts_s.max() == NEVER and self._known_s < limit_s:
             self._compute(min(limit_s, self._known_s + span_s))
@@ -52,7 +58,10 @@ class Scene:
         return self.pipelines[int(firsts_s.argmax())].capture if self.covered_s == NEVER else None
 
     def round_down_s(self, until_s: int) -> int:
-        """Return that time, or the end of the known windows if going on from there would mostly repeat work."""
+        """Return `until_s`, or the end of the span already searched for access windows if that is a little earlier.
+
+        Such a short extension would mostly recompute the overlap with the last span.
+        """
         return self._known_s if 0 < until_s - self._known_s < _OVERLAP_S else until_s
 
     def overflights(self, until_s: int) -> Overflights:
@@ -89,7 +98,7 @@ class Scene:
 
 
 def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list[Scene]:
-    """Group the tile pipelines into scenes."""
+    """Group a job's tile pipelines into scenes: tiles that lie close together and need the same sun elevation."""
     groups: list[list[TilePipeline]] = []
     within_deg = problem.policy.search.scene_deg
     for pipeline in pipelines:

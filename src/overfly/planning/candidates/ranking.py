@@ -1,7 +1,8 @@
-"""Ranks every satellite as the job's aggregator, by estimate.
+"""Ranks the satellites by how well each is estimated to do as a job's aggregator, the one that merges its tiles.
 
 A candidate's score is its delivery time plus the cost of the link time and processor time that it takes, so that a
-job takes neither from others for a trivial gain. If no merge stage is left to run, the only candidate is the ground.
+job does not use up shared resources to be delivered only slightly sooner. If no merge stage is left to run, the only
+candidate is the ground.
 """
 
 from typing import NamedTuple
@@ -22,7 +23,7 @@ class Candidate(NamedTuple):
     score_s: float
     aggregator: int
     gathered_s: int
-    """When all inputs should have reached it."""
+    """The estimated time by which all inputs have reached the aggregator."""
     delivery_s: int
 
 
@@ -31,10 +32,10 @@ class Ranking:
         self._tier, self._work, self._problem = tier, work, tier.problem
         self._cost_weight = 1.0
         self.breadth = tier.effort.breadth
-        """A factor on the number of candidates that deserve a trial."""
+        """A multiplier on the number of candidate aggregators for which the job is scheduled in full."""
         self.scenes: list[SceneEstimate] = []
         self.candidates = self._estimate(scenes, span_s, gather_by_s)
-        """The best comes first."""
+        """The candidate aggregators, best first."""
 
     def score_s(self, aggregator: int, delivery_s: int, costs_s: float) -> float:
         stays = aggregator == self._work.old_aggregator
@@ -68,7 +69,11 @@ class Ranking:
         return self._rank(gathered_s, costs_s)
 
     def _scope(self, scenes: list[Scene]) -> Scope:
-        """Return how far to search. Only a job whose inputs all come from one scene may keep to its neighbourhood."""
+        """Return the limits on the route searches that estimate where the job's tiles could be gathered.
+
+        They stay near the capturing satellites only if all inputs come from one scene. Otherwise the aggregator may
+        have to be far from each of them.
+        """
         policy, effort, near = self._problem.policy.search, self._tier.effort, self._tier.range
         if not self._work.merge:
             return Scope(slack_s=0)
@@ -81,7 +86,11 @@ class Ranking:
         )
 
     def _scale_to_latency(self, gathered_s: int) -> None:
-        """Scale the search to the job's expected latency: a slow job gets more trials and pays less for resources."""
+        """Set `breadth` and the weight of resource costs from the job's expected latency.
+
+        `gathered_s` is the earliest time at which a satellite could have all inputs. For a slow job more aggregators
+        are tried, and resource costs count for less against delivery time.
+        """
         problem, search, costs = self._problem, self._problem.policy.search, self._problem.policy.costs
         merge_s = sum(problem.graph.slot_s[step.id] for step in self._work.merge)
         latency_s = gathered_s + merge_s + search.typical_downlink_s - problem.request.start_s
@@ -92,7 +101,7 @@ class Ranking:
             self._cost_weight = float(np.interp(latency_s, costs.latencies_s, costs.weights))
 
     def _spread(self, step: str, limit_s: int) -> tuple[Ints, Ints]:
-        """Return, by node, when an available output could be whole there, and how much link time that takes."""
+        """Return when each node could have all pieces of `step`'s existing output, and the link time needed."""
         tier, problem, pieces = self._tier, self._problem, self._work.available[step].holders
         groups: dict[frozenset[int], list[int]] = {}
         for piece, holders in enumerate(pieces):
@@ -107,7 +116,10 @@ class Ranking:
         return whole_s, air_s
 
     def _rank(self, gathered_s: Ints, costs_s: NDArray[np.floating]) -> list[Candidate]:
-        """Add the merge stage on every satellite, and then the downlink from the most promising."""
+        """Return the candidate aggregators, best first, given each satellite's time and cost to gather the inputs.
+
+        The merge stage is estimated on every satellite, and the downlink only from the most promising ones.
+        """
         tier, problem, work, graph = self._tier, self._problem, self._work, self._problem.graph
         net, timelines, limit_s, policy = tier.net, tier.timelines, tier.limit_s, problem.policy.search
         steps_s = np.array([graph.slot_s[step.id] for step in work.merge], np.int64)

@@ -1,4 +1,4 @@
-"""Estimates for one scene: which overflights could finish its tiles, and when those could be at each satellite."""
+"""Estimates which overflights could capture and process a scene's tiles, and when the tiles could reach each node."""
 
 from typing import NamedTuple
 
@@ -12,18 +12,22 @@ from overfly.resources.timelines import NEVER
 
 
 class Scope(NamedTuple):
-    """The limits at which an estimate stops searching."""
+    """Limits on the route searches that estimate when a scene's tiles could reach each node."""
 
     max_nodes: int = NEVER
     slack_s: int = NEVER
-    """How far a node may be behind the one that has all tiles first."""
+    """The search ignores arrivals this long after the earliest time at which some node has all the tiles."""
     travel_s: int = NEVER
-    """How long a tile may travel."""
+    """The longest time that a tile may take to reach a node."""
 
 
 class SceneEstimate:
     def __init__(self, tier: Tier, scene: Scene, goal: int, span_s: int, limit_s: int, scope: Scope) -> None:
-        """Use the access windows of the first `span_s`, and later ones only if those offer too little."""
+        """Estimate when the tiles of `scene` could be captured, processed and brought to `goal`.
+
+        Access windows are used up to `span_s` after every tile has had its first. That span is doubled for as long as
+        it offers too few chances to capture.
+        """
         self.pipelines = scene.pipelines
         problem, net, timelines, breadth = tier.problem, tier.net, tier.timelines, tier.effort.breadth
         policy, tile, count = problem.policy.search, _typical_tile(tier, scene), len(scene.pipelines)
@@ -66,7 +70,7 @@ class SceneEstimate:
         self._windows: dict[int, dict[int, tuple[int, int]]] = {}
 
     def windows(self, flight: int) -> dict[int, tuple[int, int]]:
-        """Return an overflight's access window for each tile that it can see."""
+        """Return the start and end of the access window in overflight `flight`, for each tile that it can see."""
         if flight not in self._windows:
             spans_s = zip(
                 self.flights.start_s[flight].tolist(), self.flights.end_s[flight].tolist(), strict=True
@@ -75,11 +79,15 @@ class SceneEstimate:
         return self._windows[flight]
 
     def arrivals_s(self, aggregator: int, enough_s: int) -> dict[int, list[int]]:
-        """Return, by overflight, when its tiles would reach the aggregator. Unknown arrivals sort after all others."""
+        """Return, for each overflight, the sorted times at which its tiles would reach `aggregator`.
+
+        The times serve to rank overflights. An arrival that was not estimated is given a time beyond NEVER, to rank
+        last. Arriving before `enough_s` gains nothing, so among such arrivals the cheapest are preferred.
+        """
         row = self.gathering.row[aggregator]
         arrivals_s, costs_s = self.gathering.arrivals_s[row].tolist(), self.gathering.costs_s[row].tolist()
         in_time = sorted((costs_s[i], time_s, i) for i, time_s in enumerate(arrivals_s) if time_s <= enough_s)
-        # If more opportunities are soon enough than are needed, the more expensive ones go behind the rest.
+        # If more tiles could arrive by `enough_s` than the scene has, rank the most expensive ones just after it.
         for *_, i in in_time[len(self.pipelines) :]:
             arrivals_s[i] = enough_s + 1
         by_flight: dict[int, list[int]] = {}

@@ -1,1 +1,1 @@
-"""Stage 4: every step and transfer gets its resource and its time, reserved on trial."""
+"""Planner stage 4: gives every step and transfer a resource and a time, by reservations that can still be undone."""

@@ -1,4 +1,4 @@
-"""Chooses the aggregator: places the whole job around each of the best candidates, and keeps the best result."""
+"""Chooses the satellite that merges a job's tiles, by scheduling the whole job for each of the best candidates."""
 
 from overfly.planning.candidates.ranking import Candidate, Ranking
 from overfly.planning.placement.draft import Additions, Draft
@@ -8,7 +8,11 @@ from overfly.resources.timelines import NEVER
 
 
 def place_best(draft: Draft, work: Work, ranking: Ranking, from_s: int) -> int | None:
-    """Leave the best placement in the draft, and return its delivery time. No input exists before `from_s`."""
+    """Schedule `work` for each of the best aggregators in `ranking`, and keep the best schedule in `draft`.
+
+    Return its delivery time, or None if no schedule fits. `from_s` is the earliest time at which any input exists,
+    and so when the aggregator may first need storage.
+    """
     problem, policy, near = draft.problem, draft.problem.policy, draft.tier.range**2
     trials = ranking.breadth * int(
         near * (policy.search.trials + policy.search.trials_per_tile * len(work.pipelines))
@@ -35,11 +39,15 @@ def place_best(draft: Draft, work: Work, ranking: Ranking, from_s: int) -> int |
 def _place(
     draft: Draft, work: Work, ranking: Ranking, candidate: Candidate, from_s: int, by_s: int
 ) -> int | None:
-    """Place everything around one aggregator. Return the delivery time, or None if it does not fit by `by_s`."""
+    """Add all of `work` to `draft`, with `candidate` as the aggregator.
+
+    Return the delivery time, or None if the work does not fit by `by_s`. After a failure the caller must undo what
+    was added.
+    """
     problem, node, product, mark = draft.problem, candidate.aggregator, draft.graph.job.product, draft.mark()
     latest_s = min(draft.tier.limit_s, candidate.delivery_s + problem.policy.search.gather_slack_s)
     draft.hold_until_s = latest_s + problem.linger_s
-    # The aggregator's storage comes first, or the pipelines that it runs itself might fill it.
+    # Reserve the aggregator's storage first. Otherwise the tiles that it captures itself might fill its store.
     sizes_mb = (_incoming_mb(work, node), draft.graph.total_mb(work.merge)) if work.merge else ()
     if not all(draft.hold(product, node, size_mb, from_s) for size_mb in sizes_mb):
         return None
@@ -71,7 +79,10 @@ def _incoming_mb(work: Work, aggregator: int) -> float:
 
 
 def _gather(draft: Draft, work: Work, candidate: Candidate, by_s: int) -> dict[str, int] | None:
-    """Route the available inputs to the aggregator. Return from when it can read each of them."""
+    """Route the inputs that already exist to the candidate aggregator, to arrive by `by_s`.
+
+    Return the time from which it can read each input, by step, or None if one has no route.
+    """
     node, here_s = candidate.aggregator, {}
     for step in work.to_gather:
         artifact, here_s[step] = work.available[step], readable_s(draft, work, step, node)

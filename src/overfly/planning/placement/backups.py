@@ -1,7 +1,7 @@
-"""Plans second copies. They are placed last, so that no step ever waits for one.
+"""Plans second copies of step outputs. They are scheduled last, so that they never delay a step.
 
-An output that is transferred is saved by its first hop, since the source keeps its own copy. One that stays where it
-was made, or waits long for that hop, also gets a *backup*: a copy on any neighbour that has room.
+An output that is transferred has two copies after its first hop, because the source keeps its own. An output that
+stays where it was made, or waits long for its first hop, also gets a *backup*: a copy on any neighbour with room.
 """
 
 from overfly.model.artifact import Holders
@@ -13,7 +13,10 @@ from overfly.resources.timelines import NEVER
 
 
 def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
-    """Add backups to the draft. Return the steps, other than the product's, whose outputs now have two holders."""
+    """Add transfers to `draft` that copy outputs with only one holder to a neighbouring satellite.
+
+    Return the steps, apart from the one that makes the product, whose outputs will then have two holders.
+    """
     graph, ground, gain_s = draft.graph, draft.problem.ground, draft.problem.policy.transfers.backup_gain_s
     artifacts, product = draft.artifacts(work.available), graph.job.product
     first_hop_s: dict[tuple[str, int], int] = {}
@@ -21,8 +24,8 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
     for flow in draft.flows:
         for batch, route in zip(flow.batches, flow.routes(), strict=True):
             first_hop_s.update(((flow.step, piece), route[0][ENDS]) for piece in batch)
-            # A relay deletes what it passes on, so it cannot keep the backup. As a source that is never ready, it is
-            # neither used nor reached.
+            # A relay deletes what it passes on, so it cannot keep the backup. To exclude it, list it as a source that
+            # is never ready: the search then neither sends from it nor routes to it.
             relays.setdefault(flow.step, {}).update((hop[RECEIVER], NEVER // 2) for hop in route[:-1])
     product_saved_s = max(
         first_hop_s.get((product, piece), delivery_s) for piece in graph.artifacts[product].pieces

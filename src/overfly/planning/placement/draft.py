@@ -1,4 +1,4 @@
-"""A plan in the making. All that it places is reserved on trial, and can be taken back to any mark."""
+"""A plan under construction. Its steps, transfers and reservations can be rolled back to any earlier `Mark`."""
 
 from collections.abc import Iterable, Sequence
 from itertools import groupby
@@ -25,7 +25,7 @@ class PlacedStep(NamedTuple):
 
 
 class Flow(NamedTuple):
-    """Pieces of one output on their way, in batches."""
+    """The planned transfer of some pieces of one step's output, in batches that each have their own route."""
 
     step: str
     batches: list[Sequence[int]]
@@ -37,7 +37,7 @@ class Flow(NamedTuple):
         return [list(hops) for _, hops in groupby(self.hops.tolist(), itemgetter(BATCH))]
 
     def saved_s(self) -> int:
-        """Return when the last batch has made its first hop, and so has a second holder."""
+        """Return when every batch has finished its first hop, from which time each piece is on two nodes."""
         return max(route[0][ENDS] for route in self.routes())
 
 
@@ -48,7 +48,7 @@ class Mark(NamedTuple):
 
 
 class Additions(NamedTuple):
-    """What a draft has gained since a mark. The best trial is kept like this while others are tried."""
+    """The reservations, steps and transfers added to a draft since a mark, saved so that `redo` can restore them."""
 
     rows: Rows
     steps: list[PlacedStep]
@@ -60,13 +60,13 @@ class Draft:
         self.tier, self.problem, self.graph = tier, tier.problem, tier.problem.graph
         self._timelines, self._resources = tier.timelines, tier.net.resources
         self.hold_until_s = tier.limit_s + self.problem.linger_s
-        """How long copies keep their storage. It is a guess until the delivery time is known."""
+        """The time until which storage is reserved for outputs. It is a guess until the delivery time is known."""
         self.steps: list[PlacedStep] = []
         self.flows: list[Flow] = []
         if residual:
             tl.try_reserve_all(self._timelines, residual.reservations(self.hold_until_s))
         self.start = self.mark()
-        """The mark after what a repair takes over from the old plan."""
+        """The mark at which this draft's own additions begin, after any reservations kept from the old plan."""
 
     def mark(self) -> Mark:
         return Mark(int(self._timelines.log_length[0]), len(self.steps), len(self.flows))
@@ -86,11 +86,15 @@ class Draft:
         self.flows += additions.flows
 
     def capture(self, step: str, node: int, from_s: int, until_s: int) -> bool:
-        """Reserve the camera's first gap within this access window."""
+        """Schedule a capture in the first free camera time between `from_s` and `until_s`. Return whether it fits."""
         return self._place(step, node, CAMERA, tl.CAPTURE, from_s, until_s, until_s)
 
     def compute(self, steps: Iterable[str], node: int, here_s: dict[str, int]) -> bool:
-        """Reserve the processor for each step in turn. `here_s` says when inputs are at the node, and gains outputs."""
+        """Schedule `steps` in order on the processor of `node`, and return whether all of them fit.
+
+        `here_s` gives the time at which each input is on the node. The end time of each scheduled step is added to
+        it.
+        """
         commanded_s = int(self.problem.commanded_s[node])
         for step in steps:
             from_s = max(commanded_s, *(here_s[name] for name in self.graph.job.step[step].inputs))
@@ -109,7 +113,7 @@ class Draft:
         end_s: int | None = None,
         purpose: int = tl.HOLD,
     ) -> bool:
-        """Reserve storage on behalf of a step: until the job ends, unless another end is given."""
+        """Reserve `size_mb` of storage on `node` until `end_s`, or by default the job's end. Return whether it fits."""
         flags, end_s = (tl.UNTIL_JOB_ENDS, self.hold_until_s) if end_s is None else (0, end_s)
         store = self._resources[STORE, node]
         parts = self.problem.parts(node, size_mb)
@@ -122,14 +126,17 @@ class Draft:
         return False
 
     def postpone(self, row: int, start_s: int) -> None:
-        """Let a reservation of storage begin later."""
+        """Delay the start of a storage reservation to `start_s`. `row` is its index in the undo log."""
         rows = self._timelines.log[row : row + 1]
         tl.apply(self._timelines, rows, -1)
         rows[0, tl.START] = min(max(rows[0, tl.START], start_s), rows[0, tl.END] - 1)
         tl.apply(self._timelines, rows, 1)
 
     def extend_holds(self, delivery_s: int, mark: Mark) -> bool:
-        """Make the storage that was reserved until the job's end, since the mark, last for this delivery time."""
+        """Extend the open-ended storage reservations made since `mark` to cover a delivery at `delivery_s`.
+
+        Return whether they still fit. If they do not, the caller must undo to `mark`.
+        """
         until_s = max(delivery_s, self.problem.now_s) + self.problem.linger_s
         if until_s <= self.hold_until_s:
             return True
@@ -150,7 +157,11 @@ class Draft:
         enough_s: int = 0,
         by_s: int = NEVER,
     ) -> Flow | None:
-        """Route pieces from whichever holder is best. An arrival before `enough_s` gains nothing."""
+        """Route `pieces` of a step's output from the best of `holders` to `goal`, and reserve the routes.
+
+        Return the transfer, or None if it cannot arrive by `by_s`. A route that arrives by `enough_s` is good enough
+        to reuse for later batches, without a search for a faster one.
+        """
         batches, sizes_mb = self.problem.batches(step, pieces)
         sources, ready_s = self.problem.sources(holders)
         net, position, by_s = self.tier.net, self.graph.position[step], min(by_s, self.tier.limit_s)
@@ -182,7 +193,7 @@ class Draft:
         return self.tier.net.airtime_cost * air_s + self.tier.processor_cost * priced_s
 
     def artifacts(self, available: dict[str, Artifact]) -> dict[str, Artifact]:
-        """Return the available outputs and those that this draft makes, with every holder that they will have."""
+        """Return the outputs in `available` and those that this draft makes, with all their planned holders."""
         artifacts = {
             step: a.held_by([dict(holders) for holders in a.holders]) for step, a in available.items()
         }

@@ -1,4 +1,4 @@
-"""Places tile pipelines: each goes to the overflight that gets its tile to the aggregator soonest."""
+"""Assigns each tile's capture and processing to the overflight that gets the tile to the aggregator soonest."""
 
 import heapq
 from dataclasses import replace
@@ -14,10 +14,10 @@ from overfly.resources.timelines import HOLD, HOLD_INTERMEDIATE, NEVER
 def place_scene(
     draft: Draft, scene: SceneEstimate, candidate: Candidate, by_s: int, here_s: dict[str, int]
 ) -> bool:
-    """Place every pipeline of a scene, and note in `here_s` when the aggregator can read its exports.
+    """Schedule the capture, processing and transfer of each tile of `scene`, and return whether all of them fit.
 
-    The estimates set the order in which overflights are tried. One that turns out slower than its estimate goes back
-    in the queue, once, with its real time.
+    The time from which the aggregator can read each output is added to `here_s`. Overflights are tried in order of
+    estimated arrival. One that turns out slower than the next in the queue is requeued, once, with its real time.
     """
     aggregator, enough_s = candidate.aggregator, candidate.gathered_s
     estimates_s = scene.arrivals_s(aggregator, enough_s)
@@ -54,9 +54,9 @@ def place_scene(
 
 
 def finish_pipelines(draft: Draft, work: Work) -> Work:
-    """Place the remaining steps of pipelines whose capture stands, and return the work that is left.
+    """Schedule the remaining steps of the tiles that need no new capture, and return the rest of `work`.
 
-    Steps that no holder of their inputs can run join the merge stage.
+    The steps run on a satellite that holds their inputs. If none can run them, they are moved to the merge stage.
     """
     available, merge = dict(work.available), list(work.merge)
     for steps in reversed(work.unfinished):
@@ -68,12 +68,15 @@ def finish_pipelines(draft: Draft, work: Work) -> Work:
 
 
 def readable_s(draft: Draft, work: Work, step: str, node: int) -> int:
-    """Return from when a node can read the pieces that it holds of an available output."""
+    """Return the time from which `node` can read the pieces of `step`'s existing output that it holds."""
     return max(holders.get(node, 0) for holders in work.available[step].holders) + draft.problem.hop_guard_s
 
 
 def _place_at_a_holder(draft: Draft, steps: list[Step], work: Work) -> list[PlacedStep] | None:
-    """Place steps on a satellite that has all their inputs, by preference the one that they were planned for."""
+    """Schedule `steps` on a satellite that has all their inputs, preferring the one in the old plan.
+
+    Return the scheduled steps, or None if they fit on no such satellite.
+    """
     problem, names = draft.problem, [step.id for step in steps]
     reads = [name for step in steps for name in step.inputs if name not in names]
     nodes = set.intersection(*(set(holders) for name in reads for holders in work.available[name].holders))
@@ -87,7 +90,10 @@ def _place_at_a_holder(draft: Draft, steps: list[Step], work: Work) -> list[Plac
 
 
 def _hardest_first(scene: SceneEstimate, estimates_s: dict[int, list[int]]) -> list[int]:
-    """Sort a scene's tiles: first those that the fewest likely overflights can see, and then the largest."""
+    """Return the scene's tile indexes, starting with those that the fewest of the earliest overflights can see.
+
+    Among equals, the tile with the larger output comes first.
+    """
     count = len(scene.pipelines)
     likely = sorted((time_s, flight) for flight, times_s in estimates_s.items() for time_s in times_s)
     views = [scene.windows(flight) for _, flight in likely[:count]]
@@ -99,7 +105,10 @@ def _hardest_first(scene: SceneEstimate, estimates_s: dict[int, list[int]]) -> l
 def _after_capture(
     draft: Draft, pipeline: TilePipeline, aggregator: int, enough_s: int, by_s: int, here_s: dict[str, int]
 ) -> int:
-    """Place all that follows the capture just placed. Return when the exports reach the aggregator, or NEVER."""
+    """Schedule the processing, storage and transfer of `pipeline`, whose capture is the last step in `draft`.
+
+    Return when its outputs reach `aggregator`, or NEVER if something does not fit.
+    """
     problem, artifacts = draft.problem, draft.graph.artifacts
     first, capture = len(draft.steps) - 1, draft.steps[-1]
     node, made_s = capture.node, {capture.step: capture.end_s}
@@ -107,8 +116,9 @@ def _after_capture(
         return NEVER
     steps = draft.steps[first:]
     if problem.is_large(pipeline.size_mb):
-        # After a fault a pipeline may outstay its reservation. A large one would then stop the next pipeline's step,
-        # which would outstay its own. So it reserves all its storage from the capture on.
+        # After a fault, a pipeline's data may stay on the satellite longer than reserved. A large pipeline would then
+        # leave no room for the next pipeline's step, whose data would stay too long in turn. So a large pipeline
+        # reserves the storage for all its steps from the start of its capture.
         steps = [placed._replace(start_s=capture.start_s) for placed in steps]
 
     def hold(purpose: int, end_s: int | None = None) -> bool:

@@ -1,1 +1,1 @@
-"""Stage 1: what is to be planned, and against what."""
+"""Planner stage 1: works out which steps must be scheduled, and the constraints and prices that apply to them."""

@@ -1,8 +1,8 @@
 """A job as the planner sees it, and the part of it that is still to be placed.
 
 A *tile pipeline* is a capture with all the steps that depend on that capture alone. It runs on the satellite that
-captures, because its data shrinks there. All other steps are the *merge stage*, which runs on one satellite, the
-*aggregator*.
+captures, because processing shrinks the data before it has to cross a link. All other steps are the *merge stage*,
+which runs on one satellite, the *aggregator*.
 """
 
 import math
@@ -17,8 +17,11 @@ from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
 
 _SHORT_CHAIN = 4
-"""From this many steps in a row, the step guard is doubled. An output is written to disk after its step's time is
-up, which one guard may not cover, and the shortfalls add up."""
+"""Steps after this many in a chain get twice the usual guard time.
+
+Each step writes its output to disk after its planned end, which can take longer than one guard, and those delays add
+up along the chain.
+"""
 
 
 class TilePipeline(NamedTuple):
@@ -26,10 +29,13 @@ class TilePipeline(NamedTuple):
     steps: tuple[Step, ...]
     """The steps after the capture."""
     exports: tuple[str, ...]
-    """The outputs that the merge stage or the downlink reads. The others are freed once these are saved."""
+    """The steps whose outputs the merge stage or the downlink reads.
+
+    The pipeline's other outputs are deleted once these have a second copy.
+    """
     export_mb: float
     size_mb: float
-    """The size of all its outputs together."""
+    """The total size of the outputs of the capture and all its steps."""
 
 
 class JobGraph:
@@ -54,7 +60,7 @@ class JobGraph:
         self.pipelines = {root: self._pipeline(steps) for root, steps in members.items()}
         self.merge = tuple(step for step in self.steps if step.id not in self.capture_of)
         self.slot_s = {capture: max(1, math.ceil(self.duration_s[capture])) for capture in self.pipelines}
-        """For each step, the whole seconds that it reserves."""
+        """For each step, the whole seconds of camera or processor time to reserve, including any guard time."""
         for chain in (self.merge, *(pipeline.steps for pipeline in self.pipelines.values())):
             for i, step in enumerate(chain):
                 guard_s = fleet.settings.step_guard_s * (1 if i < _SHORT_CHAIN else 2)
@@ -64,7 +70,7 @@ class JobGraph:
         return sum(self.artifacts[step.id].size_mb for step in steps)
 
     def largest_need(self) -> tuple[str, float]:
-        """Return the part of the job that reserves most of one store at once, in words, and how many MB that is."""
+        """Return the part of the job that needs the most storage on one satellite, in words, and its need in MB."""
         needs_mb = {f"'{name}' and its steps": p.size_mb for name, p in self.pipelines.items()}
         if self.merge:
             exports_mb = sum(pipeline.export_mb for pipeline in self.pipelines.values())
@@ -79,23 +85,26 @@ class JobGraph:
 
 @dataclass(frozen=True)
 class Work:
-    """The steps that are to be placed, and the data that they can start from. For a first plan it is the whole job."""
+    """The steps that the planner must schedule, and the existing data that they can read.
+
+    For a first plan these are all of the job's steps. For a repair they are those that must be scheduled again.
+    """
 
     graph: JobGraph
     pipelines: list[TilePipeline]
     merge: list[Step]
     unfinished: list[list[Step]] = field(default_factory=list)
-    """For each tile pipeline whose capture stands, the steps that must be placed again."""
+    """For each tile pipeline that needs no new capture, the later steps that must be scheduled again."""
     available: dict[str, Artifact] = field(default_factory=dict)
     """The outputs that exist, or will exist without any new command, with their holders."""
     to_protect: list[str] = field(default_factory=list)
     """The available outputs that should have two holders."""
     old_nodes: dict[str, int] = field(default_factory=dict)
-    """For each step that could keep its attempt, the satellite on which it would."""
+    """The satellite in the old plan, for each step that keeps its attempt number if it is scheduled there again."""
 
     @cached_property
     def to_gather(self) -> list[str]:
-        """The available outputs that must reach the aggregator, in the order in which they are complete."""
+        """The existing outputs that the merge stage, or else the downlink, must read, earliest first."""
         reads = [name for step in self.merge for name in step.inputs] or [self.graph.job.product]
         names = (name for name in dict.fromkeys(reads) if name in self.available)
         return sorted(names, key=lambda name: max(min(h.values()) for h in self.available[name].holders))

@@ -1,8 +1,9 @@
 """Forecasts what each satellite's processor will be worth to jobs that have not been submitted yet.
 
-Demand stays in one place for hours, so the cameras reserved over a place show how much work a satellite will pick up
-there. The price of a second of processor is the load that the satellite can expect at that time, from places that
-it has yet to cross. So time over an empty ocean is free, and so is time that no later job could still use.
+Demand for images of a place lasts for hours, so the camera time reserved over a place predicts how much processing
+work a satellite will pick up there. The price of a second of processor time is the load that the satellite is
+expected to have then, from the places that it crosses between now and then. So time after crossing an empty ocean is
+free, and so is time that is too soon for any later job to use.
 
 Prices follow from the ledger and the orbits alone, so all replicas agree on them.
 """
@@ -21,28 +22,33 @@ from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, BINS, Ints
 
 Places = NDArray[np.int32]
-"""By bin and satellite: the cube of space that holds the ground below."""
+"""The place below each satellite, indexed by time bin and satellite. A place is a cell of a 3D grid around the Earth.
+"""
 
 _PLACES_ACROSS = 21
 """The number of cubes across the Earth, which makes each about 600 km wide."""
 _CHUNK_BINS = 64
 _EARLY_BINS = 2
-"""A step that begins this long before an access window would still be in its way."""
+"""Prices rise this many time bins before a satellite reaches a busy place, as a step begun then may still be running.
+"""
 
 
 class Prices(NamedTuple):
-    """One forecast. It is filled in only for the satellites and times that a plan asks about."""
+    """A forecast of each satellite's processor load, which is its price.
+
+    Entries are computed only when they are needed.
+    """
 
     first_bin: int
     backlog_s: int
     notice_s: int
     demand: NDArray[np.float64]
-    """By place."""
+    """For each place, the processor load that a satellite is expected to pick up by flying over it."""
     places: Places
     load: NDArray[np.float32]
-    """By satellite and bin. The last bin stands for all later ones."""
+    """The expected processor load, indexed by satellite and time bin. The last bin stands for all later ones."""
     known: Ints
-    """By satellite: how many of its bins have been filled in."""
+    """For each satellite, how many time bins of `load` have been computed."""
 
 
 class PriceForecaster:
@@ -77,7 +83,7 @@ class PriceForecaster:
         times_s = (chunk * _CHUNK_BINS + np.arange(_CHUNK_BINS) + 0.5) * BIN_S
         ephemeris = self._sky.ephemeris(times_s[0], times_s[-1])
         km = ephemeris.km[np.rint((times_s - ephemeris.first_s) / KNOT_S).astype(np.int64)]
-        # A satellite that has decayed is put at the Earth's centre, where nobody wants anything.
+        # A decayed satellite has no position. Put it at the Earth's centre, where there is no demand.
         up = np.nan_to_num(km / np.linalg.norm(km, axis=-1, keepdims=True))
         cubes = np.minimum((up + 1) / 2 * _PLACES_ACROSS, _PLACES_ACROSS - 1).astype(np.int32)
         return np.asarray(cubes @ _PLACES_ACROSS ** np.arange(3), np.int32)
@@ -85,7 +91,7 @@ class PriceForecaster:
 
 @njit(cache=True, inline="always")
 def cost_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
-    """Return the processor time in this span, multiplied by the price at its middle."""
+    """Return the cost of using the satellite's processor from `start_s` to `end_s`, at the price of the midpoint."""
     middle = (start_s + end_s) // 2 // BIN_S - prices.first_bin
     at = min(max(middle, 0), len(prices.places) - 1)
     if prices.known[satellite] <= at:
@@ -95,7 +101,7 @@ def cost_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
 
 @njit(cache=True)
 def _forecast_load(prices: Prices, satellite: int, last: int) -> None:
-    """Fill in a satellite's load up to this bin, as a moving average of the demand that it passes over."""
+    """Compute the satellite's load up to time bin `last`, as a moving average of the demand at the places below it."""
     load, places, fading = prices.load[satellite], prices.places[:, satellite], BIN_S / prices.backlog_s
     for i in range(prices.known[satellite], last + 1):
         open_share = min(1.0, i * BIN_S / prices.notice_s)

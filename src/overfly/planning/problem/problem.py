@@ -1,4 +1,4 @@
-"""What one request is planned against: the contacts, the ledger, and when commands can reach each satellite."""
+"""The inputs for planning one request: the contacts, the ledger, and when commands can reach each satellite."""
 
 import math
 from collections.abc import Sequence
@@ -36,7 +36,7 @@ class Problem:
         self.now_s = math.ceil(request.now_s)
         self.is_repair = request.progress is not None
         self.has_priority = request.job.priority == "urgent" or self.is_repair
-        """Whether the job may use the capacity that routine jobs must leave."""
+        """Whether the job may use the capacity that is held back from routine jobs. Urgent jobs and repairs may."""
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
@@ -44,7 +44,7 @@ class Problem:
         self.commanded_s = np.minimum(np.ceil(arrival_s + fleet.settings.command_guard_s), NEVER - 1).astype(
             np.int64
         )
-        """By satellite: the earliest time at which this plan can ask anything new of it."""
+        """For each satellite, the earliest time at which it can act on a command from this plan."""
         # The command that ends the job will take about as long to arrive as a command does now.
         delays_s = np.sort(arrival_s[np.isfinite(arrival_s)]) - self.now_s
         slow_s = delays_s[len(delays_s) * 19 // 20] if len(delays_s) else 0
@@ -58,24 +58,27 @@ class Problem:
         self._batch_mb = min(self.policy.transfers.batch_mb, window_mb, store_mb / 32)
 
     def parts(self, node: int, size_mb: float) -> int:
-        """Return the level that this much data takes in a satellite's store, in parts of `FULL`."""
+        """Return the share of the node's storage that `size_mb` takes, in parts of `FULL`."""
         return parts_of(size_mb, self.ledger.resources.parts_per_mb[node])
 
     def batches(self, step: str, pieces: Sequence[int]) -> tuple[list[Sequence[int]], NDArray[np.float64]]:
-        """Split pieces into batches that fit any contact and store. Return the batches, and their sizes in MB."""
+        """Split `pieces` of a step's output into batches small enough for any contact and any satellite's storage.
+
+        Return the batches, and their sizes in MB.
+        """
         piece_mb = self.graph.artifacts[step].size_of(1)
         each = max(1, int(self._batch_mb / max(piece_mb, 1e-6)))
         batches = [pieces[i : i + each] for i in range(0, len(pieces), each)]
         return batches, np.array([len(batch) * piece_mb for batch in batches])
 
     def sources(self, holders: Holders) -> tuple[Ints, Ints]:
-        """Return the holders, and when each could begin to send."""
+        """Return the node numbers of `holders`, and when each has both the data and a command to send it."""
         ready_s = [
             max(since_s + self.hop_guard_s, self.commanded_s[node]) for node, since_s in holders.items()
         ]
         return np.array(list(holders), np.int64), np.array(ready_s, np.int64)
 
     def is_large(self, size_mb: float) -> bool:
-        """Return whether this much data would overflow the share of a store that is kept for pieces off plan."""
+        """Return whether `size_mb` exceeds the spare storage, which plans leave free, on the smallest satellite."""
         storage_mb = self.fleet.capabilities[self.fleet.names[self.smallest_store]].storage_mb
         return size_mb > storage_mb * self.fleet.settings.spare_storage_share

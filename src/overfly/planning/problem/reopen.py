@@ -1,7 +1,7 @@
-"""Takes back every part of a plan that a new command could still reach before it begins.
+"""Cancels the tasks and transfers of a plan that a new command can still stop, so that they can be planned afresh.
 
-Planning from what is left can find a way that did not exist, or was not known, when the plan was made. A satellite
-may have come back, or a detour may have arrived early.
+Planning them again can find a better schedule than was possible when the plan was made: a satellite may have come
+back into service, or rerouted data may have arrived early.
 """
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from overfly.planning.problem.problem import Problem
 
 
 def reopen(problem: Problem, progress: Progress) -> Progress:
-    """Return the progress without the tasks and transfers that can still be called off."""
+    """Return `progress` without the tasks and transfers that a new command can cancel before they start."""
 
     def is_in_time(node: str, start_s: float) -> bool:
         index = problem.fleet.index[node]

@@ -1,8 +1,8 @@
-"""The residual plan: what is left to do of a broken plan, and what the job must go on holding meanwhile.
+"""The residual plan: the steps of a broken plan that must be scheduled again, and the reservations that must stay.
 
 - An output is *available* if each of its pieces is, or will be, at some holder that can be relied on.
-- A needed step whose output is not available is placed again, and so is everything that descends from it.
-  Otherwise two paths through the job could join two attempts of one step.
+- A needed step whose output is not available is placed again, and so is everything that descends from it. Otherwise a
+  later step could combine data from two different attempts of the same step.
 - All other tasks, and the transfers of their outputs, stay exactly as they are reserved.
 - Whatever a satellite may do before a new command reaches it stays reserved too.
 """
@@ -45,7 +45,7 @@ class ResidualPlan:
             for transfer in progress.transfers
             if self._stands(transfer) or (self._departs(transfer) and transfer.arrival_s > problem.now_s)
         ]
-        """The transfers that the new plan takes over."""
+        """The old plan's transfers that stay in the new plan."""
         self.resumable = {
             step
             for step in self.to_redo
@@ -55,10 +55,10 @@ class ResidualPlan:
                 or (step in progress.sound and self.tasks[step].end_s > problem.now_s)
             )
         }
-        """The steps that keep their attempt, if they stay on their satellite and their inputs keep theirs."""
+        """The steps to reschedule that keep their attempt number if their satellite and inputs do not change."""
 
     def work(self) -> Work:
-        """Return what the planner must place."""
+        """Return the steps that the planner must schedule again, and the existing outputs that they can read."""
         graph, redo = self._graph, self.to_redo
         captured = (pipeline for capture, pipeline in graph.pipelines.items() if capture not in redo)
         unfinished = [[step for step in pipeline.steps if step.id in redo] for pipeline in captured]
@@ -76,9 +76,10 @@ class ResidualPlan:
         )
 
     def reservations(self, hold_until_s: int, new_transfers: Iterable[Transfer] = ()) -> Rows:
-        """Return the reservations that the new plan takes over. They fit wherever the old plan did.
+        """Return the reservations that carry over from the old plan, with stored outputs held until `hold_until_s`.
 
-        The new plan's transfers may save an output sooner, which lets its pipeline's storage end sooner.
+        They always fit in the ledger in place of the old plan's. If `new_transfers` give a tile's outputs a second
+        copy sooner, the storage of its intermediate outputs is released sooner.
         """
         problem, leftovers = self._problem, self._progress.leftovers
         stores = self._storage(hold_until_s, [*self.transfers, *new_transfers])
@@ -86,7 +87,7 @@ class ResidualPlan:
         return np.concatenate((self._kept, _as_rows(stores)))
 
     def copies(self) -> list[Copy]:
-        """Return the copies that still count, and that no task or transfer of the new plan accounts for."""
+        """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
         address = self._fleet.address
         explained = {(t.output, address(t.destination), piece) for t in self.transfers for piece in t.pieces}
         copies = []
@@ -99,7 +100,7 @@ class ResidualPlan:
         return copies
 
     def _stands(self, thing: Copy | Transfer) -> bool:
-        """Return whether it belongs to an attempt that the new plan keeps."""
+        """Return whether a copy or transfer is of an output that stays valid, because its step is not being redone."""
         return thing.output == self.tasks[thing.output.step].output and thing.output.step not in self.to_redo
 
     def _departs(self, transfer: Transfer) -> bool:
@@ -107,7 +108,10 @@ class ResidualPlan:
         return transfer.route[0].start_s < self._told_s(transfer.source)
 
     def _is_past_recall(self, transfer: Transfer) -> bool:
-        """Return whether it leaves, or is queued in the radio, by then. Pieces are queued once their contact opens."""
+        """Return whether `transfer` leaves, or is queued in the radio, before a command could cancel it.
+
+        Pieces are queued as soon as they exist and their contact has opened.
+        """
         queued_s = max(transfer.route[0].opens_s, self.tasks[transfer.output.step].end_s)
         return self._departs(transfer) or queued_s < self._told_s(transfer.source)
 
@@ -116,7 +120,7 @@ class ResidualPlan:
         return float(problem.commanded_s[node] if problem.usable[node] else problem.now_s)
 
     def _with_holders(self) -> dict[str, Artifact]:
-        """Return each step's artifact, with the holders that the repair can rely on."""
+        """Return each step's output, with the nodes that hold its pieces and that the repair can rely on."""
         problem, artifacts = self._problem, self._graph.artifacts
         held: dict[str, list[Holders]] = {step: [{} for _ in a.pieces] for step, a in artifacts.items()}
         for copy in self._progress.copies:
@@ -140,7 +144,11 @@ class ResidualPlan:
         return redo
 
     def _needed(self) -> list[str]:
-        """Return the outputs that are needed: some step reads them whose own output is needed and not yet saved."""
+        """Return the steps whose outputs must still be kept.
+
+        An output is needed if the downlink reads it, or if it is read by a step whose own output is needed and is
+        either to be redone or not yet safe, on two nodes or on the ground.
+        """
         unsaved, needed, now_s = {self._graph.job.steps[-1].id}, [], self._problem.now_s
         for step, artifact in reversed(self._artifacts.items()):
             if unsaved.intersection(artifact.readers):
@@ -180,7 +188,11 @@ class ResidualPlan:
         return np.concatenate((exclusive, levels[(levels[:, tl.PURPOSE] == tl.COMMAND) | holds_data]))
 
     def _storage(self, hold_until_s: int, transfers: list[Transfer]) -> list[tuple[int, ...]]:
-        """Reserve each copy's storage, from when it or its pipeline begins until it is freed or the job ends."""
+        """Return a storage reservation for each copy of each output.
+
+        It starts with the step's task, or with the capture for a step of a tile pipeline. It lasts until the output
+        is deleted, or else until `hold_until_s`.
+        """
         problem, graph = self._problem, self._graph
         first_hop_s: dict[tuple[Output, int], int] = {}
         for transfer in sorted(transfers, key=lambda transfer: -transfer.route[0].end_s):
@@ -205,7 +217,11 @@ class ResidualPlan:
         return rows
 
     def _freed_s(self, step: str, first_hop_s: dict[tuple[Output, int], int]) -> int | None:
-        """Return when an intermediate output is freed, if its pipeline's exports are sure to be saved."""
+        """Return when the output of `step`, if it is an intermediate one of a tile pipeline, can be deleted.
+
+        That is shortly after the pipeline's final outputs have a second copy. Return None if the output must be kept
+        until the job ends.
+        """
         pipeline = self._graph.pipelines.get(self._graph.capture_of.get(step, ""))
         if pipeline is None or step in pipeline.exports or self.to_redo.intersection(pipeline.exports):
             return None
@@ -223,10 +239,10 @@ class ResidualPlan:
 
 
 def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: float, until_s: float) -> Plan:
-    """Return the same plan, with storage for every copy until then.
+    """Return a new revision of the job's plan that reserves storage for all its copies of data until `until_s`.
 
-    A job for which no repair can be found still holds its data, for longer than its plan had reserved. The result
-    asks nothing new of any satellite, and fits wherever the old plan did.
+    It is for a job that cannot be repaired yet, whose data stays on the satellites longer than planned. The revision
+    sends no commands, and always fits in the ledger in place of the old one.
     """
     plan = progress.plan
     stores = _storage_for(
@@ -237,7 +253,10 @@ def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: floa
 
 
 def _timed_rows(ledger: Ledger, plan: Plan) -> Rows:
-    """Return the plan's reservations that have a fixed end, with its storage marked as sunk."""
+    """Return the plan's reservations that have a fixed end.
+
+    Those of storage and queues are flagged `SUNK`, to always fit.
+    """
     rows = ledger.unpack(plan.reservations)
     timed: Rows = rows[rows[:, tl.FLAGS] & UNTIL_JOB_ENDS == 0]
     timed[timed[:, tl.PARTS] > 0, tl.FLAGS] = SUNK
@@ -247,7 +266,7 @@ def _timed_rows(ledger: Ledger, plan: Plan) -> Rows:
 def _storage_for(
     copies: Iterable[Copy], fleet: Fleet, ledger: Ledger, plan: Plan, from_s: int, until_s: int
 ) -> list[tuple[int, ...]]:
-    """Return reservations that hold these copies, which exist already, until the job ends."""
+    """Return storage reservations from `from_s` to `until_s` for those of `copies` that are on satellites."""
     position = {task.output.step: i for i, task in enumerate(plan.tasks)}
     rows: list[tuple[int, ...]] = []
     for copy in copies:

@@ -1,1 +1,1 @@
-"""Stage 3: routes for job data across the contact graph, on the link time and storage that are left."""
+"""Planner stage 3: routes job data across the contact graph, using only unreserved link time and storage."""

@@ -1,12 +1,13 @@
-"""Finds the earliest arrival of one batch of data, on the link time and storage that are left.
+"""Finds the route with the earliest arrival for one batch of data, using only unreserved link time and storage.
 
 This is contact graph routing (CCSDS 734.3-B-1, Schedule-Aware Bundle Routing) with reservations: Dijkstra's search
-over nodes, so the time-expanded graph is never built. A node's key is its arrival plus the costs on the way there,
-so a longer route is taken only if it gains more than it takes from other jobs.
+over nodes, so the time-expanded graph is never built. Nodes are ordered by arrival time plus a cost for the hops and
+link time used. So a route that uses more links is chosen only if the time that it saves exceeds that cost.
 
-- All stations are one node, numbered after the satellites. No route goes up from it.
-- A route passes through no source, since those hold the data already.
-- A relay needs storage from when the batch could first arrive, which may be before its slot, until it has left.
+- All stations are one node, numbered after the satellites. A route never leaves that node.
+- A route never passes through a source, because the sources hold the data already.
+- A relay needs storage from when the batch could first arrive, which may be before its reserved link time, until it
+  has left.
 """
 
 import math
@@ -24,23 +25,27 @@ from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room
 
 ANY_NEIGHBOUR = -1
-"""A goal: any neighbour that has storage for the batch until the job ends."""
+"""A value for a search's `goal`: any neighbour of a source that has room to store the data until the job ends."""
 EVERYWHERE = -2
-"""A goal: none, so that the search reaches all the nodes that it can."""
+"""A value for a search's `goal`: no destination, so that the search visits every node that it can reach."""
 
 KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIRTIME, SLOWEST = range(8)
-"""The columns of the search tree. LEAVES is when the batch leaves the PARENT, and SINCE when it could first be here.
-AIRTIME is its link time so far, and SLOWEST that of its longest hop. A source has no CONTACT."""
+"""The columns of a node's row in the search tree.
+
+KEY is the ARRIVAL time plus the route's costs. The batch LEAVES the PARENT node over CONTACT, which is -1 for a
+source. SINCE is the earliest that the batch could be on this node. AIRTIME is the route's total link time, and
+SLOWEST is that of its longest hop.
+"""
 
 
 class Network(NamedTuple):
-    """The contact graph that a plan may use, the terms on which it does, and the search's working memory."""
+    """All that a route search needs: the contacts, the guard times and costs, and its working memory."""
 
     contacts: ContactTable
     usable: NDArray[np.bool_]
     satellites: int
     resources: Ints
-    """`Resources.first`."""
+    """The number of each node's first resource of each kind, indexed by kind and node: see `Resources.first`."""
     parts_per_mb: NDArray[np.float64]
     open_guard_s: int
     close_guard_s: int
@@ -48,13 +53,13 @@ class Network(NamedTuple):
     release_s: int
     stall_s: int
     mb_per_mbit: float
-    """What job data gets of a link's rate."""
+    """The MB of job data that a link carries per megabit of capacity, after the share set aside for control traffic."""
     hop_cost_s: int
     airtime_cost: float
     max_nodes: int
     """A search without a goal stops after this many nodes, so that its cost does not grow with the fleet."""
     tree: Ints
-    """By node: what the last search found."""
+    """The result of the last search: a row for each node, with its arrival time and the hop that reached it."""
     reached: Ints
     """The number of nodes that the last search reached, and then those nodes. The KEY of all others is NEVER."""
     frontier: Frontier
@@ -100,7 +105,11 @@ def search(
     limit_s: int,
     hold_until_s: int,
 ) -> int:
-    """Fill `net.tree`. Return the node at which the goal is reached by the limit, or -1."""
+    """Find the best route for `size_mb` of data from any of `sources` to `goal`, and record it in `net.tree`.
+
+    Each source can send from its time in `ready_s`. Return the node at which the route ends, or -1 if no route
+    arrives by `limit_s` or the goal is EVERYWHERE. Nothing is reserved.
+    """
     table, tree, usable, ground = net.contacts, net.tree, net.usable, net.satellites
     first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
     lanes, busy, level, resources = table.lane, timelines.busy, timelines.level, net.resources

@@ -1,7 +1,7 @@
-"""Routes and reserves the batches of one output in turn, each on what the last one has left.
+"""Routes the batches of one step's output one after another, reserving each route before finding the next.
 
-A batch follows the one before it for as long as that route keeps flowing, or is soon enough. Only when it is not
-is there a new search, which is what makes routing a large output cheap.
+A batch reuses the previous batch's route if it would arrive right behind that batch, or early enough anyway. Only
+otherwise is there a new search, so even a large output needs few searches.
 """
 
 import numpy as np
@@ -24,7 +24,7 @@ from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, try_reserve, undo
 
 BATCH, SENDER, RECEIVER, OPENS, BEGINS, ENDS, _CONTACT = range(7)
-"""The columns of a hop."""
+"""The columns of a hop's row. OPENS is when its contact opens; BEGINS and ENDS bound the transmission."""
 
 
 @njit(cache=True)
@@ -40,9 +40,11 @@ def route_batches(
     limit_s: int,
     hold_until_s: int,
 ) -> Ints:
-    """Reserve every batch on trial and return their hops, batch by batch. If one fails, reserve and return nothing.
+    """Route each batch from `sources` to `goal`, reserve the routes on trial, and return all hops in batch order.
 
-    An arrival before `enough_s` gains nothing. Storage at the end of the route is reserved only for a backup.
+    If any batch cannot arrive by `limit_s`, nothing stays reserved and the result is empty. A route that arrives by
+    `enough_s` is reused without a search for a faster one. Storage at the destination is reserved only for a backup,
+    whose goal is ANY_NEIGHBOUR.
     """
     mark = timelines.log_length[0]
     hops = np.empty((4 * len(batches_mb), 7), np.int64)
@@ -84,7 +86,7 @@ def route_batches(
 
 @njit(cache=True)
 def _trace(net: Network, end: int) -> Ints:
-    """Return the hops by which the last search reached this node."""
+    """Return the hops of the route by which the last search reached node `end`."""
     tree, table = net.tree, net.contacts
     length, node = 0, end
     while tree[node, CONTACT] >= 0:
@@ -102,7 +104,7 @@ def _trace(net: Network, end: int) -> Ints:
 def _retime(
     net: Network, timelines: Timelines, route: Ints, from_s: int, size_mb: float, limit_s: int
 ) -> bool:
-    """Move the route to the first free slots of the same contacts."""
+    """Move each hop of `route`, in place, to the first free time on the same contact. Return whether all hops fit."""
     table = net.contacts
     for hop in route:
         c = hop[_CONTACT]
@@ -130,7 +132,10 @@ def _reserve(
     goal: int,
     until_s: int,
 ) -> bool:
-    """Reserve the route's link time, storage at each relay, and for a backup also storage at its end."""
+    """Reserve the route's link time, storage at each relay, and for a backup also storage at the destination.
+
+    Return whether everything fits. If not, the caller must undo the reservations made so far.
+    """
     since_s = from_s - net.hop_guard_s - 1
     for i, hop in enumerate(route):
         node = hop[SENDER]

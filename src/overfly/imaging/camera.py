@@ -1,4 +1,4 @@
-"""The camera's footprint on the ground: more than the tile, and stretched in the direction of the camera's tilt."""
+"""Simulates the camera. Its footprint covers more than the tile, and is stretched in the direction of its tilt."""
 
 from typing import Protocol
 
@@ -25,7 +25,7 @@ def tile_bounds(lat: float, lon: float) -> Bounds:
 
 
 def photograph(earth: Earth, shot: Shot, pixels: int) -> Raster:
-    """Return the raster of a capture, in about this many pixels."""
+    """Return the image of `earth` that the camera takes in `shot`, with about `pixels` pixels."""
     area = tile_bounds(shot.lat, shot.lon)
     half_lat = TILE_DEG / 2
     half_lon = half_lat * lon_stretch(shot.lat)

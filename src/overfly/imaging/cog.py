@@ -1,7 +1,7 @@
 """Writes a product: a Cloud Optimized GeoTIFF in EPSG:4326, with its provenance as JSON in the description.
 
-All directories come first, then the tiles, smallest overview first. The file is laid out here, and not
-compressed, because its checksum must not depend on a machine's version of GDAL or zlib.
+All directories come first, then the tiles, smallest overview first. This module writes the bytes itself, without
+compression, because its checksum must not depend on a machine's version of GDAL or zlib.
 """
 
 import math
@@ -16,13 +16,13 @@ from overfly.imaging.raster import BANDS, Pixels, Raster, Shot
 
 TILE = 512
 BIG_BYTES = 2**32 - 2**24
-"""From here on offsets may not fit in 32 bits, and the file is a BigTIFF."""
+"""The size of pixel data from which a product is written as a BigTIFF, because offsets may not fit in 32 bits."""
 
 _Field = tuple[str, list[int] | list[float] | bytes]
 """A TIFF field: the `struct` letter of its type, and its values."""
 _TYPE_CODES = {"B": 2, "H": 3, "I": 4, "d": 12, "Q": 16}
 _GEO_KEYS = [1, 1, 0, 3, 1024, 0, 1, 2, 1025, 0, 1, 1, 2048, 0, 1, 4326]
-"""Three keys: the model is geographic, a pixel is an area, and the system is EPSG:4326."""
+"""The GeoTIFF key directory. It says that coordinates are geographic, in EPSG:4326, and that a pixel is an area."""
 
 
 class Provenance(msgspec.Struct, frozen=True):
@@ -38,7 +38,7 @@ class Provenance(msgspec.Struct, frozen=True):
 
 
 def write_cog(raster: Raster, lineage: bytes) -> bytes:
-    """Return the raster as a Cloud Optimized GeoTIFF. It must be north-up and fit its area."""
+    """Return `raster` as a Cloud Optimized GeoTIFF. Its grid must be north-up and cover exactly `raster.area`."""
     steps = [2**level for level in reversed(range(len(level_shapes(raster.grid))))]
     tiles = (tile.data for step in steps for tile in _cut(raster.pixels[::step, ::step]))
     return b"".join([cog_head(raster, lineage), *tiles])
@@ -62,7 +62,7 @@ def tile_count(height: int, width: int) -> int:
 
 
 def cog_head(raster: Raster, lineage: bytes) -> bytes:
-    """Return everything that comes before the tiles. It does not depend on the pixels."""
+    """Return the TIFF header and directories, which come before the pixel data and do not depend on its values."""
     shapes = level_shapes(raster.grid)
     counts = [tile_count(*shape) for shape in shapes]
     tile_bytes = [math.prod(tile_shape(*shape)) * BANDS for shape in shapes]

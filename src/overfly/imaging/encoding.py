@@ -38,9 +38,10 @@ def decode(data: bytes) -> Raster:
 
 
 def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
-    """Return a digest of an operation and its ordered inputs, which through their headers covers every earlier step.
+    """Return a digest of operation `op` and its `inputs`, in order.
 
-    It tells products apart even where their pixels are equal, as when a wrong input was all cloud.
+    Each input's header holds its own digest, so the result covers all earlier steps. It tells two products apart even
+    if their pixels are equal, as when a wrong input was all cloud.
     """
     digest = blake2b(op.encode(), digest_size=_LINEAGE_BYTES)
     for data in inputs:

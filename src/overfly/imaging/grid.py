@@ -11,9 +11,13 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 MIN_SIDE = 64
-"""No raster is narrower or lower than this, whatever the byte scale."""
+"""The minimum width and height of a raster in pixels, however much `byte_scale` shrinks the data."""
 MAX_ASPECT = 6.0
-"""A longer, thinner area gets oblong pixels, so that MIN_SIDE cannot inflate it without bound."""
+"""The maximum ratio of a raster's sides, in pixels.
+
+A thinner area gets oblong pixels, because otherwise `MIN_SIDE` on its short side could make the pixel count
+arbitrarily large.
+"""
 
 
 def cos_deg(angle_deg: float) -> float:
@@ -37,14 +41,18 @@ class Bounds(Struct, frozen=True, array_like=True):
 
     @property
     def bbox(self) -> tuple[float, float, float, float]:
-        """As GeoJSON and STAC write it: across the antimeridian, east is less than west."""
+        """The (west, south, east, north) box of GeoJSON and STAC. Across the antimeridian, east is less than west."""
         if self.east - self.west >= 360:
             return -180, self.south, 180, self.north
         return self.west, self.south, self.east - 360 if self.east > 180 else self.east, self.north
 
 
 class Grid(Struct, frozen=True, array_like=True):
-    """Pixel corner (column, row) is at `lon + column * lon_per_column + row * lon_per_row`, and so on."""
+    """The size of an image, and the affine map from its pixels to longitude and latitude.
+
+    Pixel corner (column, row) is at longitude `lon + column * lon_per_column + row * lon_per_row`, and likewise for
+    latitude.
+    """
 
     width: int
     height: int
@@ -86,7 +94,7 @@ def _shape(pixels: int, aspect: float) -> tuple[int, int]:
 
 
 def union(areas: Sequence[Bounds]) -> Bounds:
-    """Return the smallest bounds around all the areas, which leave out the widest gap in longitude."""
+    """Return the smallest bounds that contain all `areas`, crossing the antimeridian if that makes them narrower."""
     if len(areas) == 1:
         return areas[0]
     spans = sorted((area.west, area.east) for area in areas)

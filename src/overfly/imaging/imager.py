@@ -32,7 +32,7 @@ from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 
 
 class PlugInProcess(LimitedProcess):
-    """A child process that runs a plug-in's code. Whatever goes wrong in it is an OverflyError that names it."""
+    """A child process that runs a plug-in operation. Any failure is raised as an OverflyError naming the operation."""
 
     def __init__(self, op: str, work: Callable[[], bytes], limits: Limits) -> None:
         super().__init__(work, limits)
@@ -45,7 +45,7 @@ class PlugInProcess(LimitedProcess):
             raise OverflyError(f"the plug-in for {self._op} {error}") from None
 
     def settle(self, output: Future[bytes]) -> None:
-        """Wait for the result, or the error, and give it to the future."""
+        """Wait for the plug-in to finish, and complete `output` with its result or its error."""
         try:
             data = self.result()
         except OverflyError as error:
@@ -55,10 +55,14 @@ class PlugInProcess(LimitedProcess):
 
 
 class Imager:
-    """Makes outputs. `size_mb` is an output's modelled size, and with `product` its bytes are the final GeoTIFF."""
+    """Computes the output bytes of captures and processing steps.
+
+    In its methods, `size_mb` is the output's size in the mission model, which `byte_scale` reduces to a real size. If
+    `product` is true, the output is the job's final GeoTIFF.
+    """
 
     def __init__(self, fleet: Fleet, stand_ins: Collection[str] | None = None) -> None:
-        """Use stand-ins for the operations in `stand_ins`, or by default for those that are not installed."""
+        """Run a mosaic in place of each operation in `stand_ins`, or by default of each one that is not installed."""
         self._stand_ins = not_installed(fleet.ops) if stand_ins is None else stand_ins
         self._pixels_per_mb = 1e6 / fleet.settings.byte_scale / BANDS
         self._settings = fleet.settings
@@ -72,11 +76,14 @@ class Imager:
         return _output(photograph(self._earth, _in_floats(shot), context.pixels), b"", context, product)
 
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
-        """Return a large capture, which is rendered as it is read."""
+        """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
         return stream_capture(self._earth, _in_floats(shot), self._context(size_mb).pixels, product=product)
 
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
-        """Run one step. `inputs` are earlier outputs that are not products, in the order that the step lists them."""
+        """Run operation `op` and return its output.
+
+        `inputs` are earlier steps' outputs, in the step's order. An input cannot be a finished GeoTIFF product.
+        """
         if self.is_plug_in(op):
             return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
         return self._apply(mosaic if op in self._stand_ins else BUILT_IN[op], op, inputs, size_mb, product)
@@ -85,7 +92,7 @@ class Imager:
         return op not in BUILT_IN and op not in self._stand_ins
 
     def start_plug_in(self, call: PlugInCall) -> PlugInProcess:
-        """Begin to compute a plug-in's step, for a caller that cannot wait for it."""
+        """Start a plug-in operation in a child process, and return that process without waiting for its result."""
         warm_up()  # Otherwise each child would compile the kernels again, within the plug-in's time.
         operation = partial(_run_plug_in, call.op)
         work = partial(self._apply, operation, call.op, call.inputs, call.size_mb, call.product)
@@ -105,7 +112,11 @@ class Imager:
 
 
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
-    """Raise InputError now, and not in orbit, if an operation or the imagery of the fleet is not there."""
+    """Raise InputError if an operation or the imagery file that `fleet` names cannot be loaded.
+
+    This finds the problem at startup, before a job fails on it. With `stand_ins`, operations that are not installed
+    are allowed.
+    """
     excused = not_installed(fleet.ops) if stand_ins else []
     for name, cost in fleet.ops.items():
         if name in BUILT_IN or name in excused:
@@ -124,7 +135,7 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
 
 @cache
 def warm_up() -> None:
-    """Compile or load the kernels and make their tables. Forked processes then share them."""
+    """Compile or load the numba image functions. Call this before forking, so that child processes share them."""
     context = Context(0, Terrain())
     raster = photograph(context.earth, Shot("", 0.0, 0.0, 0.0, 0.0, 0.0), context.pixels)
     for operation in BUILT_IN.values():
@@ -132,7 +143,10 @@ def warm_up() -> None:
 
 
 def _in_floats(shot: Shot) -> Shot:
-    """Normalise a shot's numbers, since one that has been through JSON may have 5 for 5.0, or 0 for -0.0."""
+    """Return `shot` with its numbers as canonical floats, so that equal shots encode to the same bytes.
+
+    A shot that has been through JSON may have 5 for 5.0, or 0 for -0.0.
+    """
     numbers = shot.lat, shot.lon, shot.time_s, shot.off_nadir_deg, shot.azimuth_deg
     return Shot(shot.satellite, *[float(number) + 0.0 for number in numbers])
 

@@ -1,8 +1,8 @@
 """Captures cut from the user's own GeoTIFF, named by `imagery` in the fleet file's `[overfly]` table.
 
-Bands 1 to 3 are red, green and blue. Band 4 is near infrared; without one, green stands in. Outside
-the file there is no data. The file has no time, so it is also the archive that `change` compares with.
-GDAL does the reprojection: these products are the same bit for bit only under the same version of it.
+Bands 1 to 3 are red, green and blue. Band 4 is near infrared; without one, green stands in. Outside the file there is
+no data. The file shows the same ground at all times, so it also serves as the earlier image that `change` compares
+with. GDAL does the reprojection: these products are the same bit for bit only under the same version of it.
 """
 
 import warnings

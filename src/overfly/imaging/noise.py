@@ -1,7 +1,7 @@
 """The random texture that the synthetic Earth is made of: integer noise that wraps around at its edges.
 
-Looking noise up costs a small part of working it out for each pixel. Read at several scales and angles
-at once, one texture does not visibly repeat.
+Looking noise up in a texture is much faster than computing it for each pixel. The texture is sampled at several
+scales and angles at once, so it does not visibly repeat.
 """
 
 from hashlib import shake_128
@@ -14,7 +14,7 @@ from overfly.imaging.packed import mix, spread
 
 SIDE = 256
 HEIGHT, SLOPE, MOISTURE, BILLOW = range(4)
-"""The texture's bands. SLOPE is how HEIGHT falls toward the sun."""
+"""The texture's four bands. SLOPE is the gradient of HEIGHT toward the sun, and BILLOW shapes the clouds."""
 
 
 def _knots(count: int, seed: int) -> NDArray[np.int64]:
@@ -23,7 +23,10 @@ def _knots(count: int, seed: int) -> NDArray[np.int64]:
 
 
 def _fractal(seed: int, keep_percent: int) -> NDArray[np.int64]:
-    """Double the field smoothly, add fainter noise, and repeat."""
+    """Return a square of fractal noise, made by repeatedly doubling its resolution and adding fainter noise.
+
+    Each round's noise has `keep_percent` of the strength of the round before.
+    """
     field: NDArray[np.int64] = _knots(8, seed)
     strength = 1024
     while len(field) < SIDE:
@@ -55,7 +58,10 @@ _TEXTURE = _texture()
 
 @njit(cache=True, inline="always")
 def texel(x: int, y: int) -> int:
-    """Return the texture at a position given in 256ths of a texel, without smoothing."""
+    """Return the noise texture's four bands at (x, y), packed in one integer, without interpolation.
+
+    The coordinates are in 256ths of a texture pixel.
+    """
     lanes: int = spread(_TEXTURE[y & 0xFF00 | x >> 8 & 0xFF])
     return lanes
 
@@ -70,7 +76,7 @@ def sample(x: int, y: int) -> int:
 
 @njit(cache=True)
 def level(lanes: int, band: int) -> int:
-    """Return one band of a sample, from -128 to 127."""
+    """Return one `band`, from -128 to 127, of a noise sample whose four bands are packed in `lanes`."""
     return (lanes >> 32 * (band & 1) + 8 * (band & 2) & 255) - 128
 
 

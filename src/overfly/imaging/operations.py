@@ -1,7 +1,7 @@
-"""The built-in operations. A plug-in is a function of the same shape.
+"""The built-in image operations. A plug-in operation is a function with the same signature.
 
-An operation takes one or more rasters of any kind, from anywhere on Earth, and returns one. It must be
-pure: `overfly check` runs it again, perhaps on another machine, and expects the same bytes.
+An operation takes one or more rasters of any kind, from anywhere on Earth, and returns one. It must be pure: `overfly
+check` runs it again, perhaps on another machine, and expects the same bytes.
 """
 
 from collections.abc import Callable, Sequence
@@ -17,9 +17,9 @@ from overfly.imaging.raster import Raster, Words, as_pixels, blank
 from overfly.imaging.warp import paint, resample
 
 CLOUD_BLUE, CLOUD_RED = 138, 80
-"""Clouds are this bright in both. Sand has only the red, and shallow sea only the blue."""
+"""A pixel is cloud if its blue and red are both at least this bright. Sand passes only in red, shallow sea in blue."""
 HAZE = 44
-"""Clear land has blue less than this above half its red (the "haze optimized transform")."""
+"""A land pixel is thin cloud if its blue exceeds half its red by this much (the "haze optimized transform")."""
 ARCHIVE_AGE_S = 30 * 86400
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is reported, in 256ths."""
@@ -31,9 +31,9 @@ class Context(Struct, frozen=True):
     """What an operation is given besides its inputs."""
 
     pixels: int
-    """About how many the output should have, for its real size to match its modelled size."""
+    """About how many pixels the output should have, so that its real size matches the size that was planned for it."""
     earth: Earth
-    """The archive: `earth.cloudless(grid, time_s)` is the ground as it was."""
+    """The source of past imagery: `earth.cloudless(grid, time_s)` returns the ground as it was at that time."""
 
 
 Operation = Callable[[Sequence[Raster], Context], Raster]
@@ -50,12 +50,12 @@ def mosaic(inputs: Sequence[Raster], context: Context) -> Raster:
 
 
 def orthorectify(inputs: Sequence[Raster], context: Context) -> Raster:
-    """Undo the skew of the view and crop to the tile. That is what a mosaic does to each input."""
+    """Resample the inputs onto a north-up grid, cropped to their tiles. `mosaic` does just that, so this calls it."""
     return mosaic(inputs, context)
 
 
 def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
-    """Take out clouds and the pixels beside them. One input keeps its skew; several become a mosaic."""
+    """Set cloud pixels and their neighbours to no data. A single input keeps its footprint; several are mosaicked."""
     if len(inputs) > 1:
         return mosaic([cloud_mask([raster], context) for raster in inputs], context)
     [raster] = inputs
@@ -66,8 +66,9 @@ def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
     """Show where vegetation has grown (green) or gone (red), over the ground in grey.
 
-    Each place's last input is compared with the one before it there, or else with the archive of a month before. The
-    fourth band is 128 plus the change of the vegetation index, in 128ths.
+    At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
+    it is compared with the cloudless imagery of a month before. The fourth band is 128 plus the change of the
+    vegetation index, in 128ths.
     """
     area = union([raster.area for raster in inputs])
     grid = grid_over(area, context.pixels)
@@ -133,7 +134,10 @@ def _compare(before: Words, after: Words) -> Words:
 
 @njit(cache=True)
 def _only_an_edge(before: Words, after: Words, row: int, column: int, gain: int) -> bool:
-    """Return whether a change is an edge that resampling has moved. A real one also shows in three neighbours."""
+    """Return whether the vegetation change `gain` at a pixel is probably just an edge that resampling has shifted.
+
+    A change counts as real if at least three neighbouring pixels have changed in the same direction.
+    """
     agreeing = 0
     for y in range(max(row - 1, 0), min(row + 2, after.shape[0])):
         for x in range(max(column - 1, 0), min(column + 2, after.shape[1])):

@@ -21,7 +21,7 @@ def gather(lanes: int) -> int:
 
 @njit(cache=True)
 def mix(a: int, b: int, weight: int) -> int:
-    """Blend two spread pixels, from all `a` at weight 0 to all `b` at 256."""
+    """Blend two pixels in the form that `spread` returns, from all `a` at `weight` 0 to all `b` at 256."""
     return (a * (256 - weight) + b * weight + 0x0080008000800080) >> 8 & LOW_BYTES
 
 

@@ -1,4 +1,4 @@
-"""The rules for a plug-in: the limits that it runs within, and the checks that make its result safe for later steps."""
+"""The time and memory limits of a plug-in operation, and the checks that make its result safe for later steps."""
 
 import math
 
@@ -13,18 +13,21 @@ from overfly.processes.limited import Limits
 
 TIME_S, TIME_S_PER_MB = 10, 1
 MEMORY_MB, MEMORY_MB_PER_MB = 1000, 20
-"""The default limits, and what each whole megabyte of a step's real inputs and output adds to them."""
+"""A plug-in's default time and memory limits, and the increase in each per MB of the step's real inputs and output."""
 
 _SPARE_PIXELS = 1_000_000
 _MAX_PIXELS_SHARE = 4
-"""A result may be this many times its declared size, and the spare pixels more. A radio takes no larger piece."""
+"""A plug-in's result may have this many times the planned number of pixels, plus `_SPARE_PIXELS`.
+
+The pieces of a larger output would exceed the size that a radio accepts.
+"""
 _MIN_SPAN_DEG = 1e-4
-"""A grid or an area must span this much, about 10 m, because resampling divides by their size."""
+"""The minimum extent of a plug-in result's grid or area, about 10 m. Resampling divides by that extent."""
 _MAX_MEASURE_CHARS = 200
 
 
 def limits_of(cost: OpCost, real_bytes: int) -> Limits:
-    """Return the fleet file's limits, or else the defaults for a step that reads and writes this many bytes."""
+    """Return a plug-in's time and memory limits: those in `cost`, or else defaults that grow with `real_bytes`."""
     real_mb = real_bytes // 1_000_000
     return Limits(
         cost.time_limit_s or TIME_S + TIME_S_PER_MB * real_mb,
@@ -35,7 +38,8 @@ def limits_of(cost: OpCost, real_bytes: int) -> Limits:
 def checked(op: str, result: object, wanted_pixels: int) -> Raster:
     """Return a plug-in's result in plain types, or raise an `OverflyError` that says what is wrong with it.
 
-    Built-in steps read it inside a satellite's own process, so nothing may pass that could make them fail.
+    Later built-in steps read the result inside the satellite's main process, so anything that could crash them must
+    be rejected here.
     """
     must = f"the plug-in for {op} must return"
     if not isinstance(result, Raster):
@@ -60,7 +64,7 @@ def checked(op: str, result: object, wanted_pixels: int) -> Raster:
         raise OverflyError(f"{must} an area that covers some ground, with west in [-180, 180), not {area}")
     if len(measure) > _MAX_MEASURE_CHARS or not measure.isprintable():
         raise OverflyError(f"{must} a measure of at most {_MAX_MEASURE_CHARS} printable characters")
-    # A band at 0 would read as "no data" in a pixel that has some.
+    # 0 means "no data", so raise any band at 0 to 1 in a pixel whose other bands have data.
     return Raster(np.maximum(pixels, pixels.any(axis=2, keepdims=True)), grid, area, measure)
 
 

@@ -14,11 +14,14 @@ from overfly.model.errors import InputError
 
 QUICKLOOK_SIDE = 512
 HEAD_BYTES = 4 << 20
-"""Both functions need only this much of a product: its directories and its smallest overview come first."""
+"""How many bytes from the start of a product `describe` and `quicklook` need.
+
+The TIFF directories and the smallest overview come first in the file.
+"""
 
 
 def describe(product: bytes) -> Provenance:
-    """Return the product's bounds, size and bands, and the shots behind it."""
+    """Return the metadata in a product's GeoTIFF: its bounds, size and bands, and the captures it was made from."""
     try:
         with tifffile.TiffFile(io.BytesIO(product)) as tiff:
             return msgspec.json.decode(tiff.pages.first.description, type=Provenance)
@@ -27,7 +30,7 @@ def describe(product: bytes) -> Provenance:
 
 
 def quicklook(product: bytes) -> bytes:
-    """Return a PNG of 256 to 512 pixels on its longer side, which is transparent where there is no data."""
+    """Return a PNG preview of `product`, 256 to 512 pixels on its longer side and transparent where it has no data."""
     try:
         with tifffile.TiffFile(io.BytesIO(product)) as tiff:
             pixels: Pixels = tiff.pages[-1].asarray()

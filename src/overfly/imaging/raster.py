@@ -11,7 +11,7 @@ BANDS = 4
 Pixels = NDArray[np.uint8]
 """An image, indexed by row, column and band."""
 Words = NDArray[np.uint32]
-"""The same memory as the kernels see it: one word for each row and column, with red in the lowest byte."""
+"""An image as one 32-bit integer for each pixel, indexed by row and column, with red in the lowest byte."""
 
 
 class Shot(Struct, frozen=True):
@@ -36,10 +36,11 @@ class Raster(Struct, frozen=True):
     pixels: Pixels
     grid: Grid
     area: Bounds
-    """The ground that was asked for. The grid of a capture is skewed, and covers more until rectified."""
+    """The area that was ordered. A raw capture's grid is skewed and covers more than this, until it is orthorectified.
+    """
     measure: str = "near infrared"
     shots: tuple[Shot, ...] = ()
-    """The captures behind it. Overfly fills this in: an operation need not."""
+    """The captures that this raster was made from. Overfly fills this in, so an operation need not."""
 
     @property
     def has_data(self) -> NDArray[np.bool_]:

@@ -17,9 +17,10 @@ BUILT_IN: dict[str, Operation] = {op.__name__: op for op in (cloud_mask, orthore
 
 @cache
 def find_operation(name: str) -> Operation:
-    """Return the operation of this name. A built-in wins, so that installing a package cannot alter products.
+    """Return the operation called `name`, or raise InputError if it is not installed or cannot be loaded.
 
-    This imports the plug-in, so it is called only in the child process that `imager.py` starts for one.
+    A built-in takes precedence over a plug-in of the same name, so that installing a package cannot alter products.
+    This imports the plug-in's code, so call it only in the child process that `imager.py` starts for a plug-in.
     """
     if name in BUILT_IN:
         return BUILT_IN[name]

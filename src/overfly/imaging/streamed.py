@@ -1,7 +1,7 @@
 """Renders a capture that is too large for memory, about a megabyte at a time, in the order of its bytes.
 
-As a product it is rendered directly on the north-up grid, and each overview on a coarser one, because there is never
-a whole image to rectify or to downsample.
+If the capture is itself the job's product, it is rendered directly on a north-up grid, and each overview on a coarser
+one. The whole image is never in memory, so it cannot be rectified or downsampled afterwards.
 """
 
 from collections.abc import Iterator
@@ -28,7 +28,7 @@ class StreamedCapture:
     chunks: Iterator[bytes]
 
     def parts(self, count: int) -> Iterator[bytes]:
-        """Yield the capture's bytes, cut at the same places as an output's pieces."""
+        """Yield the capture's bytes in `count` nearly equal parts, to be stored as the output's pieces."""
         drawn = bytearray()
         for index in range(count):
             size = self.size_bytes * (index + 1) // count - self.size_bytes * index // count
@@ -77,7 +77,7 @@ def _tiled(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
 
 
 def _window(grid: Grid, step: int, top: int, left: int, rows: int, columns: int) -> Grid:
-    """Return a part of the grid, in pixels that are `step` times as wide and as tall."""
+    """Return the grid of a window of `rows` by `columns` pixels at (`top`, `left`), in `grid` coarsened by `step`."""
     return Grid(
         columns,
         rows,

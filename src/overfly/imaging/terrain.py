@@ -1,8 +1,8 @@
-"""A synthetic Earth: sea, hills, woods and fields by place; crops and clouds by place and time.
+"""Renders a synthetic Earth, with fixed seas, hills, woods and fields, and crops and clouds that change over time.
 
-A pixel depends on nothing but its own place and the time, so neighbouring tiles join up. A place is a
-pair of integers, 2**32 to the full circle, and is only ever multiplied by whole numbers: so the
-picture joins up across the antimeridian too.
+A pixel depends on nothing but its own place and the time, so neighbouring tiles join up. Coordinates are integers,
+with 2**32 units to 360 degrees. Longitude is only ever multiplied by whole numbers, so the picture wraps around with
+it and joins up across the antimeridian too.
 
 The kernels have no branches (a weight is multiplied by a condition instead), so that they vectorise.
 """
@@ -21,7 +21,7 @@ from overfly.imaging.raster import Words, blank
 CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""
 WIND = 640
-"""Units of place a second: 6 m/s."""
+"""The speed at which clouds drift east, in coordinate units (2**32 to 360 degrees) per second. It is about 6 m/s."""
 
 # Colours are red, green, blue and near infrared. Only clouds have much blue.
 _WATER = {0: (14, 42, 84, 6), 20: (20, 66, 108, 8), 28: (34, 100, 124, 12), 31: (66, 136, 132, 22)}
@@ -49,7 +49,7 @@ _DARK = int.from_bytes((6, 8, 16, 4), "little")
 
 
 class Terrain:
-    """The source of captures unless the fleet file names one."""
+    """The synthetic Earth that captures show, unless the fleet file names a GeoTIFF as its `imagery`."""
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)
@@ -70,7 +70,11 @@ def _render(grid: Grid, time_s: float, *, cloudy: bool) -> Words:
 
 
 def _palette() -> Words:
-    """Build the colours: rows 0 to 31 by moisture and height, with the shore at column 32; row 32 for crops."""
+    """Return the terrain's colour table, as 33 rows of 64 colours, flattened.
+
+    Rows 0 to 31 go from dry to wet, and their columns from deep sea to hilltop, with the shore at column 32. Row 32
+    has the crop colours.
+    """
     dry, grass, wood = (_ramp(_WATER | land) for land in (_DRY, _GRASS, _WOOD))
     rows = [_ramp({0: d, 10: g, 17: g, 21: w, 31: w}) for d, g, w in zip(dry, grass, wood, strict=True)]
     colours = np.array([*zip(*rows, strict=True), _CROPS * 8], np.uint8)
@@ -91,7 +95,10 @@ _PALETTE = _palette()
 
 @njit(cache=True)
 def _draw(out: Words, xs: tuple[int, int, int], ys: tuple[int, int, int], time_s: int, cloudy: bool) -> None:
-    """Render the terrain. `xs` and `ys` have the first pixel's place and the steps per column and row, times 2**16."""
+    """Render the terrain into `out`.
+
+    `xs` and `ys` each hold the first pixel's coordinate, its step per column and its step per row, all times 2**16.
+    """
     for row in range(out.shape[0]):
         for column in range(out.shape[1]):
             x = xs[0] + column * xs[1] + row * xs[2] >> 16

@@ -1,4 +1,4 @@
-"""Resampling from one grid to another: bilinear, and nearest beside a pixel without data."""
+"""Resamples images from one grid to another: bilinearly, or by nearest neighbour next to a pixel without data."""
 
 import math
 
@@ -10,22 +10,22 @@ from overfly.imaging.packed import clamp, gather, mix, spread
 from overfly.imaging.raster import Raster, Words, blank
 
 _ONE = 1 << 24
-"""One source pixel, in the kernel's fixed point."""
+"""The length of one source pixel, in the fixed-point coordinates that `_warp` uses."""
 _Window = tuple[int, int, int, int]
-"""Top, bottom, left and right, in pixels of the canvas."""
+"""A rectangle of the output image: its top, bottom, left and right, in pixels."""
 _Step = tuple[int, int]
-"""Columns and rows of the source, in fixed point."""
+"""A position or an offset in the source image, as (column, row) in fixed point."""
 
 
 def resample(source: Raster, grid: Grid) -> Words:
-    """Return the source on another grid, which must start on the same side of the antimeridian."""
+    """Return `source` resampled onto `grid`. The two grids' origins must be on the same side of the antimeridian."""
     canvas = blank(grid)
     _paint_window(canvas, grid, source, 0.0, (0, grid.height, 0, grid.width))
     return canvas
 
 
 def paint(canvas: Words, grid: Grid, source: Raster) -> None:
-    """Lay the source's area over a north-up canvas. Where it has no data, the canvas shows through."""
+    """Draw `source`, cropped to its area, onto `canvas`, whose `grid` is north-up. Pixels without data are skipped."""
     area = source.area
     top, bottom = (area.north - grid.lat) / grid.lat_per_row, (area.south - grid.lat) / grid.lat_per_row
     for turn_deg in (0.0, 360.0, -360.0):
@@ -75,7 +75,11 @@ def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, wi
 
 @njit(cache=True)
 def _warp(canvas: Words, source: Words, window: _Window, first: _Step, across: _Step, down: _Step) -> None:
-    """Resample one window. Each row takes three loops, because the arithmetic vectorises only apart from look-ups."""
+    """Resample `source` bilinearly into the rectangle `window` of `canvas`.
+
+    `first` is where the canvas's first pixel lies in the source, and `across` and `down` are the steps per column and
+    row. Each row takes three loops, because the compiler vectorises the arithmetic only if the look-ups are separate.
+    """
     top, bottom, left, right = window
     height, width = source.shape
     flat, count = source.ravel(), right - left

@@ -1,1 +1,1 @@
-"""Orbit propagation, access windows, the standing contact plan, and earliest-arrival routes on that plan."""
+"""Orbit propagation, access windows, the fleet's contact plan, and earliest-arrival routes over its contacts."""

@@ -1,8 +1,9 @@
-"""Plans the contacts of one block of time, from the fleet file alone and without the blocks before it.
+"""Schedules the fleet's contacts in blocks of two hours or more, each computed from the fleet file alone.
 
-Contacts cross the boundaries between blocks, so that the fleet is never unlinked all at once. The time around a
-boundary is planned by itself, and only the contacts that span the boundary are kept. The blocks on both sides
-compute the same boundary contacts, and fit their own around them. A block owns the contacts that start in it.
+Some contacts must cross the boundary between two blocks, or else every link would drop at once. To get them, the time
+around the boundary is scheduled separately, and only the contacts that span the boundary are used. The blocks on both
+sides compute the same boundary contacts, and fit their own around them. A contact belongs to the block in which it
+starts.
 """
 
 import math
@@ -30,7 +31,7 @@ _SHELL_KM, _HORIZON_KM, _SPEED_KM_S = 7000, 5000, 7.5
 
 
 class _Contacts(NamedTuple):
-    """Rows as in `terminals.py`, in ticks since the epoch."""
+    """Crosslinks and passes, as rows with the columns defined in `terminals.py`. Times are ticks since the epoch."""
 
     crosslinks: Ints
     passes: Ints
@@ -77,7 +78,10 @@ class BlockPlanner:
         )
 
     def _fill(self, first: int, ticks: int, fixed: _Contacts) -> _Contacts:
-        """Return contacts that fit around the fixed ones and lie within these ticks, repointing included."""
+        """Schedule contacts in the `ticks` ticks from `first`, around those in `fixed`, and return the new ones.
+
+        Each new contact lies within that span, together with the time to repoint after it.
+        """
         ephemeris = self._propagator.ephemeris(first * self._tick_s, (first + ticks) * self._tick_s)
         shift = np.zeros(COLUMNS, np.int32)
         shift[[START, END]] = first
@@ -169,12 +173,16 @@ class BlockPlanner:
         return passes.Rules(*map(self._ticks, times_s))
 
     def _ticks(self, at_least_s: float) -> int:
-        """Round a time up to ticks, and to at least one, since a pair's contact must end before their next starts."""
+        """Convert seconds to whole ticks, rounding up.
+
+        The result is at least 1, so that even with no repointing time there is a gap between one contact of two nodes
+        and their next.
+        """
         return max(1, math.ceil(at_least_s / self._tick_s))
 
     @cached_property
     def _is_dense(self) -> bool:
-        """Whether a satellite would have many others in range throughout a slot, if all were spread evenly."""
+        """Whether each satellite would have many others in range for a whole slot, if the fleet were evenly spread."""
         if not self._fleet.crosslink.terminals:
             return False
         rules = self._crosslink_rules

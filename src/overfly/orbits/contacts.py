@@ -1,7 +1,7 @@
-"""The standing contact plan, which follows from the fleet file alone and extends without end.
+"""The contact plan: the schedule of all crosslinks and passes, computed for any time from the fleet file alone.
 
-Every process computes the same plan, in blocks of time. Given a cache folder, the first process that needs a block
-or a table writes it there, and all of them map that one file into memory.
+Every process computes the same plan, in blocks of time. Given a cache folder, the first process that needs a block or
+a table writes it there, and all of them map that one file into memory.
 """
 
 import fcntl
@@ -29,11 +29,11 @@ MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
 
 _Span = tuple[int, int]
-"""A first and a last block."""
+"""A range of the contact plan's time blocks, as the numbers of the first and the last."""
 
 
 class SearchTable(NamedTuple):
-    """A contact table that reaches to `until_s`, for searches that start from `from_s` and before `renew_s`."""
+    """A table of the contacts up to `until_s`, for route searches that start between `from_s` and `renew_s`."""
 
     contacts: ContactTable
     from_s: float
@@ -52,13 +52,16 @@ class ContactPlan:
         self._tables: LruCache[_Span, ContactTable] = LruCache(12)
 
     def prepare(self, start_s: float, end_s: float) -> None:
-        """Compute everything that `of` and a `Router` can need at any time in the span, which reaches a day further."""
+        """Precompute the contact tables for lookups and route searches that start between `start_s` and `end_s`.
+
+        The tables extend a day beyond `end_s`, because a route search may look that far ahead.
+        """
         for block in range(int(start_s // self._block_s), int(end_s // self._block_s) + 1):
             self.near(block * self._block_s)
             self.far(block * self._block_s)
 
     def forget(self, before_s: float) -> None:
-        """Free the memory and the files of blocks that end before this time. They are recomputed if asked for."""
+        """Drop the contacts that end before `before_s` from memory and disk. They are recomputed if needed."""
         kept = self._span(before_s, before_s)[0]
         self._blocks.drop(lambda span: span[1] < kept)
         self._tables.drop(lambda span: span[1] < kept)
@@ -68,7 +71,7 @@ class ContactPlan:
                     path.unlink(missing_ok=True)
 
     def discard_damaged(self) -> None:
-        """Delete the cached files that fail their checksums. Call this before any of them is mapped."""
+        """Delete the cached contact tables that fail their checksums. Call this before any is mapped into memory."""
         for path in self._folder.glob("*.table") if self._folder else ():
             if not is_intact(path):
                 path.unlink()
@@ -89,7 +92,10 @@ class ContactPlan:
         return contacts
 
     def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
-        """Yield each contact that starts in the span once, in order of start. In a pass the satellite comes first."""
+        """Yield (node, peer, start_s, end_s, mbps) once for each contact that starts in the span, in order of start.
+
+        In a pass, the first node is the satellite.
+        """
         names = self._fleet.names
         for block in range(int(start_s // self._block_s), self._span(start_s, end_s)[1] + 1):
             table = self._block(block)
@@ -107,11 +113,11 @@ class ContactPlan:
         return self._tables.get(self._span(start_s, end_s), self._load)
 
     def near(self, at_s: float) -> SearchTable:
-        """Return a table that reaches at least two hours ahead, which is enough for nearly every route."""
+        """Return a table of the contacts from `at_s` to at least two hours later, which suffices for most routes."""
         return self._search_table(at_s, self._block_s, self._block_s)
 
     def far(self, at_s: float) -> SearchTable:
-        """Return a table that reaches at least `MAX_LOOKAHEAD_S` ahead."""
+        """Return a table of the contacts from `at_s` to at least `MAX_LOOKAHEAD_S` later."""
         return self._search_table(at_s, 2 * self._block_s, MAX_LOOKAHEAD_S)
 
     def _search_table(self, at_s: float, period_s: float, ahead_s: float) -> SearchTable:
@@ -149,7 +155,7 @@ class ContactPlan:
 
 
 def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:
-    """Return a hash of everything that the plan depends on, including this package's code."""
+    """Return a hash of everything that the contact plan depends on, including this package's source code."""
     inputs = msgspec.msgpack.encode((replace(fleet, policy=Policy()), tuning))
     return hashlib.sha256(_code_digest() + inputs).hexdigest()[:16]
 

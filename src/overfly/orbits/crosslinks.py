@@ -1,10 +1,10 @@
 """Assigns crosslink terminals in a sparse fleet, greedily by the data that a link moves per second of terminal time.
 
-Each encounter of two satellites waits in a queue at the value of its best window. That value can only fall as
-terminals are taken, so it is recomputed only when the encounter reaches the front (lazy greedy; Minoux, 1978).
-Strong links therefore get their best minutes, and weak ones get what is left, which keeps sparse parts of the fleet
-connected. Finally each crosslink is extended into idle time where it then carries more. A pair never has two
-crosslinks at once.
+An *encounter* is a period in which two satellites are near each other. Encounters wait in a priority queue, ordered
+by the score of their best free window. That score can only fall as terminals are taken, so it is recomputed only when
+the encounter reaches the front (lazy greedy; Minoux, 1978). Fast links therefore get their best minutes, and slow
+ones get the terminal time that is left, which keeps sparse parts of the fleet connected. Finally each crosslink is
+extended into idle terminal time, if that lets it carry more data. A pair never has two crosslinks at once.
 """
 
 import heapq
@@ -34,9 +34,9 @@ _RANGE_MARGIN = 1.0002
 _RANGE_MARGIN_KM = 0.05
 _GRAZING_MARGIN_KM = 1.0
 _NEARLY_BEST = 0.97
-"""An encounter whose value is at least this share of the best in the queue is taken without being requeued."""
+"""A crosslink is scheduled at once, and not requeued, if its score is at least this share of the best in the queue."""
 _CONTROL_BUNDLES_ONLY = 0.1
-"""The share of its value that a crosslink keeps if no piece fits in it."""
+"""The multiplier on the score of a crosslink too short or slow to carry one piece of job data."""
 
 
 class Rules(NamedTuple):
@@ -51,9 +51,9 @@ class Rules(NamedTuple):
     extra_cost: float
     repeat_discount: float
     piece: float
-    """The size of one piece, in Mbps times ticks."""
+    """The size of one piece of job data, in Mbps times ticks."""
     reach_km: float
-    """Beyond this a link is out of range, or too slow."""
+    """The range beyond which a crosslink is impossible, or slower than the minimum rate."""
     sphere_km: float
     full_rate_km: float
     max_mbps: float
@@ -61,7 +61,7 @@ class Rules(NamedTuple):
 
 @kernel
 def assign(tracks: Floats, stretches: Ints, busy: Ints, rules: Rules) -> Ints:
-    """Choose crosslinks, mark them in `busy`, and return them."""
+    """Schedule crosslinks within the encounters in `stretches`, mark their terminals in `busy`, and return them."""
     scratch = np.empty((2, tracks.shape[1]))
     contacts = np.empty((busy.size // (2 * (rules.shortest + rules.repoint)) + 1, COLUMNS), np.int32)
     count = 0
@@ -83,7 +83,8 @@ def assign(tracks: Floats, stretches: Ints, busy: Ints, rules: Rules) -> Ints:
                 worth *= rules.repeat_discount
             heapq.heappush(queue, (-worth, i))
 
-    # With a huge fixed cost, length hardly counts, so the best window is the one that carries the most.
+    # Extend each crosslink. With a huge fixed cost, length hardly affects the score, so the best window is the one
+    # that carries the most data.
     for contact in contacts[:count]:
         mark(busy, contact, rules.repoint, False)
         first = max(contact[START] - rules.shortest, 0)
@@ -111,7 +112,11 @@ def _best_window(
     cost: float,
     scratch: Floats,
 ) -> float:
-    """Write the pair's best free window from `first` to `last` into `contact`, and return its value, or 0."""
+    """Find the best free window for the two satellites in `contact`, between ticks `first` and `last`.
+
+    Store its start, end and rate in `contact`. Return its score, which is the data that it carries divided by its
+    length plus `cost`, or 0 if no window fits.
+    """
     a, b = contact[A], contact[B]
     limit = min(last + rules.repoint, busy.shape[2])
     room, mbps = scratch[0], scratch[1]
@@ -144,7 +149,10 @@ def _best_window(
 def _narrow_room(
     busy: Ints, node: int, peer: int, first: int, limit: int, room: Floats, own: Floats
 ) -> float:
-    """Limit `room[tick]` to how long one of the node's terminals is free for this peer. Return the longest."""
+    """Lower each `room[tick]` to the number of ticks from then for which `node` has a terminal free for `peer`.
+
+    Ticks at which the two are already linked are not free. Return the largest value left. `own` is scratch space.
+    """
     own[first:limit] = 0
     for lane in range(busy.shape[1]):
         run = 0

@@ -1,4 +1,4 @@
-"""The Earth as the contract defines it: rotated by GMST, with ground points on WGS84, and lit by the Sun."""
+"""The model of the Earth: its rotation by sidereal time (GMST), ground points on WGS84, and the Sun's elevation."""
 
 import math
 from datetime import UTC, datetime
@@ -53,7 +53,7 @@ def sun_elevation_deg(up: Floats, days: Floats) -> Floats:
 
 
 def daylight(up: Floats, epoch: datetime, start_s: float, end_s: float, min_deg: float) -> Floats:
-    """Return rows of (start_s, end_s) in which the Sun is certain to be at least this high."""
+    """Return rows of (start_s, end_s) in which the Sun is at least `min_deg` high at the place whose zenith is `up`."""
     times_s = np.arange(start_s // 60, end_s // 60 + 2) * 60.0
     spare = sun_elevation_deg(up, days_since_j2000(epoch) + times_s / 86400) - min_deg - _SUN_MARGIN_DEG
     lit = spare >= 0

@@ -1,7 +1,7 @@
 """Finds which pairs of satellites are candidates for a crosslink, and roughly when, without testing all pairs.
 
-For each minute, every satellite lists the few others that stay nearest throughout the shortest contact. A grid of
-cubes finds them, so the work grows with the fleet and not with its square.
+For each minute, every satellite lists the few others that stay nearest for the length of the shortest allowed
+contact. A 3D grid finds those neighbours, so the work is linear in the size of the fleet, and not quadratic.
 """
 
 import math
@@ -14,12 +14,19 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 A, B, FIRST, LAST, ENCOUNTER = range(5)
 
 _MAX_STRETCH = 15
-"""An encounter is searched in stretches of at most this many minutes, since two satellites may never part."""
+"""A period in which two satellites are close is split into stretches of at most this many minutes.
+
+Without a limit it could be endless, as for neighbours in one orbit.
+"""
 _MAX_CELLS_ACROSS = 48
 
 
 def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neighbours: int) -> Ints:
-    """Return rows of (a, b, first tick, last tick, encounter). A long encounter has several rows."""
+    """Return the periods, or encounters, in which two satellites are among each other's candidates for a crosslink.
+
+    Each row is (satellite a, satellite b, first tick, last tick, encounter number). A long encounter has several
+    rows.
+    """
     count, ticks, _ = tracks.shape
     starts = range(0, ticks - shortest, minute)
     sightings = []
@@ -42,7 +49,11 @@ def stretches(tracks: Floats, minute: int, shortest: int, reach_km: float, neigh
 
 @kernel
 def nearest_pairs(here: Floats, there: Floats, reach_km: float, neighbours: int) -> NDArray[np.int64]:
-    """Return each satellite's nearest pairs, as `a * count + b` with a < b, by the greater range at two times."""
+    """Pair each satellite with its `neighbours` nearest within `reach_km`, and return the pairs.
+
+    `here` and `there` are all positions at two times, and a pair's distance is the greater of the two. A pair a < b
+    is encoded as `a * len(here) + b`, and may appear twice.
+    """
     count = len(here)
     flying = np.flatnonzero(np.isfinite(here[:, 0] + there[:, 0]))
     extent_km = 1.0
@@ -95,7 +106,10 @@ def _range2(km: Floats, a: int, b: int) -> float:
 
 @kernel
 def _insert(range2: Floats, peer: NDArray[np.int64], r2: float, b: int) -> None:
-    """Insert a peer into both arrays, which stay sorted by range. The farthest peer drops out."""
+    """Insert satellite `b`, at squared range `r2`, into `peer` and `range2`, which are sorted by range.
+
+    The farthest satellite drops out.
+    """
     i = len(peer) - 1
     while i > 0 and range2[i - 1] > r2:
         range2[i], peer[i] = range2[i - 1], peer[i - 1]

@@ -17,7 +17,7 @@ from overfly.orbits.kernel import Floats, kernel
 
 KNOT_S = 60
 TOP_SPEED_KM_S = 11.0
-"""Nothing in orbit is faster. Long after a decay, SGP4 gives positions that are, and reports no error."""
+"""An upper bound on orbital speed. It detects decayed satellites for which SGP4 gives nonsense without an error."""
 
 _SGP4_ORIGIN_JD = 2433281.5
 
@@ -25,7 +25,7 @@ _SGP4_ORIGIN_JD = 2433281.5
 class Ephemeris(NamedTuple):
     first_s: float
     km: Floats
-    """The positions, indexed by knot, satellite and axis."""
+    """The positions, indexed by knot, satellite and axis. Knots are sample times, `KNOT_S` apart from `first_s`."""
     top_km: Floats
     """Each satellite's greatest distance from the Earth's centre."""
 
@@ -46,7 +46,7 @@ class Propagator:
         return np.ascontiguousarray(np.stack([cos * x + sin * y, cos * y - sin * x, z], axis=-1))
 
     def ephemeris(self, start_s: float, end_s: float) -> Ephemeris:
-        """Return an ephemeris for the span, with the extra knots at each end that interpolation needs."""
+        """Return positions from `start_s` to `end_s`, with the extra samples at each end that interpolation needs."""
         times_s = np.arange(start_s // KNOT_S - 2, end_s // KNOT_S + 5) * float(KNOT_S)
         km = self.positions_km(times_s)
         too_fast = np.linalg.norm(km[1:] - km[:-1], axis=-1) > TOP_SPEED_KM_S * KNOT_S

@@ -9,7 +9,8 @@ from numba import njit
 from numpy.typing import NDArray
 
 Frontier = NDArray[np.int64]
-"""Row 0 is the heap, and row 1 has each node's position in it. The caller keeps track of the size."""
+"""A priority queue of nodes. Row 0 is the heap, and row 1 has each node's position in it. The caller tracks the size.
+"""
 
 _NODE_BITS = 22
 _NODE_MASK = (1 << _NODE_BITS) - 1
@@ -21,7 +22,7 @@ def new_frontier(nodes: int) -> Frontier:
 
 @njit(cache=True, inline="always")
 def offer(frontier: Frontier, size: int, node: int, key: int, is_in: bool) -> int:
-    """Add the node, or lower its key if it is already in the heap. Return the new size."""
+    """Add `node` to the heap with `key`, or lower its key if `is_in` says that it is there. Return the new size."""
     entry, at = key << _NODE_BITS | node, frontier[1, node] if is_in else size
     while at:
         above = frontier[0, (at - 1) >> 1]
@@ -40,7 +41,7 @@ def take(frontier: Frontier, size: int) -> tuple[int, int]:
     first, entry = frontier[0, 0], frontier[0, size]
     at, child = 0, 1
     while child < size:
-        # The entry past the end is the one being placed, so it is safe to compare with.
+        # `child + 1` may be one past the end of the heap. That cell still holds `entry`, so reading it is safe.
         child += frontier[0, child + 1] < frontier[0, child]
         below = frontier[0, child]
         if entry <= below:

@@ -1,7 +1,8 @@
 """An approximate maximum-weight matching, found in time that grows only with the number of pairs.
 
-The best pairs are taken greedily. Then each other pair is tried: its two ends leave their mates, and each of those
-takes the best mate that it can still get. The change is kept if it raises the total weight.
+The heaviest pairs are matched greedily. Then each remaining pair is tried in turn: its two nodes leave their current
+partners, and each abandoned partner takes the best new partner available. The change is kept if it raises the total
+weight.
 """
 
 import numpy as np
@@ -17,7 +18,10 @@ Longs = NDArray[np.int64]
 
 @kernel
 def match(nodes: int, pairs: Longs, worth: Longs) -> NDArray[np.bool_]:
-    """Return which of the pairs are in the matching. A pair of zero worth never is."""
+    """Choose `pairs` that share no node and have a high total `worth`, and return a mask of those chosen.
+
+    A pair whose worth is 0 is never chosen.
+    """
     # The last entry stands for no node, so that an unmatched node needs no special case.
     mate, held = np.full(nodes + 1, _UNMATCHED), np.zeros(nodes + 1, np.int64)
     order = np.argsort(-worth, kind="mergesort")[: np.count_nonzero(worth)]
@@ -30,7 +34,10 @@ def match(nodes: int, pairs: Longs, worth: Longs) -> NDArray[np.bool_]:
             mate[node], held[node] = pairs[i, 1 - end], worth[i]
 
     def next_best(node: int, free: int, barred: tuple[int, int, int, int]) -> tuple[int, int, int]:
-        """Return the gain, pair and peer that are best for a node that has lost its mate."""
+        """Find the best new partner for `node`, other than those in `barred`.
+
+        Return the gain in total weight, the pair's index, and the partner. Node `free` counts as unmatched.
+        """
         best = 0, _UNMATCHED, _UNMATCHED
         if node != _UNMATCHED:
             for i in own[first[node] : first[node + 1]]:

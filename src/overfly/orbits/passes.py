@@ -13,7 +13,7 @@ from overfly.orbits.kernel import Ints, kernel
 from overfly.orbits.terminals import COLUMNS, END, FREE, LANE_B, START, A, B, free_until, mark
 
 SATELLITE, STATION, FIRST, LAST = range(4)
-"""The columns of a window."""
+"""The columns of a window in which a satellite is visible from a station. FIRST and LAST are ticks."""
 
 
 class Rules(NamedTuple):
@@ -28,10 +28,10 @@ class Rules(NamedTuple):
 
 @kernel
 def assign(windows: Ints, busy: Ints, links: Ints, rules: Rules) -> Ints:
-    """Choose passes from windows that are sorted by their first tick, mark them in `busy`, and return them.
+    """Schedule passes within the visibility `windows`, mark their antennas and radios in `busy`, and return them.
 
-    `links` is the crosslink terminals' `busy`, or is empty. A satellite counts as having waited less if it is linked
-    to one that has had a pass recently.
+    `windows` must be sorted by first tick. `links` gives each crosslink terminal's peer at each tick, or is empty. A
+    satellite counts as having waited less if it has a crosslink to one that has had a pass recently.
     """
     passes, window_of = [], []
     heard = np.full(len(busy), -busy.shape[2])
@@ -47,7 +47,7 @@ def assign(windows: Ints, busy: Ints, links: Ints, rules: Rules) -> Ints:
             in_sight.append(risen)
             risen += 1
         in_sight = [w for w in in_sight if windows[w, LAST] - tick >= rules.shortest]
-        # Of those that have waited equally, the one that sets first has the fewest other chances.
+        # Among satellites that have waited equally long, prefer the one that goes out of view first.
         waiting = [(heard[windows[w, SATELLITE]], windows[w, LAST], w) for w in in_sight if again[w] <= tick]
         heapq.heapify(waiting)
         while waiting:

@@ -32,12 +32,15 @@ from overfly.orbits.table import tabulate
 
 HOP_CHARGE_S = 15.0
 _FIRST_CONE_S, _LAST_CONE_S = 150, 2400
-"""The first and last spans that a cone is tried with. Beyond the last, the whole fleet is searched instead."""
+"""The shortest and longest time spans for which a command's route is sought only among nodes near its destination.
+
+If the longest finds no route, the whole fleet is searched. See `search.mark_cone`.
+"""
 _NOBODY = np.empty(0, np.int64)
 
 
 class Reach:
-    """The earliest arrival at every node of a control bundle that leaves the ground at one time."""
+    """The earliest routes and arrival times at all satellites, for a command that leaves the ground at a given time."""
 
     def __init__(self, fleet: Fleet, arrival_s: Floats, labels: NDArray[np.int64], times: Floats) -> None:
         self.arrival_s = arrival_s
@@ -52,7 +55,7 @@ class Reach:
 
 
 class _Labels:
-    """The working memory of searches. No route refers to it, so all the routers of a process share one."""
+    """The working arrays of a route search. Results are copied out of them, so all routers in a process share them."""
 
     def __init__(self, nodes: int) -> None:
         self.numbers = np.zeros((nodes, COLUMNS), np.int64)
@@ -80,7 +83,10 @@ class Router:
     def route(
         self, source: str, destination: str, at_s: float, size_mb: float = 0.0, avoid: Collection[str] = ()
     ) -> Route | None:
-        """Return the earliest route to a node or to GROUND, or None. It is empty if the source is already there."""
+        """Return the earliest route from `source` to `destination`, which is a node or GROUND, leaving from `at_s` on.
+
+        Return None if there is no route, and an empty route if the source is the destination.
+        """
         if destination in avoid and destination != source:
             return None
         goal = ANY_STATION if destination == GROUND else self._index[destination]
@@ -88,7 +94,7 @@ class Router:
         return None if node == UNREACHED else self._trace(node)[1]
 
     def to_satellite(self, name: str, at_s: float, avoid: Collection[str] = ()) -> CommandRoute | None:
-        """Return the route from whichever station gets a control bundle to this satellite first."""
+        """Return the route that gets a command from any station to satellite `name` first, or None if there is none."""
         if name in avoid:
             return None
         node, avoided = self._index[name], self._numbers(avoid)
@@ -99,7 +105,7 @@ class Router:
         return None
 
     def from_ground(self, at_s: float, avoid: Collection[str] = (), until_s: float | None = None) -> Reach:
-        """Search from the ground to every satellite at once, leaving out those that cannot be reached by `until_s`."""
+        """Return the earliest route from the ground at `at_s` to each satellite that is reachable by `until_s`."""
         labels, avoided = self._labels, self._numbers(avoid)
         self._search(ANY_STATION, EVERY_SATELLITE, at_s, math.inf if until_s is None else until_s, 0, avoided)
         settled = labels.numbers[:, MARK] == 2 * labels.searches + 1
@@ -120,7 +126,11 @@ class Router:
         return self._near
 
     def _search_cone(self, goal: int, at_s: float, avoided: NDArray[np.int64]) -> bool:
-        """Search within the goal's cone, widened until it holds the best route. Return whether that was found."""
+        """Search for the best route from the ground to `goal`, using only the nodes that can reach `goal` soon.
+
+        The time allowed grows until it is sure to include the best route. Return whether that route was found, in
+        which case `_trace` can read it.
+        """
         labels, span_s = self._labels, _FIRST_CONE_S
         first, peer, start_s, end_s, _, _, longest_s = self._near_table(at_s).contacts
         while span_s <= _LAST_CONE_S:
@@ -168,7 +178,7 @@ class Router:
 
 
 def _trace(names: tuple[str, ...], labels: NDArray[np.int64], times: Floats, node: int) -> tuple[str, Route]:
-    """Return the node at which the route to this node starts, and its hops."""
+    """Read the route to `node` from a search's `labels` and `times`. Return its first node's name, and its hops."""
     hops = []
     _, parent, count, _, _ = labels[node].tolist()
     while count:
@@ -180,7 +190,7 @@ def _trace(names: tuple[str, ...], labels: NDArray[np.int64], times: Floats, nod
 
 
 def warm_up() -> None:
-    """Compile or load the searches. Do it before forking, so that no node waits for it."""
+    """Compile or load the numba route searches. Call this before forking, so that no node's process has to."""
     none, labels = np.empty(0, np.int32), _Labels(1)
     first, peer, start_s, end_s, mbps, _, _ = tabulate(1, none, [none] * 5, 0)
     common = (0.0, np.zeros(4), 1, _NOBODY, labels.numbers, labels.times)

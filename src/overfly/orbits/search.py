@@ -1,8 +1,8 @@
 """Dijkstra's search for the earliest arrival over a contact table.
 
-Nodes are settled in order of arrival time plus a cost per hop. A settled node's contacts are read a few minutes at a
-time, and each label carries the number of the search that wrote it. So a search that ends early costs nothing for
-the times and nodes that it never reached.
+Nodes are settled in order of arrival time plus a cost per hop. Two things keep a short search cheap. A settled node's
+contacts are read only a few minutes ahead at a time. And each node's label carries the number of the search that
+wrote it, so the labels need no clearing between searches.
 
 A search that starts from every station would cover half the fleet before it reached one particular satellite. So a
 backward search first marks that satellite's *cone*: the few nodes from which a control bundle could reach it soon.
@@ -24,7 +24,7 @@ UNREACHED = -1
 COLUMNS = 5
 MARK, PARENT, HOPS, NEXT_ROW, CONE = range(COLUMNS)
 OPENS_S, START_S, ARRIVAL_S, COST_S, LATEST_S = range(COLUMNS)
-"""The columns of a node's two labels: whole numbers and times."""
+"""The columns of a node's rows in a search's two arrays: `labels` (integers, MARK to CONE) and `times`."""
 OPEN_GUARD_S, CLOSE_GUARD_S, HOP_GUARD_S, HOP_CHARGE_S = range(4)
 
 _READ_AHEAD_S = 600.0
@@ -54,10 +54,11 @@ def search(
     megabits: float,
     cone: int,
 ) -> int:
-    """Search from the source to the goal, and return the node at which the search stopped, or UNREACHED.
+    """Find the earliest route from `source` to `goal`, and record it in `labels` and `times`.
 
-    Search `number` marks a node `2 * number` when it is reached, and one more once it is settled. Sources have no
-    hops. Unless `cone` is 0, the search keeps to the cone of that number.
+    Return the node at which the search reached its goal, or UNREACHED. `number` must be new for each search: a node's
+    MARK becomes `2 * number` when it is reached, and one more when it is settled. A source has 0 HOPS. Unless `cone`
+    is 0, only the nodes that `mark_cone` marked with that number are used.
     """
     reached, settled = 2 * number, 2 * number + 1
     wanted = satellites
@@ -80,7 +81,8 @@ def search(
             if goal == EVERY_SATELLITE and wanted == 0:
                 return node
             since_s = times[node, ARRIVAL_S] - longest_s
-            # The last search left off a few rows on. Walking back reads far less memory than bisecting does.
+            # The previous search probably stopped a few rows after the one wanted. Walking back from there reads far
+            # less memory than a binary search does.
             row = labels[node, NEXT_ROW]
             if first[node] < row < first[node + 1] and 0 <= start_s[row] - since_s < _WALK_S:
                 while row > first[node] and start_s[row - 1] >= since_s:
@@ -110,7 +112,7 @@ def search(
                     times[to, ARRIVAL_S], times[to, COST_S] = arrives_s, cost_s
             row += 1
         if row < first[node + 1] and start_s[row] <= until_s:
-            # A settled node comes up again for the rest of its contacts.
+            # Requeue the settled node, to read its later contacts once the search has reached their time.
             labels[node, NEXT_ROW] = row
             size = offer(frontier, size, node, _key(start_s[row] + hops * guards[HOP_CHARGE_S] - at_s), False)
     return UNREACHED
@@ -138,10 +140,13 @@ def mark_cone(
     at_s: float,
     by_s: float,
 ) -> bool:
-    """Mark each node from which a control bundle can reach the goal by `by_s`, with the latest time to be there.
+    """Search backward from `goal` for the nodes from which a control bundle could reach it between `at_s` and `by_s`.
 
-    Return whether a station is among them. A control bundle takes no airtime, so a contact serves it in either
-    direction.
+    Set each such node's CONE to `number`, and its LATEST_S to the latest time at which the bundle may arrive at that
+    node. Return whether a station is among them.
+
+    The search reads a node's outgoing contacts as if they were incoming. That is valid because the two directions of
+    a contact differ only in rate, and a control bundle's transmission time is taken to be zero.
     """
     for node in avoided:
         labels[node, CONE], times[node, LATEST_S] = number, np.inf

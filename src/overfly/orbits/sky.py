@@ -22,7 +22,7 @@ from overfly.orbits.windows import Sight, Windows, screen, windows
 AccessWindows = Windows
 
 _NEAR_SIDE_DEG = 0.25
-"""This elevation is above the horizon, whether that is the ellipsoid's or a sphere's."""
+"""The minimum elevation of a satellite above a target. It clears the horizon on both a sphere and the ellipsoid."""
 _SHARED_SCREEN_KM = 150
 _HOUR_S = 3600
 
@@ -57,7 +57,10 @@ class Sky:
     def access_windows(
         self, lat: float, lon: float, start_s: float, end_s: float, min_sun_elevation_deg: float | None = None
     ) -> AccessWindows:
-        """Return one target's access windows, cut to the span. Some may be too short for a capture."""
+        """Return the times between `start_s` and `end_s` in which each satellite can image the place at `lat`, `lon`.
+
+        Some of these access windows may be too short for a capture.
+        """
         target = Step("", CAPTURE, lat=lat, lon=lon, min_sun_elevation_deg=min_sun_elevation_deg)
         return self.access_windows_of([target], start_s, end_s)[0]
 

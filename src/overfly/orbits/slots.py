@@ -1,15 +1,15 @@
 """Assigns crosslink terminals in a dense fleet, in short slots, to the pairs that spread information fastest.
 
-In a dense fleet there is always another peer in range, so no terminal need be idle. Time is cut into equal slots,
-the same for the whole fleet, and each slot is one matching. A satellite's terminals are staggered, so that one holds
-a link while another repoints.
+In a dense fleet there is always another peer in range, so no terminal need be idle. Time is cut into equal slots, the
+same for the whole fleet, and in each slot the satellites are paired off by an approximate maximum-weight matching. A
+satellite's terminals are staggered, so that one holds a link while another repoints.
 
 A pair's value is its rate times the *freshness* that it would pass on, a measure like the age of information (Kaul,
 Yates and Gruteser, 2012). Every satellite is modelled as a source of information all the time. Freshness decays with
-time, and on a link by the time that a tile would take to cross. So two satellites that have recently been in
-contact, even through others, are worth less than two that have not. A sweep forward in time computes what each
-satellite has received, and a sweep backward whom it will reach. Sweeps alternate, and each uses what the last one
-found: the best link gives fresh information to a satellite that can take it somewhere new.
+time, including the time that a tile would take to cross each link. So two satellites that have recently been in
+contact, even through others, gain less from a link than two that have not. A sweep forward in time computes what each
+satellite has received, and a sweep backward computes which satellites it will reach. Sweeps alternate, and each uses
+what the last one found: the best link gives fresh information to a satellite that can take it somewhere new.
 
 Freshness is an integer, so that every host gets the same sums in any order.
 """
@@ -35,23 +35,26 @@ _Freshness = NDArray[np.uint16]
 
 
 class _Slot(NamedTuple):
-    """One slot of one terminal. Its arrays have a row for each pair that could be linked throughout."""
+    """One time slot of one terminal number, across the fleet.
+
+    The arrays have a row for each pair of satellites that could be linked for the whole slot.
+    """
 
     start: int
     lane: int
     pairs: Longs
     kbps: Longs
     passed: _Freshness
-    """The share of its freshness that information keeps when it crosses the link."""
+    """For each pair, the share of freshness that information keeps when it crosses their link, out of `_FRESH`."""
     gains: Longs
-    """The freshness that each end could give the other, in the last sweep."""
+    """For each pair, the freshness that each of the two satellites would gain from the other, as of the last sweep."""
     taken: NDArray[np.bool_]
 
 
 def assign(tracks: Floats, first: int, busy: Ints, rules: Rules, tuning: Tuning) -> Ints:
-    """Choose crosslinks, mark them in `busy`, and return them.
+    """Schedule a dense fleet's crosslinks in fixed time slots, mark their terminals in `busy`, and return them.
 
-    `busy` starts at tick `first`, and so far holds only the slots that overlap its two ends.
+    `busy` starts at tick `first`. On entry it may hold only crosslinks that cross the start or the end of its span.
     """
     satellites, terminals, ticks = busy.shape
     period = rules.slot + rules.repoint
@@ -104,7 +107,7 @@ def _age(freshness: _Freshness, kept: int) -> None:
 
 @kernel
 def _fill(slot: _Slot, busy: Ints, freshness: _Freshness, period: int, is_first: bool) -> None:
-    """Match the slot's pairs, mark them as busy, and let them exchange freshness."""
+    """Choose which of the slot's pairs get a crosslink, mark their terminals in `busy`, and update `freshness`."""
     worth, last = np.zeros(len(slot.pairs), np.int64), slot.start + period - 1
     for i in range(len(slot.pairs)):
         a, b = slot.pairs[i, 0], slot.pairs[i, 1]
@@ -130,7 +133,10 @@ def _fill(slot: _Slot, busy: Ints, freshness: _Freshness, period: int, is_first:
 
 @kernel
 def _gain(receiver: _Freshness, sender: _Freshness, passed: int) -> int:
-    """Return the freshness that the receiver would gain. The narrow types let the compiler vectorise the loop."""
+    """Return how much fresher the information of `receiver` would be, summed over sources, after a link to `sender`.
+
+    `passed` is the share of freshness that survives the link. The narrow types let the compiler vectorise the loop.
+    """
     gain = np.uint32(0)
     for source in range(len(receiver)):
         known = receiver[source]

@@ -23,14 +23,15 @@ class ContactTable(NamedTuple):
     end_s: Floats
     mbps: Floats
     lane: NDArray[np.int16]
-    """The sender's terminal or antenna. A satellite's ground radio comes after its terminals."""
+    """The index of the sender's terminal or antenna. A satellite's ground radio is numbered after its terminals."""
     longest_s: float
-    """No contact is longer, so one that is open at `t` starts after `t - longest_s`."""
+    """An upper bound on a contact's length. A contact that is open at time `t` starts no earlier than `t - longest_s`.
+    """
 
 
 @kernel
 def first_row_from(start_s: Floats, low: int, high: int, time_s: float) -> int:
-    """Return the first of one sender's rows that starts at this time or later."""
+    """Return the first row from `low` up to `high` that starts at `time_s` or later, or `high` if there is none."""
     while low < high:
         middle = (low + high) // 2
         if start_s[middle] < time_s:
@@ -59,7 +60,7 @@ def tabulate(
         lane.astype(np.int16),
         float(longest_s),
     )
-    # The columns are read-only like those mapped from a file, so that each kernel is compiled only once.
+    # Make the columns read-only, like those mapped from a file. Otherwise numba would compile each function twice.
     for column in table[:6]:
         column.flags.writeable = False
     return table

@@ -1,8 +1,8 @@
 """The occupancy of terminals, radios and antennas over a span of time, for the planners of crosslinks and passes.
 
 A *lane* is one terminal, radio or antenna of a node. Time goes in whole ticks from the start of the span. A contact
-from `start` to `end` occupies one lane at each end, from `start` until it has repointed. `busy[node, lane, tick]`
-holds the peer, or FREE.
+from `start` to `end` occupies one lane at each end, from `start` until the repointing time after `end` is over.
+`busy[node, lane, tick]` holds the peer, or FREE.
 """
 
 import numpy as np
@@ -11,11 +11,14 @@ from overfly.orbits.kernel import Ints, kernel
 
 FREE = -1
 ABSENT = -2
-"""A lane that this node does not have."""
+"""The value in `busy` for a terminal or antenna that the node does not have."""
 
 A, B, START, END, LANE_A, LANE_B, KBPS = range(7)
 COLUMNS = 7
-"""A contact is a row of these whole numbers. In a pass, A is the satellite."""
+"""A contact is a row of integers: its two nodes, its start and end ticks, each node's lane, and its rate.
+
+In a pass, A is the satellite.
+"""
 
 
 @kernel
@@ -35,7 +38,10 @@ def free_until(busy: Ints, node: int, lane: int, tick: int, limit: int) -> int:
 
 @kernel
 def best_fit_lane(busy: Ints, node: int, start: int, end: int) -> int:
-    """Return the free lane with the least idle time around this span, so that long gaps stay whole."""
+    """Return the terminal of `node` that is free from `start` to `end` with the least idle time around, or -1.
+
+    Choosing the tightest fit leaves long gaps for other contacts.
+    """
     best, least = -1, np.inf
     for lane in range(busy.shape[1]):
         if free_until(busy, node, lane, start, end) == end:

@@ -1,29 +1,42 @@
-"""The parameters of the standing contact plan. `journal/contact-plan.md` has the measured effect of each."""
+"""The parameters for scheduling crosslinks and passes. `journal/contact-plan.md` has the measured effect of each."""
 
 from msgspec import Struct
 
 
 class Tuning(Struct, frozen=True):
     longest_s: float = 600
-    """No contact is longer, unless the hardware's shortest is."""
+    """The maximum length of a contact, unless the hardware's minimum length is greater."""
     neighbours: int = 14
-    """A satellite considers crosslinks to this many of its nearest."""
+    """How many of its nearest neighbours each satellite considers for a crosslink."""
     extra_cost_s: float = 300
     """A fixed cost for each crosslink, besides its time and repointing. A higher one gives fewer, longer links."""
     repeat_discount: float = 0.6
-    """The relative value of each further crosslink in one encounter. Below 1, close pairs also link with others."""
+    """The multiplier on a crosslink's score for each that the same two satellites already have while they stay close.
+
+    Below 1, it makes close pairs link with other satellites too.
+    """
     dense_peers: float = 10
-    """A fleet is dense if a satellite has this many others in range. Slots then replace the two settings above."""
+    """A fleet is dense if a typical satellite has this many others in range.
+
+    Its crosslinks are then scheduled in fixed slots, and `extra_cost_s` and `repeat_discount` do not apply.
+    """
     slot_s: float = 120
-    """How long a slot's crosslink lasts, if the hardware allows. A longer one is slower, as the pair drifts apart."""
+    """How long a crosslink lasts in a dense fleet, if the hardware allows.
+
+    A longer one has a lower rate, because the rate is set by the greatest distance between the two satellites.
+    """
     sweeps: int = 4
-    """How many sweeps are made over the slots, alternately forward and backward."""
+    """How many times a dense fleet's crosslink slots are reassigned, alternately forward and backward in time."""
     fading_slots: float = 3
-    """Freshness decays to 1/e in this many slots."""
+    """In a dense fleet's crosslink scoring, the value of information decays to 1/e in this many slots: see `slots.py`.
+    """
     tile_pieces: float = 4
-    """Information is taken to cross a link as slowly as this many pieces do."""
+    """A dense fleet's crosslink scoring assumes that a tile is this many pieces, to estimate its time on a link."""
     pass_s: float = 120
-    """A satellite's turn at an antenna. It keeps the antenna longer if no other wants it."""
+    """How long a satellite gets a station's antenna at a time. It keeps the antenna longer if no other needs it."""
     shortest_pass_s: float = 60
     relay_s: float = 50
-    """In a dense fleet, a satellite's last pass counts as being this much before that of any that it links with."""
+    """The assumed delay of relaying over one crosslink, when a dense fleet's antennas go to those who waited longest.
+
+    A satellite counts as having had a pass this long before the last pass of any satellite that it links with.
+    """

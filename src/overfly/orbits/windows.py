@@ -1,7 +1,7 @@
 """Finds when satellites are visible from a point on the ground, for both access windows and passes.
 
-A coarse screen by distance at each knot leaves the few minutes that need a closer search. These are sampled every 5
-s, skipping time in which the satellite is too far away, and the edges are found by bisection. A window lies inside
+A coarse test of distance, once a minute, picks out the few minutes that need a closer search. These are sampled every
+5 s, skipping time in which the satellite is too far away, and the edges are found by bisection. A window lies inside
 the true one, and one that is shorter than 5 s may be missed.
 """
 
@@ -16,7 +16,7 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 _SAMPLE_S = 5.0
 _STRIDE_S = 3 * _SAMPLE_S
-"""The step within a window. No satellite leaves view and comes back so soon."""
+"""The sampling interval while a satellite is in view. None can leave view and come back within this time."""
 _MARGIN_KM = 0.3
 """The margin for interpolation error, and for slightly different models of the Earth's rotation."""
 _FLATTENING_SLACK_KM = 60.0
@@ -44,7 +44,10 @@ class Sight(NamedTuple):
 def screen(
     ephemeris: Ephemeris, point: GroundPoint, within_km: float, sight: Sight, start_s: float, end_s: float
 ) -> Ints:
-    """Return rows of (satellite, knot) around which some place within `within_km` of the point may be visible."""
+    """Return rows of (satellite, ephemeris sample) at which the satellite is close enough that it may be visible.
+
+    The test is coarse. It covers the minute around the sample, and every place within `within_km` of `point`.
+    """
     first, last = (round((time_s - ephemeris.first_s) / KNOT_S) for time_s in (start_s, end_s))
     return _screen(ephemeris.km, ephemeris.top_km, point.km, float(within_km), *sight.cones, first, last)
 
@@ -58,7 +61,7 @@ def windows(
 
 @kernel
 def _farthest_km(top_km: float, point: Floats, sin_elevation: float, cos_off_nadir: float) -> float:
-    """Return the greatest range from which a satellite of this height can be visible."""
+    """Return the greatest range at which a satellite `top_km` from the Earth's centre can be visible from `point`."""
     earth_km = math.sqrt(point[0] ** 2 + point[1] ** 2 + point[2] ** 2) - 5
     slant = math.sqrt(top_km**2 - earth_km**2 * (1 - sin_elevation**2)) - earth_km * sin_elevation
     chord2 = earth_km**2 - top_km**2 * (1 - cos_off_nadir**2)

@@ -1,1 +1,1 @@
-"""What analysts ask for and get: an area cut into tiles, the recipes, and a product's STAC item."""
+"""Turns an analyst's order into a job, by tiling its area and applying a recipe, and describes products in STAC."""

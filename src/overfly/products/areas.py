@@ -1,8 +1,9 @@
 """Cuts an area of interest, given as GeoJSON, into the tiles that cover it.
 
-- Any GeoJSON will do: a geometry, a feature or a collection. A point takes one tile, and a line those it touches.
-- As RFC 7946 has it, an area across the antimeridian comes in two parts, one on each side.
-- Tiles are centred on the area and not on a world grid, so whatever fits in one tile takes one.
+- Any GeoJSON will do: a geometry, a feature or a collection. A point needs one tile, and a line needs the tiles that
+  it touches.
+- As RFC 7946 recommends, an area that crosses the antimeridian must be given in two parts, one on each side.
+- Tiles are centred on the area and not on a world grid, so an area no larger than a tile needs only one.
 """
 
 import math
@@ -49,7 +50,7 @@ class Tile(NamedTuple):
 def tiles_of(geojson: object) -> list[Tile]:
     """Return the tiles that cover an area, south to north and west to east. `geojson` may be any decoded JSON."""
     parts = _on_one_side([_checked(part) for part in _parts(geojson) if not part.is_empty])
-    # The parts are never joined: the union of lines that cross has a point for every crossing.
+    # Keep the parts separate. Their union could be huge, as it has a vertex wherever two lines cross.
     west, south, east, north = map(float, shapely.total_bounds(parts))
     nearest_equator = min(max(south, 0), north)
     across_km = _KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
@@ -125,7 +126,10 @@ def _checked(part: BaseGeometry) -> BaseGeometry:
 
 
 def _on_one_side(parts: list[BaseGeometry]) -> list[BaseGeometry]:
-    """Move parts that meet across the antimeridian next to each other, beyond 180 degrees east."""
+    """Return `parts` with those in the western hemisphere shifted 360 degrees east, if that makes the whole narrower.
+
+    This brings together the halves of an area that crosses the antimeridian. Raise InputError if there are no parts.
+    """
     if not parts:
         raise InputError("area: is empty; give at least one point, line or polygon")
     moved = [translate(part, 360) if part.bounds[2] < 0 else part for part in parts]

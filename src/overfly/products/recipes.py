@@ -1,4 +1,4 @@
-"""Writes standard jobs from recipes. The command line, the client and STAPI all use them to place an order.
+"""Builds a job from an area and a recipe, such as "mosaic". The command line, the client and STAPI all use it.
 
 Every recipe captures each tile, masks its clouds and rectifies it, and then joins the tiles with its own steps.
 """
@@ -21,7 +21,7 @@ _FOR_EACH_TILE = {"mask": "cloud_mask", "ortho": "orthorectify"}
 class Recipe(Struct, frozen=True):
     description: str
     joining: tuple[str, ...]
-    """The operations that follow those of each tile, in order. The last one gives the recipe its name."""
+    """The operations that combine the processed tiles, in order. The recipe is named after the last one."""
 
     @property
     def ops(self) -> set[str]:
@@ -39,7 +39,7 @@ class Terms(Struct, frozen=True, kw_only=True):
     """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
     key: str | None = None
-    """The job's key. By default it is a new one, so that ordering a place again gives a new picture."""
+    """The key that identifies the job. By default it is random, so that repeating an order creates a new job."""
     priority: Literal["routine", "urgent"] = "routine"
     deadline_s: float = DEFAULT_DEADLINE_S
     not_before_s: float = 0
@@ -51,7 +51,10 @@ DEFAULT_TERMS = Terms()
 
 
 def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
-    """Return the job for a recipe and an area, given as decoded GeoJSON. A control site validates the terms."""
+    """Return the job that applies `recipe` to `area`, which is decoded GeoJSON.
+
+    `terms` are not checked here: ground control validates them when the job is submitted.
+    """
     from overfly.products.areas import tiles_of  # loads GEOS, which most commands can do without
 
     if recipe not in RECIPES:
@@ -75,6 +78,9 @@ def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) ->
 
 
 def recipe_of(job: Job) -> str | None:
-    """Return the recipe whose kind of product the job yields, even if the job was written by hand."""
+    """Return the name of the recipe that ends in the same operation as `job`, or None.
+
+    This also classifies jobs that were written by hand.
+    """
     op = job.step[job.product].op
     return op if op in RECIPES else None

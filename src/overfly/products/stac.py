@@ -1,7 +1,8 @@
-"""Builds a product's STAC item. It depends only on the product and the job's record, so every site gives the same.
+"""Builds the STAC item, the standard catalogue metadata, of a delivered product.
 
-STAC has room for one platform and one view, and a product has one for each tile. So the standard fields hold
-the steepest view, and `overfly:captures` holds them all.
+The item depends only on the product and the job's record, so every control site returns the same one. STAC has fields
+for only one satellite and one viewing angle, but each tile of a product has its own. So the standard fields give the
+view furthest off nadir, and `overfly:captures` lists every tile's.
 """
 
 from datetime import timedelta

@@ -1,4 +1,4 @@
-"""From the cores' futures to asyncio's."""
+"""Lets asyncio code await a `Future` of the kind that the nodes' I/O-free cores use."""
 
 import asyncio
 from typing import TypeVar

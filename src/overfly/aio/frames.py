@@ -11,7 +11,7 @@ def frame(message: bytes) -> bytes:
 
 
 async def read_frame(reader: asyncio.StreamReader, limit_bytes: int = 2**32) -> bytes | None:
-    """Return the next message, or None once the stream has ended, has broken, or announces more than the limit."""
+    """Return the next message, or None if the stream has ended or broken, or the message exceeds `limit_bytes`."""
     try:
         size = int.from_bytes(await reader.readexactly(LENGTH_BYTES))
         return await reader.readexactly(size) if size <= limit_bytes else None

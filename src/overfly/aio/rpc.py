@@ -26,7 +26,7 @@ encode = msgpack.Encoder(
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True):
-    """The base of messages that share a channel. Each is tagged with the name of its class."""
+    """The base class of message types that travel on one channel. A tag with the class's name tells them apart."""
 
 
 @cache
@@ -44,7 +44,7 @@ class Channel(Generic[T]):
 
     @classmethod
     async def open(cls, connection: socket.socket, receives: Any, limit_bytes: int = 2**32) -> Self:
-        """Make a channel of a connected Unix socket."""
+        """Wrap a connected Unix socket in a channel that receives messages of the type `receives`."""
         return cls(await asyncio.open_unix_connection(sock=connection), receives, limit_bytes)
 
     def send(self, message: object) -> None:
@@ -52,7 +52,7 @@ class Channel(Generic[T]):
         self.send_encoded(encode(message))
 
     def send_encoded(self, *messages: bytes) -> None:
-        """Send results of `encode` in one write, which wakes the peer only once."""
+        """Send messages that `encode` has already encoded, in a single write, so that the peer is woken only once."""
         if not self._writer.is_closing():
             self._writer.write(b"".join(map(frame, messages)))
 
@@ -79,7 +79,10 @@ class Channel(Generic[T]):
 
 
 class BlockingChannel(Generic[T]):
-    """The same, for a process without an event loop. It never reads ahead, so `select` works on it."""
+    """One end of a connection, for a process without an event loop. It receives messages of type `T`.
+
+    It buffers no input, so `select` on its socket shows whether a message is waiting.
+    """
 
     def __init__(self, connection: socket.socket, receives: Any) -> None:
         self.connection, self._decode = connection, decoder(receives).decode

@@ -1,1 +1,1 @@
-"""`overfly backup` and `overfly restore`: the format of a backup, taking one, and making a fleet from one."""
+"""`overfly backup` and `overfly restore`: the backup format, and how backups are taken and restored."""

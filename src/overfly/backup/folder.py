@@ -7,7 +7,8 @@
     outages.json, tokens.json  the planned outages, and the hash and holder of each token
     products/SHA256.tif        the product of every delivered job
 
-It holds the API's own JSON, and nothing of how etcd or SQLite store it. Only its owner can read it.
+A backup holds JSON as the API returns it, so it does not depend on the storage formats of etcd or SQLite. Only the user
+who took the backup can read it.
 """
 
 import gzip
@@ -115,7 +116,10 @@ class Backup(Struct, frozen=True):
 
     @classmethod
     def verified(cls, folder: Path) -> Self:
-        """Read every byte of the backup. Raises `DamagedBackup`, naming the files, unless it is whole."""
+        """Open the backup in `folder`, and verify every file against its checksum.
+
+        Raises `DamagedBackup`, which names the files, if any is damaged or missing.
+        """
         backup = cls(folder, _read_manifest(folder))
         faults = [fault for name in backup.manifest.files if (fault := backup._fault_in(name))]
         if faults := faults or list(backup._missing_products()):
@@ -126,7 +130,7 @@ class Backup(Struct, frozen=True):
         return (self._jobs_in(segment_name(number)) for number in range(1, self.manifest.segments + 1))
 
     def recent_jobs(self) -> list[SavedJob]:
-        """Return the jobs that were not archived yet, in the order of their cursors."""
+        """Return the jobs that were not archived yet, ordered by their cursors in the stream of job changes."""
         return self._jobs_in(JOBS)
 
     def outages(self) -> list[PlannedOutage]:

@@ -25,14 +25,14 @@ class JobEvent(Struct, frozen=True):
 
 class LaterEvents(Struct):
     admitted: dict[str, JobEvent] = {}
-    """Each job's `admitted` event or, if that is missing, another event that shows that its key is in use."""
+    """By job key, the job's `admitted` event or, if the logs lack that, its `booked` or `delivered` event."""
     delivered: dict[str, str] = {}
     """The checksum of each delivered job's product."""
     last_s: float = -math.inf
 
 
 def read_later_events(folders: Sequence[Path]) -> LaterEvents:
-    """Read every event log under these folders. Lines that are damaged or cut off are skipped."""
+    """Return the admissions and deliveries in the event logs under `folders`. Damaged lines are skipped."""
     found = LaterEvents()
     for folder in folders:
         logs = [path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name == "events"]

@@ -2,14 +2,17 @@
 
 Nobody knows what the lost fleet did after the backup, so a restore assumes the worst:
 
-- **Any job that was under way may have been delivered and fetched.** Running it again would give other bytes, so
-  it is marked as failed, and its key stays taken. So is every later job that the surviving event logs name.
-- **Any token may have been revoked.** None is restored unless the operator names it, and the founding token is new.
-  This also keeps a client from submitting a forgotten key again before the operator has told it what happened.
+- **Any job that was under way may have been delivered and fetched.** Running it again would give other bytes, so it is
+  marked as failed, and its key stays taken. The same goes for any job that the surviving event logs show was admitted
+  after the backup.
+- **Any token may have been revoked.** None is restored unless the operator names it, and the fleet's first token is
+  replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
+  it a token.
 - **Any node may hold commands or data of jobs that the backup does not know.** Every node starts on an empty disk,
   with new keys.
-- **Any cursor may have been handed out.** New cursors start from the wall clock in microseconds, which is above
-  them all, since no fleet makes a million writes a second. Terms start again, but no node remembers an old one.
+- **Any cursor may have been handed out.** A cursor is a client's position in the stream of job changes. New cursors
+  start from the Unix time in microseconds, which exceeds every old cursor, since no fleet makes a million writes a
+  second. Leader terms start again from the beginning, which is safe because no node remembers an old term.
 
 So every restored job has ended, and all of them go straight into the archive.
 """
@@ -50,12 +53,12 @@ class Restored(Struct, frozen=True):
     """What a restore did."""
 
     mission_s: float
-    """The restored fleet's clock starts here or later."""
+    """The earliest mission time at which the restored fleet's clock may start."""
     products: int
     under_way: tuple[str, ...]
-    """Jobs that were under way in the backup. They are now failed."""
+    """The keys of the jobs that were under way when the backup was taken. The restore marked them as failed."""
     admitted_later: tuple[str, ...]
-    """Jobs that only the event logs knew of. They are now failed."""
+    """The keys of the jobs that are in the event logs but not in the backup. The restore marked them as failed."""
     tokens_kept: tuple[str, ...]
     tokens_dropped: tuple[str, ...]
     hosts: tuple[str, ...] = ()
@@ -65,7 +68,7 @@ class Restored(Struct, frozen=True):
 def restore_fleet(
     backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], later: LaterEvents
 ) -> Restored:
-    """Write a folder for `overfly up`."""
+    """Restore `backup` into the new folder `data`, from which `overfly up` can then start the fleet."""
     fleet = load_fleet(fleet_path)
     _check_fleet(backup, fleet, fleet_path)
     now_s = max(backup.manifest.mission_s, later.last_s)
@@ -78,7 +81,10 @@ def restore_fleet(
 def restore_cluster(
     backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], later: LaterEvents
 ) -> Restored:
-    """Write a folder under `data` for each host of a control site, and issue all bundles again."""
+    """Restore `backup` for a cluster, into one folder under `data` for each host that runs a control site.
+
+    The host bundles in `bundles_folder` are reissued with new keys and a new token.
+    """
     bundle = bundles.HostBundle.open(bundles_folder)
     if not (bundles_folder / ENDPOINTS).exists():
         raise InputError(
@@ -104,7 +110,7 @@ def restore_cluster(
 
 
 def _check_fleet(backup: Backup, fleet: Fleet, place: Path) -> None:
-    """Check that the fleet has the backup's epoch. Its nodes may differ, since no plan is restored."""
+    """Raise `InputError` unless `fleet` has the backup's epoch. Its nodes may differ, since no plan is restored."""
     manifest = backup.manifest
     if fleet.epoch != manifest.epoch:
         raise InputError(
@@ -121,7 +127,10 @@ def _fill(
     keep_tokens: Collection[str],
     later: LaterEvents,
 ) -> Restored:
-    """Give every control site the archive, the initial records, and its share of the products."""
+    """Write the backup's job archive, initial records and products into the control sites' `folders`.
+
+    Every site gets the whole archive and the records. Each product goes to two sites.
+    """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
     recent = backup.recent_jobs()
     under_way = [job.history for job in recent if not job.history.record.ended]
@@ -165,9 +174,10 @@ def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list
 
 
 def _history_from_log(event: JobEvent) -> JobHistory:
-    """Return a history for a job that only the event logs know.
+    """Return a placeholder history for a job that is in the event logs but not in the backup.
 
-    They do not have its steps, so its fingerprint is empty. No submission matches that, so the key stays taken.
+    The logs do not have the job's steps, so its fingerprint is left empty. No submitted job has an empty fingerprint,
+    so any later submission under the same key is refused.
     """
     at_s = event.t
     record = JobRecord(
@@ -187,9 +197,9 @@ def _fail(history: JobHistory, now_s: float, later: LaterEvents) -> JobHistory:
 
 
 def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
-    """Group jobs into segments.
+    """Yield `jobs` in groups of about `SEGMENT_JOBS`, one group for each segment of the archive.
 
-    Jobs with one cursor stay together, since the stream of changes advances by segments.
+    Jobs that share a cursor stay in one segment, because the stream of job changes advances a whole segment at a time.
     """
     segment: list[SavedJob] = []
     for _, together in groupby(jobs, lambda job: job.cursor):
@@ -202,7 +212,7 @@ def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
 
 
 class _Sites:
-    """The control sites' new disks."""
+    """Writes the restored archive and products to the control sites' new disks."""
 
     def __init__(self, backup: Backup, fleet: Fleet, disks: Mapping[str, SqliteDisk]) -> None:
         self._backup, self._fleet, self._disks = backup, fleet, disks

@@ -1,11 +1,11 @@
 """Takes a backup of a running fleet, through the operator's API.
 
-A backup shows one moment: that of a snapshot, which is one linearizable read of the job records. All else that
-it needs is named by the snapshot and never changes, so it can be copied afterwards while the fleet serves: the
-archive's segments, the histories of ended jobs, and the products.
+A backup is consistent as of one snapshot, which is a linearizable read of the job records. The snapshot refers to
+archive segments, histories of ended jobs, and products. None of those ever changes, so they can be copied afterwards
+while the fleet keeps running.
 
-Copying takes time, and more jobs are delivered meanwhile. So a new snapshot is taken and what is new is copied,
-until a round finds no new product. The backup is then of the moment when it finished, not of when it began.
+Copying takes time, and more jobs are delivered meanwhile. So a new snapshot is taken and what is new is copied, until a
+round finds no new product. The backup then reflects the time at which it finished, and not the time at which it began.
 """
 
 import hashlib
@@ -29,16 +29,20 @@ from overfly.model.job import Delivery, JobRecord
 from overfly.runtime.durable import write_durably
 
 MAX_ROUNDS = 5
-"""The most snapshots that are taken, since a busy fleet always has a new product.
+"""The most rounds of taking a snapshot and copying what is new. Without a limit, a busy fleet's backup would not end.
 
-Each round is far shorter than the last.
+Each round has far less to copy than the one before.
 """
 
 
 def take_backup(
     client: Client, folder: Path, *, reuse: Path | None = None, without_product: Collection[str] = ()
 ) -> Backup:
-    """Write a new backup, and verify it. Products that are intact in the earlier backup `reuse` are not fetched."""
+    """Write a backup of the fleet into the new `folder`, verify it, and return it.
+
+    Products that are intact in the earlier backup `reuse` are copied from there instead of downloaded. The products of
+    the jobs named in `without_product` are left out.
+    """
     if reuse is not None and not (reuse / files.PRODUCTS).is_dir():
         raise InputError(f"--reuse: {reuse} is not a backup; name a folder that `overfly backup` wrote")
     with files.new_private_folder(folder) as draft:
@@ -59,7 +63,7 @@ class _Copier:
     ) -> None:
         self._client, self._folder, self._reuse = client, folder, reuse
         self._without_product = dict.fromkeys(without_product, False)
-        """The keys whose products are left out, and whether each has been seen as a delivered job."""
+        """For each job key whose product is to be left out, whether that job has been found to be delivered."""
         self._checksums: dict[str, str] = {}
         self._archived: Counter[str] = Counter()
         self._histories: dict[str, JobHistory] = {}
@@ -68,7 +72,7 @@ class _Copier:
             (folder / name).mkdir(0o700)
 
     def copy(self, snapshot: Snapshot) -> list[SavedJob]:
-        """Copy the segments and products that are not here yet, and return the jobs that are not archived."""
+        """Copy the snapshot's archive segments and products that the backup lacks. Return its unarchived jobs."""
         for number in range(1, snapshot.segments + 1):
             if segment_name(number) not in self._checksums:
                 segment = self._client.segment(number)
@@ -98,7 +102,10 @@ class _Copier:
         files.write_manifest(self._folder, manifest)
 
     def _history(self, record: JobRecord) -> JobHistory:
-        """Return the job's history with the snapshot's record in it, since the job may have moved on."""
+        """Return the history of the job that `record` describes, with `record` as the job's state.
+
+        The history is fetched after the snapshot, so the record that comes with it may be too new for the backup.
+        """
         known = self._histories.get(record.key)
         if known is None or (record.ended and not known.record.ended):
             known = self._histories[record.key] = self._client.history(record.key)
@@ -127,9 +134,9 @@ class _Copier:
         self.products += 1
 
     def _take_from_earlier(self, delivery: Delivery, path: Path) -> bool:
-        """Copy a product from the earlier backup, and return whether it is intact.
+        """Copy a delivery's product from the earlier backup to `path`. Return whether it was there and is intact.
 
-        It is not linked, so that damage to one backup cannot reach the other.
+        The file is copied and not hard-linked, so that damage to one backup cannot affect the other.
         """
         if self._reuse is None or not (earlier := self._reuse / product_name(delivery)).is_file():
             return False

@@ -1,4 +1,4 @@
-"""Child processes that cannot outlive their parent, even if it is killed or they are stopped. Linux only."""
+"""Forks child processes that end with their parent, even if it is killed or they are paused. Linux only."""
 
 import ctypes
 import os
@@ -14,7 +14,7 @@ _libc = ctypes.CDLL(None)
 
 
 def die_with(parent: int) -> None:
-    """Have the kernel kill this process when its parent ends, and exit now if it has ended already."""
+    """Have the kernel kill this process when its parent ends. Exit now if the process `parent` is already gone."""
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent:
         os._exit(1)
@@ -26,7 +26,7 @@ def adopt_orphans() -> None:
 
 
 def outlive_parent() -> None:
-    """Undo `die_with`, for a child that sees its parent's end for itself and has to clean up after it."""
+    """Undo `die_with`, for a child that detects its parent's exit by itself and must then clean up."""
     _libc.prctl(_PR_SET_PDEATHSIG, 0, 0, 0, 0)
 
 

@@ -3,7 +3,8 @@
     caller --forks--> monitor --forks--> worker --may start--> other programs
 
 The worker runs the function. The monitor measures the worker and everything that it has started, and kills them all
-before it exits. All stay in the caller's process group, so they are paused and killed with their satellite.
+before it exits. All of these processes stay in the caller's process group, so a fault that pauses or kills the calling
+satellite does the same to them.
 
 This guards against mistakes and not against malice: the worker has the caller's user, files and network.
 """
@@ -30,31 +31,40 @@ from overfly.model.errors import OverflyError
 from overfly.processes.forks import adopt_orphans, fork, outlive_parent
 
 MAX_PROCESSES = 32
-"""The most processes at any one time, counting the worker and the programs that it runs."""
+"""The most processes that may run at once, counting the worker and the programs that it starts."""
 
 _TICK_WALL_S = 0.1
 _LONGEST_TICK_WALL_S = 0.3
-"""A longer tick means that the monitor was paused or starved, and the worker too. The excess is not counted."""
+"""The most time that one interval between the monitor's measurements can add to the worker's sleeping time.
+
+A longer interval means that the monitor was paused or starved of CPU, and so was the worker.
+"""
 _NICENESS = 5
 _ACTIVE = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
-"""A thread in one of these states is not sleeping: it runs, or waits for a processor or a disk."""
+"""The states in which a thread is not asleep: it is running, or waiting for a processor or a disk."""
 _RETURNED, _RAISED, _MISBEHAVED = b"[returned]", b"[raised]", b"[misbehaved]"
-"""The file that holds the outcome begins with one of these."""
+"""Tags that say how the function ended. The in-memory file that holds its outcome begins with one of them."""
 
 
 class Limits(NamedTuple):
     time_limit_s: float
-    """Real seconds of computing, or of sleeping. A pause, and a wait for a processor or a disk, do not count."""
+    """The limit on CPU time plus time asleep, in real seconds.
+
+    Time spent paused, or waiting for a CPU or a disk, does not count.
+    """
     memory_limit_mb: float
-    """Resident memory, beyond what the caller had."""
+    """The limit on resident memory, not counting what the worker inherits from the caller."""
 
 
 class Misbehaved(Exception):
-    """The function broke a limit or ended its process. The message is a phrase that begins with a verb."""
+    """Raised when the limited function exceeds a limit, crashes or exits.
+
+    The message is a phrase that begins with a verb, such as "exited with status 1".
+    """
 
 
 class LimitedProcess:
-    """One call of `work`, which starts at once. Raises OSError if the host cannot fork just now."""
+    """Runs `work` once in a child process, within `limits`, starting at once. Raises OSError if the fork fails."""
 
     def __init__(self, work: Callable[[], bytes], limits: Limits) -> None:
         with contextlib.ExitStack() as opened:
@@ -76,7 +86,10 @@ class LimitedProcess:
             self._line.shutdown(socket.SHUT_WR)
 
     def result(self) -> bytes:
-        """Wait for `work` and return its bytes. Raises its `OverflyError`, or `Misbehaved`. Call this only once."""
+        """Wait for the function to end, and return the bytes that it returned. Call this only once.
+
+        Raises the `OverflyError` that the function raised, or `Misbehaved` if it failed in any other way.
+        """
         with self._opened:
             os.waitpid(self._pid, 0)
             if (data := _read(self._outcome, _RETURNED)) is not None:
@@ -88,7 +101,10 @@ class LimitedProcess:
 
 
 def _write(outcome: int, tag: bytes, data: bytes) -> None:
-    """Write the outcome. The tag goes in last, so a writer that is killed never leaves half an outcome."""
+    """Replace the content of the file `outcome` with `tag` followed by `data`.
+
+    The tag is written last, so that a writer that is killed midway leaves no tag, and its partial data is ignored.
+    """
     os.ftruncate(outcome, 0)
     with open(outcome, "wb", closefd=False) as file:
         file.seek(len(tag))
@@ -112,7 +128,10 @@ def _read(outcome: int, tag: bytes) -> bytes | None:
 
 
 def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, outcome: int) -> None:
-    """Run and watch the worker. Stop early if the caller closes its socket, which also happens if it is killed."""
+    """Run `work` in a worker process, enforce `limits`, and leave the result in the file `outcome`.
+
+    Stop early if the caller closes its end of the socket `line`, as also happens when the caller is killed.
+    """
     outlive_parent()
     adopt_orphans()
     _detach(keep=(line.fileno(), outcome))
@@ -127,7 +146,7 @@ def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, out
         _end_descendants()
         if _has(outcome, _RETURNED, _RAISED, _MISBEHAVED):
             return
-        # A host that is short of memory may kill an innocent worker, so a killed one gets a second try.
+        # The kernel's out-of-memory killer may pick a worker that kept its limits, so a killed worker is retried once.
         if code != -signal.SIGKILL or is_last_try:
             how = f"crashed ({signal.strsignal(-code)})" if code < 0 else f"exited with status {code}"
             _write(outcome, _MISBEHAVED, how.encode())
@@ -135,7 +154,10 @@ def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, out
 
 
 def _detach(keep: tuple[int, ...]) -> None:
-    """Let go of the caller's sockets, files, signal handlers and shared memory, which a fork has brought along."""
+    """Cut this forked process off from the caller's sockets, files, signal handlers and shared memory.
+
+    Only standard output, standard error and the descriptors in `keep` stay usable.
+    """
     gc.freeze()
     faulthandler.disable()
     signal.set_wakeup_fd(-1)
@@ -143,14 +165,16 @@ def _detach(keep: tuple[int, ...]) -> None:
     for number in signal.valid_signals():
         if callable(signal.getsignal(number)):
             signal.signal(number, signal.SIG_DFL)
-    # Descriptors are replaced and not closed, or an inherited object would use whichever file got its number next.
+    # Point descriptors at /dev/null instead of closing them. A closed number would be reused for another file, which an
+    # inherited object might then write to.
     inherited = [int(path.name) for path in Path("/proc/self/fd").iterdir()]
     nothing = os.open(os.devnull, os.O_RDWR)
     for descriptor in set(inherited) - {1, 2, nothing, *keep}:
         os.dup2(nothing, descriptor, inheritable=descriptor == 0)
     os.dup2(2, 1)
     sys.stdout = sys.stderr = open(2, "w", buffering=1, closefd=False)  # noqa: SIM115
-    # The mission clock and SQLite's index are such mappings, and a stray write would reach every node.
+    # Make shared memory read-only. It holds the mission clock and SQLite's index, where a stray write would harm other
+    # processes.
     for mapping in Path("/proc/self/maps").read_bytes().splitlines():
         span, access = mapping.split()[:2]
         if access == b"rw-s":
@@ -174,7 +198,7 @@ def _stop_if_cancelled(line: socket.socket, wait_wall_s: float = 0) -> None:
 
 
 class _Monitor:
-    """Holds one worker, and all that descends from it, to the limits."""
+    """Enforces the limits of time and memory on one worker process and all its descendants."""
 
     def __init__(self, limits: Limits, line: socket.socket) -> None:
         self._limits = limits
@@ -185,7 +209,7 @@ class _Monitor:
         self._asleep_s = 0.0
 
     def until_end(self, worker: int) -> int:
-        """Wait for the worker and return its exit code. Raises `Misbehaved` if it passes a limit."""
+        """Wait for the worker and return its exit code. Raises `Misbehaved` if it exceeds a limit."""
         ticked_s = time.monotonic()
         while True:
             signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
@@ -211,7 +235,7 @@ class _Monitor:
                 is_asleep &= all(psutil.Process(t.id).status() not in _ACTIVE for t in process.threads())
                 if process.pid == worker:
                     used_bytes += process.memory_info().rss - self._inherited_bytes
-                elif process.name() != "overfly plug-in":  # Until its exec, it shows the worker's memory.
+                elif process.name() != "overfly plug-in":  # Before exec, a child shares the worker's memory.
                     used_bytes += process.memory_info().rss
         self._check_memory(used_bytes)
         self._asleep_s += tick_s if is_asleep else 0
@@ -224,7 +248,10 @@ class _Monitor:
 
 
 def _end_descendants() -> None:
-    """Kill every descendant. Orphans become the monitor's children, so none is left once it has no child."""
+    """Kill all of this process's descendants, and wait for them to end.
+
+    The monitor adopts orphans, so once it has no child left, it has no descendant either.
+    """
     with contextlib.suppress(ChildProcessError):
         while True:
             if not os.waitpid(-1, os.WNOHANG)[0]:
@@ -241,7 +268,8 @@ def _work(work: Callable[[], bytes], line: socket.socket, outcome: int) -> NoRet
     worker = os.getpid()
 
     def end(tag: bytes, data: bytes) -> NoReturn:
-        if os.getpid() == worker:  # Compiled code can fork unseen, and then both copies come here.
+        # Native code can fork without triggering the audit hook, and then both processes reach this point.
+        if os.getpid() == worker:
             _write(outcome, tag, data)
         os._exit(0)
 
@@ -253,7 +281,7 @@ def _work(work: Callable[[], bytes], line: socket.socket, outcome: int) -> NoRet
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     os.nice(_NICENESS)
-    with contextlib.suppress(OSError):  # If the host runs out of memory, this is killed before any node.
+    with contextlib.suppress(OSError):  # Have the out-of-memory killer choose this process before any node.
         Path("/proc/self/oom_score_adj").write_text("1000")
     sys.addaudithook(forbid_fork)
     try:

@@ -1,7 +1,7 @@
-"""A limit on the open connections of one port that a flood cannot turn against other callers.
+"""Limits the open connections on one port, in such a way that a flood from one caller cannot lock out the others.
 
-Refusing new connections at the limit would let anyone lock everybody out by holding that many open. So a new one
-is always let in, and the caller who has the most loses its oldest.
+Refusing new connections at the limit would let anyone lock everybody out by holding that many open. So a new one is
+always let in, and the caller with the most connections loses its oldest one.
 """
 
 import asyncio
@@ -46,10 +46,10 @@ async def accept_for_ever(
     unauthenticated: ConnectionLimit,
     serve: Callable[[socket.socket, str], Coroutine[None, None, None]],
 ) -> None:
-    """Accept connections, and run `serve` on each with its address.
+    """Accept connections on `listener` until cancelled, and run `serve` on each, with the caller's IP address.
 
-    A connection counts until `serve` ends or discards it. asyncio's own server would not do: it
-    neither counts nor reports a connection whose TLS handshake fails.
+    A connection counts against the limit `unauthenticated` until `serve` ends or discards it from that limit. asyncio's
+    own server is not used, because it neither counts nor reports a connection whose TLS handshake fails.
     """
     loop = asyncio.get_running_loop()
     listener.setblocking(False)

@@ -36,7 +36,7 @@ class Identity:
         except (OSError, ValueError) as error:
             raise self._unusable(error) from None
 
-    # These two are made on demand: they take memory, and a satellite on loopback never needs them.
+    # The two TLS contexts are made on demand: they take memory, and a satellite on loopback never needs them.
 
     @cached_property
     def calling(self) -> ssl.SSLContext:
@@ -129,7 +129,7 @@ class Identity:
 
 
 def peer_name(tls: ssl.SSLObject | None) -> str:
-    """Return the node that a finished handshake has authenticated, or "" if the connection has ended already."""
+    """Return the node name in the peer's verified certificate, or "" if the connection has ended already."""
     certificate = tls.getpeercert(binary_form=True) if tls else None
     node_id = certified_node_id(certificate) if certificate else None
     return unquote((node_id or "").removeprefix("dtn://").removesuffix("/"))

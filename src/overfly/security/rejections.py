@@ -5,7 +5,10 @@ from collections import Counter
 from collections.abc import Callable
 
 LINES_A_MINUTE = 60
-"""The limit for each service. Further rejections are counted, and the next line says how many there were."""
+"""The most rejections that are logged in a minute for each service.
+
+Further rejections are counted, and the next line says how many there were.
+"""
 
 
 class Rejections:

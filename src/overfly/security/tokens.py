@@ -1,7 +1,8 @@
 """Bearer tokens (RFC 6750), each with a name and a role.
 
 - The job records hold only a hash of each token. A token is 192 random bits, so a fast hash is enough.
-- All hashes are under one key, so a site keeps up with one read a second, however many clients it has.
+- All hashes are stored under one key of the records, so one read a second keeps a site up to date, however many clients
+  it has.
 - A new token works everywhere at once, because a site reads the records again before it rejects a token. A revoked
   one stops working within `FRESH_WALL_S`. A site that cannot read the records accepts only the fleet's first token.
 """
@@ -36,7 +37,7 @@ def new_token() -> str:
 
 
 def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
-    """Return the records with which a restored fleet accepts these tokens."""
+    """Return the entries to put in a restored fleet's job records so that it accepts `tokens`."""
     return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
@@ -75,7 +76,7 @@ class Tokens:
         return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
 
     async def add(self, holder: Principal) -> str:
-        """Create a token and return it. It cannot be read again later."""
+        """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again."""
         if not _NAME.fullmatch(holder.name):
             raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
         token = new_token()
@@ -89,7 +90,10 @@ class Tokens:
         return token
 
     async def change_quota(self, name: str, change: QuotaChange) -> Principal:
-        """Return the holder with the new quota. Jobs that are under way go on, even if they now exceed it."""
+        """Apply `change` to the quota of the analyst `name`, and return the updated token holder.
+
+        Jobs that are under way continue, even if they now exceed the quota.
+        """
         changed: dict[bytes, Principal] = {}
 
         def with_quota(table: _Table) -> _Table:
@@ -106,7 +110,11 @@ class Tokens:
         return changed.popitem()[1]
 
     async def revoke(self, name: str) -> None:
-        """Revoke a token. Jobs belong to the name, so revoking and adding again replaces a lost token."""
+        """Revoke the token of the holder `name`.
+
+        Jobs belong to the name and not to the token, so a lost token can be replaced by revoking it and adding a new
+        one.
+        """
 
         def revoked(table: _Table) -> _Table:
             others = {digest: holder for digest, holder in table.items() if holder.name != name}
@@ -125,7 +133,10 @@ class Tokens:
                 return
 
     async def _read(self, max_age_wall_s: float = 0.0) -> None:
-        """Refresh the table if it is too old. One read serves all who waited, so bad tokens cannot flood etcd."""
+        """Reread the tokens from the job records, if the cached table is older than `max_age_wall_s`.
+
+        Callers that wait at the same time share one read, so requests with bad tokens cannot flood etcd.
+        """
         asked_wall_s = self._wall()
         if self._read_wall_s > asked_wall_s - max_age_wall_s:
             return

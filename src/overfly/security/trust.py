@@ -42,7 +42,10 @@ _CONTROL_BUNDLE_KEY = (
 
 
 def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> None:
-    """Write credentials for each node in `hosts`. An authority already in the folder is kept, so nodes can be added."""
+    """Write a certificate and a key file into `folder` for each node in `hosts`, which maps nodes to addresses.
+
+    A certificate authority that is already in the folder is reused, so that nodes can be added later.
+    """
     if strangers := sorted(hosts.keys() - fleet.index.keys()):
         raise InputError(f"{strangers[0]!r}: is not in the fleet, so it can have no credentials")
     if hosts.keys() & {"ca"}:
@@ -71,7 +74,10 @@ def certified_node_id(certificate: bytes) -> str | None:
 
 
 def read_control_bundle_key(key_file: Path) -> bytes | None:
-    """Return the signing key in a key file, if it has one. Earlier versions gave its PEM block another label."""
+    """Return the key for signing control bundles from `key_file`, or None if the file has none.
+
+    The PEM label is matched loosely, because earlier versions of Overfly wrote a different one.
+    """
     found = re.search(r"-----BEGIN OVERFLY .+ KEY-----\n(.+)\n-----END ", key_file.read_text())
     return base64.b64decode(found[1]) if found else None
 
@@ -92,7 +98,7 @@ class _Authority:
         self._identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
 
     def certify(self, key: ec.EllipticCurvePrivateKey, names: list[x509.GeneralName]) -> bytes:
-        # The subject has a space, so that no client can take it for a host's name.
+        # The subject's name contains a space, so that no client can mistake it for a host name.
         return (
             _draft(_named("Overfly node"), self._name, key, signs_certificates=False)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)

@@ -1,1 +1,1 @@
-"""The real driver: processes, sockets, disks and etcd."""
+"""Runs the nodes' cores on real processes, sockets, disks and etcd, as opposed to in simulation."""

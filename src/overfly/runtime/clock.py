@@ -4,11 +4,13 @@
   then follows the host's monotonic clock.
 - One process may slow it, stop it and restart it. Each change takes effect after a short notice, so that time never
   jumps and every sleeping process sees the change in time.
-- Where hosts must agree, that process aligns it with the wall clock instead. It then follows a step forward.
-- Timers fire in order of time, and then in the order in which they were set. They are never early and never spin: the
-  event loop's timers count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
-- A process that was stopped receives SIGCONT, and was frozen for at most the time since it last read the clock. A
-  whole machine that was frozen gets no signal, and can tell only from a long gap between two readings.
+- In a cluster of several hosts, that process keeps the clock aligned with the wall clock instead. Mission time then
+  does jump if the wall clock steps forward.
+- Timers fire in order of time, and then in the order in which they were set. They never fire early and never busy-wait:
+  the event loop's timers count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
+- The clock also measures how long a process was frozen. A process that was stopped receives SIGCONT, and was frozen for
+  at most the time since it last read the clock. If the whole machine was frozen there is no signal, and the only sign
+  is a long gap between two readings.
 """
 
 import asyncio
@@ -26,12 +28,12 @@ from typing import Self
 TICK_WALL_S = 0.001
 """The resolution of the event loop's timers."""
 NOTICE_WALL_S = 0.025
-"""How long after it is announced a change of speed takes effect."""
+"""The wall time from announcing a change of the clock's speed until the change takes effect."""
 STALL_S, STALL_WALL_S = 2.0, 0.25
-"""A process that is held up for longer than both of these was frozen, and not just slow."""
+"""The mission time and wall time that a stall must both exceed to count as a freeze, and not as mere slowness."""
 
 _HEAD = struct.Struct("ddB7x")
-"""The full speed, the start time, and which of the two rate records is in force."""
+"""The header of the clock's file: the full speed, the start time, and which of the two rate records is current."""
 _IN_FORCE = 16
 _RATE = struct.Struct("dddd")
 """A rate record: the monotonic and mission time of the latest change of speed, and the speed before and after it."""
@@ -40,7 +42,8 @@ _RATE = struct.Struct("dddd")
 def hold_sigcont() -> None:
     """Block SIGCONT, so that the clock can poll for it. Call this before any thread starts.
 
-    A handler would not do: it may run on any thread, and so only after the clock has been read again.
+    The clock uses SIGCONT to detect that the process was paused. A signal handler may run on any thread, and so might
+    run only after the clock has been read again.
     """
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
 
@@ -50,10 +53,13 @@ def _standing(speed: float, start_s: float) -> bytes:
 
 
 class MissionClock:
-    """Implements the `NodeClock` port."""
+    """The mission clock and its timers, for a real process. It implements the `NodeClock` port."""
 
     def __init__(self, speed: float, start_s: float = 0.0, page: mmap.mmap | None = None) -> None:
-        """Make a stopped clock. Without a `page` it is private to this process: see `create` and `open`."""
+        """Make a clock that is stopped at `start_s`, and whose full speed is `speed`.
+
+        `page` is the shared memory that `create` and `open` supply. Without it, the clock is private to this process.
+        """
         self._full_speed = speed
         self._page = page or bytearray(_standing(speed, start_s))
         self._latest_s = start_s
@@ -81,7 +87,7 @@ class MissionClock:
         return cls(speed, start_s, page)
 
     def run(self, speed: float | None = None) -> None:
-        """Run at full speed, or at a lower one. At speed 0 the clock stands still."""
+        """Run the clock at `speed`, which defaults to its full speed and is capped there. Speed 0 stops the clock."""
         speed = self._full_speed if speed is None else min(speed, self._full_speed)
         change_wall_s, change_s, before, after = self._rate()
         if speed == after:
@@ -93,7 +99,7 @@ class MissionClock:
         self._set_rate(change_wall_s, change_s, before, speed)
 
     def align(self, reference: Callable[[], float]) -> None:
-        """Run at full speed in step with another clock: jump if that one is ahead, and wait for it if it is behind."""
+        """Run at full speed in step with the clock `reference`: jump forward if that is ahead, or wait if behind."""
         before_wall_s, reference_s, wall_s = time.monotonic(), reference(), time.monotonic()
         if wall_s - before_wall_s > TICK_WALL_S:
             return  # This process was descheduled between the readings.
@@ -109,7 +115,7 @@ class MissionClock:
 
     @property
     def speed(self) -> float:
-        """The present speed, or the full one while the clock stands."""
+        """The present speed, or the full speed while the clock is stopped."""
         return self._rate()[3] or self._full_speed
 
     def now(self) -> float:
@@ -126,7 +132,10 @@ class MissionClock:
         return self._frozen_s
 
     def notice_freezes(self, beat_wall_s: float) -> None:
-        """Start to count `frozen_s`. The process must have called `hold_sigcont`, and read the clock this often."""
+        """Start adding the time for which this process is frozen to `frozen_s`.
+
+        The process must have called `hold_sigcont`, and must read the clock at least every `beat_wall_s`.
+        """
         self._min_gap_s = TICK_WALL_S * self._full_speed
         self._max_gap_s = beat_wall_s * self._full_speed + max(STALL_S, STALL_WALL_S * self._full_speed)
 
@@ -137,7 +146,10 @@ class MissionClock:
                 self._set_alarm()
 
     def watch(self, tolerance_s: float, on_late: Callable[[float], None]) -> None:
-        """Call `on_late` with the due time before a timer fires over `tolerance_s` late, unless a stop caused it."""
+        """Call `on_late` with a timer's due time whenever that timer is about to fire more than `tolerance_s` late.
+
+        Timers that are late because a signal had paused the process are not reported.
+        """
         self._tolerance_s, self._on_late = tolerance_s, on_late
 
     def _read(self) -> float:
@@ -148,7 +160,8 @@ class MissionClock:
     def _cross_gap(self, now_s: float) -> None:
         if stopped := signal.SIGCONT in signal.sigpending():
             signal.sigwait([signal.SIGCONT])
-            now_s = self._woken_s = max(now_s, self._read())  # The stop may have come after that reading.
+            # The process may have been paused after `now_s` was read, so read the clock again.
+            now_s = self._woken_s = max(now_s, self._read())
         if stopped or now_s - self._latest_s > self._max_gap_s:
             self._frozen_s += now_s - self._latest_s
         self._latest_s = now_s
@@ -171,7 +184,8 @@ class MissionClock:
         if ahead_s <= 0:
             self._alarm = loop.call_soon(self._fire)
             return
-        # The speed is known until the notice runs out. After that, it may be anything up to full speed.
+        # No new change of speed can take effect within `NOTICE_WALL_S`. After that, the clock may run at up to full
+        # speed.
         change_wall_s, _, before, after = self._rate()
         speed = max(before, after) if time.monotonic() < change_wall_s else after
         known_wall_s = min(NOTICE_WALL_S, ahead_s / speed) if speed else NOTICE_WALL_S

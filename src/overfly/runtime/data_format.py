@@ -1,7 +1,7 @@
 """The version of the format of a data folder, so that no version of Overfly misreads what another has written.
 
-A node takes bytes that it cannot verify for damage, and sets them aside. So a folder in another format must be refused
-before any node sees it.
+A node treats data that it cannot verify as damaged, and sets it aside. It would do that to all data in another format,
+so such a folder must be refused before any node opens it.
 """
 
 from contextlib import suppress
@@ -13,14 +13,18 @@ from overfly.runtime.layout import Folders
 from overfly.runtime.node.database import DATABASE
 
 FORMAT = b"1\n"
-"""Raise it whenever a record or a row that an earlier release wrote can no longer be read."""
+"""The current format's number. Increase it whenever data that an earlier release wrote can no longer be read."""
 FORMAT_FILE = "format"
 _COLUMN_OF_FORMAT_0 = b"label BLOB NOT NULL"
-"""Format 0 had no mark. But a mark can also be lost, or stay behind when a node moves, so the schema must show it."""
+"""A column definition that only format 0's SQLite schema has.
+
+Format 0 had no format file. A missing file alone does not prove format 0, since the file can be lost, or left behind
+when a node moves.
+"""
 
 
 def check_format(data: Path, folders: Folders) -> None:
-    """Raise `InputError` if the folder is in another format, and mark it with the current one if it has no mark."""
+    """Raise `InputError` if the folder `data` is in another format. Otherwise write its format file, if missing."""
     path = data / FORMAT_FILE
     mend_from_spare(path)
     if (found := read_if_there(path)) == FORMAT:
@@ -40,7 +44,10 @@ def mark_format(data: Path) -> None:
 
 
 def _has_format_0(path: Path) -> bool:
-    """Look for the schema at the start of a database or of its log. To open it with SQLite would change its files."""
+    """Return whether the SQLite database or write-ahead log at `path` has the schema of format 0.
+
+    This searches the first bytes of the file, because opening it with SQLite would modify it.
+    """
     with suppress(OSError), path.open("rb") as file:
         return _COLUMN_OF_FORMAT_0 in file.read(16384)
     return False

@@ -8,7 +8,7 @@ _SPARE = ".spare"
 
 
 def sync_folder(folder: Path) -> None:
-    """Make the names in a folder durable."""
+    """Flush a folder's entries to disk, so that files created or renamed in it survive a power cut."""
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -28,15 +28,19 @@ def write_durably(path: Path, data: bytes) -> None:
 
 
 def write_with_spare(path: Path, data: bytes) -> None:
-    """Write a file unchanged, so that other tools can read it, and beside it a spare copy with a checksum."""
+    """Write `data` durably to `path`, and to a spare copy beside it that also has a checksum.
+
+    The file at `path` has no checksum, so that other tools can read it.
+    """
     write_durably(path.with_name(path.name + _SPARE), _digest(data) + b"\n" + data)
     write_durably(path, data)
 
 
 def mend_from_spare(path: Path) -> bool:
-    """Make a file and its spare agree. Return whether they differed, through damage or a crash between two writes.
+    """Repair the file at `path` from its spare copy, or the spare from the file. Return whether they differed.
 
-    The spare is right if it matches its checksum. Otherwise the spare is the damaged one, and the file is right.
+    They can differ through damage, or through a crash between the two writes. If the spare matches its checksum, it is
+    taken as correct. Otherwise the file is.
     """
     data, spare = read_if_there(path), read_if_there(path.with_name(path.name + _SPARE))
     digest, _, spared = (spare or b"").partition(b"\n")

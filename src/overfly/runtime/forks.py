@@ -1,4 +1,4 @@
-"""The messages between a supervisor and its fork server, and the signals and priority of nodes. Linux only."""
+"""The messages between a supervisor and its fork server, and helpers to signal and prioritise nodes. Linux only."""
 
 import contextlib
 import os
@@ -8,13 +8,16 @@ from pathlib import Path
 from overfly.aio.rpc import Message
 
 CONTACT_CACHE = "_contact_cache"
-"""The name of the process that maintains the contact-plan cache. It is the only child that is not a node."""
+"""The name of the process that maintains the contact-plan cache.
+
+It is the fork server's only child that is not a node.
+"""
 
 _FAVOURED_NICENESS = -10
 
 
 class Start(Message, frozen=True):
-    """Asks the fork server for a child. `founding` is true only on the very first start of a fleet."""
+    """Asks the fork server to start the process `name`. `founding` is true only on the very first start of a fleet."""
 
     name: str
     founding: bool

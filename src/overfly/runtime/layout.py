@@ -1,4 +1,4 @@
-"""Where everything is: each node's addresses, and the folders of one host."""
+"""The network addresses of a fleet's nodes, the folders of one host, and the settings that a node starts with."""
 
 import ipaddress
 import random
@@ -18,11 +18,11 @@ from overfly.traffic.events import EventLog
 LOOPBACK = "127.0.0.1"
 ARCHIVE = "archive"
 _PORTS = range(10_000, 32_768)
-"""These ports lie below those that Linux gives to outgoing connections."""
+"""The ports that nodes may be given. They lie below the range that Linux uses for outgoing connections."""
 
 
 class Layout(Struct, frozen=True):
-    """Every node's host, and its port for each service that it offers. All hosts of a fleet share one."""
+    """Every node's host, and its port for each service that it offers. All hosts of a fleet use the same layout."""
 
     hosts: dict[str, str]
     ports: dict[str, dict[str, int]]
@@ -44,13 +44,19 @@ class Layout(Struct, frozen=True):
 
 
 class Folders(Struct, frozen=True):
-    """What one host keeps on disk. A core reads only its own folder, the clock and the contact plan."""
+    """The paths of what one host keeps on disk.
+
+    A node's core reads only its own folder, the clock and the contact plan.
+    """
 
     work: Path
     events: Path
     logs: Path
     record: Path | None = None
-    """For a fleet that stays up, the folder that holds the events, logs and meters, and their archive."""
+    """The folder with a long-running fleet's events, logs and meters, and their archive.
+
+    It is None for a single run.
+    """
     sync_events: bool = False
 
     @property
@@ -107,10 +113,12 @@ class Deployment(Struct, frozen=True):
     etcd: Path
     planner_workers: int
     credentials: Path
-    """The folder that `issue_credentials` wrote."""
+    """The folder of the nodes' certificates and keys, as `issue_credentials` wrote it."""
     loopback_key: bytes | None = None
-    """Set only if the whole fleet is on loopback. The API is then plain HTTP, and this key authenticates contacts in
-    place of TLS. Every other connection between nodes uses mutual TLS in any case.
+    """A shared key that authenticates contacts in place of TLS, or None to use TLS.
+
+    It is allowed only if the whole fleet is on loopback. The API is then plain HTTP. Every other connection between
+    nodes uses mutual TLS in any case.
     """
 
     def __post_init__(self) -> None:
@@ -128,7 +136,7 @@ class Deployment(Struct, frozen=True):
 
     @property
     def authority(self) -> Path | None:
-        """The certificate that clients are to trust."""
+        """The path of the CA certificate that API clients must trust, or None if the API does not use TLS."""
         return self.credentials / AUTHORITY if self.tls else None
 
 
@@ -169,7 +177,10 @@ def services_of(fleet: Fleet, node: str) -> tuple[str, ...]:
 
 
 def _hold(port: int, held: ExitStack, *, again: bool) -> bool:
-    """Try to reserve a port. With `again`, connections left in TIME_WAIT from its last use do not prevent that."""
+    """Reserve `port` until `held` closes, and return whether that succeeded.
+
+    With `again`, connections left in TIME_WAIT by the port's last use do not prevent the reservation.
+    """
     holder = socket.socket()
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, again)
     try:

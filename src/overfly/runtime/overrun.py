@@ -3,7 +3,7 @@
 - A node overruns when a timer fires later than the guard times allow. Time for which it was stopped by a signal does
   not count, since that is a fault and not a slow host.
 - A brief lag costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for longer.
-  It speeds up again, ever faster, as soon as they keep up.
+  Once they keep up again, it speeds up in growing steps.
 - A leader's work comes in bursts, and it has no access window to miss. So a station's overrun is reported like any
   other, but slows the clock only if it is longer than `ground_tolerance_s`.
 - A queue for the planners makes no timer late, so a site also lags while a job has waited there for longer than the
@@ -20,41 +20,52 @@ from overfly.model.fleet import Fleet, Settings
 from overfly.runtime.clock import MissionClock
 
 GUARDED_SPEED = 120
-"""The guard times of a fleet file are meant for speeds up to this."""
+"""The highest clock speed for which the guard times in a fleet file are long enough without being scaled up."""
 REPEAT_S = 600
-"""A node names the same job in an overrun at most this often."""
+"""The shortest mission time between two overrun reports from one node that name the same job."""
 
 ROUND_WALL_S = 0.5
 ROUNDS = 10
 MANY_SHARE = 0.1
 MANY_ROUNDS = 4
 ONE_ROUNDS = 7
-"""The clock slows if `MANY_SHARE` of the nodes lagged in `MANY_ROUNDS` of the last `ROUNDS`, or one in this many."""
+"""The clock slows if a single node has lagged in this many of the last `ROUNDS` rounds.
+
+It also slows if at least `MANY_SHARE` of all nodes have lagged in `MANY_ROUNDS` of those rounds.
+"""
 SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
 
 
 def tolerance_s(settings: Settings) -> float:
-    """Return the lag that a contact can absorb. It can spoil a capture only at the very end of an access window."""
+    """Return how late a timer may fire without counting as an overrun: the guard times at a contact's two ends.
+
+    A lag this short can spoil a capture only if the capture is at the very end of its access window.
+    """
     return max(1.0, settings.open_guard_s + settings.close_guard_s)
 
 
 def ground_tolerance_s(settings: Settings) -> float:
-    """Return the lag that a station can absorb. It exceeds the command guard, as a late leader plans further ahead."""
+    """Return how late a station's timer may fire before the lag counts toward slowing the clock.
+
+    This can exceed the command guard time, because a leader that runs late plans further ahead.
+    """
     return 2 * settings.command_guard_s
 
 
 def guarded_for(fleet: Fleet, speed: float) -> Fleet:
-    """Return the fleet with guard times scaled to this speed, since a host's delays are in wall time.
+    """Return `fleet` with its guard times lengthened for a clock that runs at `speed`.
 
-    The guard times stop growing at the margin that the contact plan has left for them.
+    A host's delays are in wall time, so they take more mission time at a higher speed. The guard times stop growing at
+    the margin that the contact plan has left for them.
     """
     settings = fleet.settings
     most = fleet.margin_s / tolerance_s(settings)
     factor = max(1.0, min(speed / GUARDED_SPEED, most))
     names = (name for name in Settings.__struct_fields__ if name.endswith("_guard_s"))
     longer = {name: factor * getattr(settings, name) for name in names}
-    # Rounding slots to whole seconds adds half a second between two steps, and that does not grow.
+    # Rounding time slots to whole seconds leaves about half a second more between two steps. That gap does not scale
+    # with the factor, so add the difference to the guard.
     longer["step_guard_s"] += (factor - 1) / 2
     return replace(fleet, settings=replace(settings, **longer))
 
@@ -72,8 +83,10 @@ class OverrunWatch:
         *,
         on_ground: bool = False,
     ) -> None:
-        """Start watching. `count` is called for each lag, and `report` for some, with the jobs that it may have
-        delayed.
+        """Start watching `clock` for late timers.
+
+        `count` is called for each lag that counts toward slowing the clock. `report` is called with the lag and the
+        jobs that it may have delayed, but names each job at most once in `REPEAT_S`.
         """
         self._count = count
         self._uncounted_s = ground_tolerance_s(settings) if on_ground else 0.0
@@ -102,7 +115,7 @@ class OverrunWatch:
 
 
 class Governor:
-    """Chooses the clock's speed, once every `ROUND_WALL_S`."""
+    """Slows the clock while nodes lag behind it, and speeds it up once they keep up. It runs every `ROUND_WALL_S`."""
 
     def __init__(self, full_speed: float, nodes: int) -> None:
         self.speed = self._full_speed = full_speed
@@ -112,7 +125,7 @@ class Governor:
         self._step = 1.0
 
     def round(self, lags: Sequence[float]) -> float:
-        """Return the next speed, given how many times each node has lagged so far."""
+        """Return the clock's speed for the next round. `lags` has each node's total number of lags so far."""
         lagging = {node for node, count in enumerate(lags) if count > self._lags[node]}
         self._lags = lags
         self._rounds.append(lagging)

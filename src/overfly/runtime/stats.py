@@ -16,7 +16,10 @@ class Stat(IntEnum):
     """How many times the node has fallen behind the clock."""
     WORKER_CRASHES = 3
     BEFORE_S = 4
-    """A mission time that the node will not have reached when it next publishes its stats."""
+    """An upper bound on the mission time until the node next publishes its stats.
+
+    A restarted fleet resumes after it.
+    """
     JOBS = 5
     """How many jobs the node has work or data for."""
 

@@ -5,8 +5,8 @@
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
 
-Each issue of bundles has a new certificate authority, whose key is not kept. So hosts with bundles from different
-issues cannot talk to each other, and a retired node's key is useless.
+Whenever the bundles are issued, they get a new certificate authority, whose key is not kept. So a host with an old
+bundle cannot talk to hosts with new ones, and a retired node's key is useless.
 """
 
 import shutil
@@ -53,7 +53,7 @@ class HostBundle(Struct, frozen=True):
 
     @property
     def token(self) -> str:
-        """The fleet's first token, which may do everything."""
+        """The operator's token that was made with the cluster. It permits every API call."""
         try:
             return (self.folder / _TOKEN).read_text().strip()
         except OSError as error:
@@ -76,7 +76,7 @@ def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
 
 
 def update(folder: Path, fleet_path: Path | None) -> HostBundle:
-    """Issue all bundles again, from the cluster file as it now is, and a new fleet file if there is one."""
+    """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given."""
     fleet_path = fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
     if set(fleet.sites) != set(old.sites) or fleet.epoch != old.epoch:
@@ -89,7 +89,7 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
 
 
 def renew_for_restore(folder: Path) -> HostBundle:
-    """Issue all bundles again, with new keys and a new token, so that nothing of the lost fleet can take part."""
+    """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
     cluster = replace(HostBundle.open(folder).cluster, restored=datetime.now(UTC))
     return _issue(folder, folder / FLEET, cluster, new_token())
 

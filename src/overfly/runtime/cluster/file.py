@@ -1,7 +1,7 @@
 """The cluster file, which says which nodes run on which host, and when mission time starts.
 
 - Every node of the fleet is on exactly one host.
-- A host's nodes take its ports in the order listed, from `first_port` up.
+- A host's nodes get consecutive ports in the order listed, starting at `first_port`.
 - Mission time follows from the wall clock alone, so hosts agree on it without exchanging messages.
 """
 
@@ -33,7 +33,7 @@ class Host(Table, frozen=True):
     nodes: Annotated[tuple[Any, ...], Meta(max_length=1_000_000, description="a list of node names")] = ()
 
     def __post_init__(self) -> None:
-        # A catalogue number is a name, with or without its quotes.
+        # A satellite's name may be its catalogue number, which TOML reads as an integer unless it is quoted.
         structs.force_setattr(self, "nodes", tuple(map(str, self.nodes)))
 
 
@@ -73,7 +73,7 @@ class Cluster(Struct, frozen=True):
 
 
 def read_cluster(path: Path) -> Cluster:
-    """Read a cluster file. `check_cluster` compares it with the fleet."""
+    """Read the cluster file at `path`. It is not checked against the fleet: `check_cluster` does that."""
     try:
         raw = tomllib.loads(path.read_text(encoding="utf-8"))
     except OSError as error:

@@ -1,11 +1,12 @@
 """`overfly host`: runs one host's share of a fleet, for as long as the machine is up.
 
-- A host never initialises the job records by itself. An empty disk may belong to a new fleet or to a replaced
-  machine, and nothing on the machine can tell which. So a first start is the recovery of `etcd/rules.py`: it waits
-  for every control site, and the records start empty only if every site's are empty.
-- Mission time is read from the wall clock. If the wall clock steps back, mission time stands until it catches up.
-- One host cannot slow the clock for all, so a node that falls behind only reports it.
-- Plans refer to one contact plan, so the fleet may change only while no job is under way.
+- A host never initialises the job records by itself. An empty disk may belong to a new fleet or to a replaced machine,
+  and nothing on the machine can tell which. So even a first start goes through the recovery in `etcd/rules.py`: it
+  waits for every control site, and the records start empty only if no site has any.
+- Mission time is read from the wall clock. If the wall clock steps back, mission time stops until the wall clock
+  catches up.
+- One host cannot slow the clock for the other hosts, so a node that falls behind the clock only reports an overrun.
+- Job plans depend on the fleet's contact plan, so the fleet may change only while no job is under way.
 """
 
 import asyncio
@@ -59,12 +60,12 @@ class Status(Struct, frozen=True):
     nodes: int
     down: list[str]
     serving: list[str]
-    """The control sites here that know of a leader."""
+    """The control sites on this host that know of a leader."""
     busy: list[str]
     """The nodes that still have work or data for a job. Satellites that are down are left out."""
     crashes: int
     restored: datetime | None = None
-    """A copy of the cluster file's `restored`."""
+    """When the cluster was last restored from a backup, according to the cluster file that this host started with."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -88,7 +89,10 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
 
 
 def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None:
-    """Mark a folder as written by the restore that issued this bundle, so that it starts with no other's."""
+    """Mark the host folder `data` as restored at mission time `from_s`.
+
+    The host will then start on this folder only with a bundle from the same restore as `bundle`.
+    """
     status = Status(from_s, fleet_digest(bundle.fleet), 0, [], [], [], 0, bundle.cluster.restored)
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
     mark_format(data)
@@ -102,7 +106,7 @@ def host_folders(data: Path, *, sync_events: bool = False) -> Folders:
 async def follow_wall_clock(clock: MissionClock, cluster: Cluster) -> None:
     """Keep mission time in step with the wall clock, for ever.
 
-    Slewing moves the monotonic clock too, so only a step of the wall clock needs a correction.
+    Gradual adjustment by NTP moves the monotonic clock too, so only a jump of the wall clock needs a correction.
     """
     while True:
         clock.align(lambda: cluster.mission_s(time.time()))
@@ -117,7 +121,11 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
 
 
 def _left_at_s(path: Path, bundle: HostBundle) -> float:
-    """Return the mission time at which the host last stopped. Raises `InputError` if it may not carry on."""
+    """Return the mission time at which the host last stopped, from its status file at `path`, or 0 if there is none.
+
+    Raises `InputError` if the file is damaged, if it and `bundle` are from different restores, or if the fleet has
+    changed while jobs were under way.
+    """
     mend_from_spare(path)
     if not path.exists():
         return 0.0
@@ -167,7 +175,7 @@ class _HostRun:
         names = supervisor.names
         down = [name for name in names if supervisor.pid(name) is None]
         serving = [name for name in names if stats[name, Stat.SERVING] and name not in down]
-        # A site that is down may have led, and its jobs are still in the records.
+        # Count sites even if they are down: one may have been the leader, and its jobs are still in the records.
         counted = [name for name in names if name not in down or name in self._bundle.fleet.sites]
         busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
@@ -175,7 +183,10 @@ class _HostRun:
         return Status(now_s, self._fleet_sha256, len(names), down, serving, busy, crashes, restored)
 
     async def _log_usage(self) -> None:
-        """Log the processor time used since the previous such event, so that the events add up across restarts."""
+        """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.
+
+        The CPU time is a difference and not a total, so that the events can be summed across restarts.
+        """
         supervisor, name, before_s = self._supervisor, self._bundle.host.name, 0.0
         while True:
             cpu_s = max(before_s, await asyncio.to_thread(live_cpu_s))

@@ -1,7 +1,7 @@
 """Reads a file of faults that struck whole hosts, and turns them into faults of nodes.
 
-A line names a host, and two Unix times: `from`, when the fault is known to hold, and `until`, just before it
-is lifted.
+Each line names a host and up to two Unix times: `from`, by which the fault had taken effect, and `until`, just before
+it was lifted.
 
     {"kind": "reboot",  "host": "h3", "from": 1799078400.2}     it lost power
     {"kind": "dropout", "host": "h1", "from": 1799078500.0}     it was replaced by an empty one
@@ -9,8 +9,8 @@ is lifted.
     {"kind": "isolate", "hosts": ["h1", "h2"], "from": 1799078700.0, "until": 1799078730.0}
 
 A reboot or a dropout is one fault for each of the host's nodes, and lasts until that node next logs `started`.
-`isolate` cuts the hosts' stations off from all other stations. It does not cover satellites: those on one host
-would still hear each other, which no fault of the contract describes.
+`isolate` cuts the hosts' stations off from all other stations. It cannot be used on hosts with satellites: the
+satellites of one host would still reach each other, and the contract has no such fault.
 """
 
 from collections.abc import Mapping, Sequence

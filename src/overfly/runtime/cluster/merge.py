@@ -2,8 +2,9 @@
 
 - No event is changed or left out, except an incomplete last line. One host may have several parts, such as those of a
   machine and of its replacement.
-- Host faults may overlap those of the fault file, which a fault file cannot express. The record then has no
-  faults.jsonl, so the check takes all faults from their events and does not compare them with a schedule.
+- Faults of whole hosts may overlap the scheduled faults, and a fault file cannot express overlapping faults. So a
+  record with host faults has no faults.jsonl, and the check takes all faults from the `fault` events instead of
+  comparing them with a schedule.
 """
 
 import shutil

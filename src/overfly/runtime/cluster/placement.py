@@ -2,8 +2,8 @@
 
 - No two control sites share a host, since the fleet's guarantees assume that they fail independently.
 - A node that already has a host stays there, because its disk is there.
-- Any other node goes to the host of its kind that has the fewest nodes. Satellites are dealt out in turn, so one host
-  never has a whole orbital plane.
+- Any other node goes to the eligible host that has the fewest nodes. This assigns satellites round-robin, which spreads
+  each orbital plane over the hosts.
 """
 
 from collections.abc import Sequence
@@ -16,7 +16,11 @@ from overfly.runtime.cluster.file import Host
 
 
 def place(fleet: Fleet, hosts: Sequence[Host], ground: Sequence[Host] = ()) -> tuple[Host, ...]:
-    """Put satellites on `hosts`, and stations on `ground` if it is given. Control sites take the first free hosts."""
+    """Assign every node that has no host yet, and return all the hosts with their nodes.
+
+    Satellites go on `hosts`. Stations go on `ground` if it is given, and otherwise on `hosts` too. Each control site
+    takes the first such host that has no site yet.
+    """
     nodes = {host.name: [n for n in host.nodes if n in fleet.index] for host in (*ground, *hosts)}
     placed = {node for own in nodes.values() for node in own}
     for_stations = [host.name for host in ground or hosts]
@@ -37,7 +41,7 @@ def place(fleet: Fleet, hosts: Sequence[Host], ground: Sequence[Host] = ()) -> t
 
 
 def place_again(fleet: Fleet, hosts: Sequence[Host]) -> tuple[Host, ...]:
-    """Place the new nodes of a fleet that has changed. A host that has only stations gets no satellite."""
+    """Return `hosts` with a changed fleet's new nodes assigned. Hosts that have only stations get no satellites."""
     ground = [host for host in hosts if _is_ground(fleet, host)]
     others = [host for host in hosts if host not in ground]
     return place(fleet, others, ground) if others else place(fleet, hosts)

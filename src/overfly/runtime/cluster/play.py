@@ -1,7 +1,7 @@
 """`overfly play`: plays a workload against a running cluster, and writes the clients' part of a record.
 
-Each job is submitted at its mission time, or at once if that has passed. Clients cannot see into the satellites'
-stores, so once every job has ended they wait `linger_s` for those to empty, and the check tells whether they did.
+Each job is submitted at its mission time, or at once if that has passed. Clients cannot inspect the satellites'
+storage, so once every job has ended they wait `linger_s` for it to empty. `overfly check` later verifies that it did.
 """
 
 import asyncio
@@ -30,7 +30,10 @@ def play(
     linger_s: float,
     on_status: Callable[[RunStatus], None],
 ) -> Tally:
-    """Play a workload to its end. Raises KeyboardInterrupt if a signal stops it."""
+    """Submit a workload to a running cluster, follow its jobs to their end, and return the clients' tally.
+
+    Raises KeyboardInterrupt if a signal stops it.
+    """
     bundle, workload = HostBundle.open(bundle_folder), read_workload(workload_path)
     limit_s = run_limit_s(workload, bundle.fleet)
     raise_file_limit()

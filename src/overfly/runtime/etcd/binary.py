@@ -15,7 +15,7 @@ from overfly.model.errors import OverflyError
 
 PACKAGE = "etcd-server"
 TESTED = {(3, 4): 23, (3, 5): 16}
-"""The release series whose log format `wal.py` is tested with, and the earliest tested patch release of each."""
+"""For each etcd release series whose log format `wal.py` is tested with, the earliest patch release accepted."""
 ADVICE = (
     "Install etcd 3.4 (3.4.23 or later) or 3.5 (3.5.16 or later) "
     f"(Debian, Ubuntu: `sudo apt-get install {PACKAGE}`; elsewhere: "
@@ -78,7 +78,7 @@ def _unpack(scratch: Path) -> Path:
     try:
         _run(scratch, "apt-get", "download", PACKAGE)
     except OverflyError:
-        # The system's package lists are missing or stale, and only root may refresh those. Keep our own.
+        # The system's package lists are missing or stale, and only root may refresh those. Download private lists.
         (scratch / "lists/partial").mkdir(parents=True)
         own = ("-o", f"Dir::State::Lists={scratch / 'lists'}", "-o", f"Dir::Cache={scratch}")
         _run(scratch, "apt-get", *own, "update")

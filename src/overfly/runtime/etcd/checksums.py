@@ -6,7 +6,7 @@ CHECKSUM_BYTES = 32
 
 
 class Damaged(Exception):
-    """Bytes are wrong, missing or cut off. The message is a sentence for an operator."""
+    """Raised when stored or received data is corrupt, missing or truncated. The message is meant for an operator."""
 
 
 def with_checksum(body: bytes) -> bytes:
@@ -18,7 +18,10 @@ def checksum_of(checked: bytes) -> bytes:
 
 
 def verified(checked: bytes, what: str) -> memoryview:
-    """Return the body, or raise `Damaged` with a message about `what`."""
+    """Return the bytes that follow the checksum in `checked`.
+
+    Raises `Damaged`, naming `what`, if they do not match it.
+    """
     body = memoryview(checked)[CHECKSUM_BYTES:]
     if hashlib.sha256(body).digest() != checksum_of(checked):
         raise Damaged(f"{what} does not match its checksum")

@@ -25,7 +25,7 @@ _OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
 )
-# Without a leader etcd then refuses at once, before it has proposed anything.
+# With this metadata, an etcd that has no leader refuses a call at once, before proposing anything to Raft.
 _NEEDS_LEADER = (("hasleader", "true"),)
 _NO_LEADER = "etcdserver: no leader"
 _UPKEEP_TIMEOUT_S = 1.0
@@ -52,18 +52,24 @@ class Client:
         await _call(self._kv.Put, rpc.PutRequest(key=LOG_KEY, value=commit), timeout_s)
 
     async def last_revision(self, timeout_s: float) -> int:
-        """Return etcd's revision, linearizably. It reads a key that does not exist, so etcd answers from memory."""
+        """Return etcd's latest revision, by a linearizable read.
+
+        The key that is read does not exist, so etcd answers from memory.
+        """
         reply = await _call(self._kv.Range, rpc.RangeRequest(key=b"\0"), timeout_s)
         return int(reply.header.revision)
 
     async def commit_at(self, revision: int) -> bytes:
-        """Return a commit from this member's own database. Even a learner can answer this."""
+        """Return the commit at `revision` from the local etcd's database, or no bytes if there is none.
+
+        The read needs no quorum, so it works on a Raft learner too.
+        """
         request = rpc.RangeRequest(key=LOG_KEY, revision=revision, serializable=True)
         reply = await _call(self._kv.Range, request, _UPKEEP_TIMEOUT_S)
         return bytes(reply.kvs[0].value) if reply.kvs else b""
 
     async def commits_after(self, revision: int) -> AsyncIterator[tuple[int, bytes]]:
-        """Yield each later commit with its revision, for as long as etcd can."""
+        """Yield each commit after `revision`, with its own revision. Raises `Unavailable` when etcd's watch ends."""
         create = rpc.WatchCreateRequest(key=LOG_KEY, start_revision=revision + 1)
         with _translated():
             stream = self._watch.Watch()
@@ -74,7 +80,7 @@ class Client:
         raise Unavailable("etcd no longer has the commits that this site needs")
 
     async def compact(self, revision: int) -> None:
-        """Have every member drop the commits before this one from its database."""
+        """Have every member drop the commits before `revision` from its database."""
         await _call(self._kv.Compact, rpc.CompactionRequest(revision=revision), _UPKEEP_TIMEOUT_S)
 
     async def move_leader(self, member: MemberEntry) -> None:
@@ -82,17 +88,20 @@ class Client:
         await _call(self._maintenance.MoveLeader, request, _UPKEEP_TIMEOUT_S)
 
     async def standing(self, timeout_s: float = _UPKEEP_TIMEOUT_S) -> tuple[bool, bool]:
-        """Return whether the member is a learner, and whether it leads. etcd answers only once it has caught up."""
+        """Return whether the local etcd member is a Raft learner, and whether it is the leader.
+
+        etcd answers only once it has caught up with the log.
+        """
         reply = await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
         return reply.isLearner, reply.leader == reply.header.member_id
 
     async def members(self) -> tuple[MemberEntry, ...]:
-        """Return the membership as of this call or later. A linearizable read makes the member catch up first."""
+        """Return etcd's current members. A linearizable read comes first, so that the list is not stale."""
         await self.last_revision(_UPKEEP_TIMEOUT_S)
         return await self.known_members()
 
     async def known_members(self) -> tuple[MemberEntry, ...]:
-        """Return the membership as far as this member has caught up."""
+        """Return etcd's members as the local member knows them, which may be out of date."""
         reply = await _call(self._cluster.MemberList, rpc.MemberListRequest(), _UPKEEP_TIMEOUT_S)
         labels = ((label_of(member.peerURLs[0]), member) for member in reply.members)
         return tuple(

@@ -21,10 +21,10 @@ from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark, read_entries
 
 RECORDS_FOLDER = "etcd"
-"""The folder for the copies, within a site's own."""
+"""The name of the folder, inside a site's own folder, that holds its copies of the job records."""
 _CHECKPOINT = "checkpoint"
 _JOINING = "joining"
-"""An empty file which says that the checkpoint has not been written yet, as opposed to having gone missing."""
+"""The name of an empty marker file, which shows that a copy's checkpoint is not written yet, and has not been lost."""
 
 
 class Copy:
@@ -33,9 +33,11 @@ class Copy:
         self._checkpoint, self._log = folder / _CHECKPOINT, folder / "member/wal"
 
     def read(self) -> tuple[Position, Snapshot, Damaged | None]:
-        """Return the records as far as they can be verified, how new that is, and any damage that was met.
+        """Read this copy of the job records, up to the first damage.
 
-        A log that is whole up to some point is an older log, and as good as one from a disk that was rolled back.
+        Return the log position that was reached, the records at that position, and the damage, if any.
+
+        The intact start of a damaged log is simply an older log, and is as usable as the log on a rolled-back disk.
         """
         if (self.folder / _JOINING).exists() and not self._checkpoint.exists():
             return Position(), Snapshot(), None
@@ -72,7 +74,10 @@ class Copy:
             raise Damaged(f"the checkpoint of the job records cannot be read ({error.strerror})") from None
 
     def find(self, checksum: bytes, start: Bookmark) -> Bookmark:
-        """Verify the log from `start` up to a commit that etcd has applied, and return its place."""
+        """Return the log position of the applied commit that has `checksum`, verifying the log from `start` on the way.
+
+        Raises `Damaged` if the log is corrupt or lacks that commit.
+        """
         try:
             for place, commit in read_entries(self._log, start):
                 if commit is not None and checksum_of(commit) == checksum:
@@ -83,7 +88,7 @@ class Copy:
         raise Damaged("the latest commits are missing from etcd's log")
 
     def write_checkpoint(self, snapshot: Snapshot, place: Bookmark) -> None:
-        """Replace the checkpoint, and delete the log files that end before `place`."""
+        """Write `snapshot` as the checkpoint at log position `place`, and delete the log files that end before it."""
         bookmark = msgpack.encode(place)
         write_durably(
             self._checkpoint,
@@ -113,13 +118,16 @@ class Copies:
         return bool(self._damaged) or self._aside.exists()
 
     def report(self, copy: Copy, damage: Damaged) -> None:
-        """Report damage, once for each copy. That copy will be set aside instead of deleted."""
+        """Raise the alarm for `damage`, once for each copy, and mark `copy` to be set aside instead of deleted."""
         if copy.folder not in self._damaged:
             self._damaged.add(copy.folder)
             self._alarm(damage)
 
     def keep_newest(self) -> tuple[Position, Snapshot]:
-        """Verify every copy, drop all but the newest, and return that one. No etcd may be running."""
+        """Verify every copy, delete all but the newest, and return its log position and records.
+
+        Call this only while the site's etcd is not running.
+        """
         found = {}
         for label in self.labels():
             position, snapshot, damage = self[label].read()
@@ -135,11 +143,14 @@ class Copies:
     def keep_only(self, label: str) -> None:
         for other in self.labels():
             if other != label:
-                sync_folder(self._folder)  # The copy that stays must outlast a power cut first.
+                sync_folder(self._folder)  # Make the kept copy durable before deleting another.
                 self.drop(other)
 
     def drop(self, label: str) -> None:
-        """Delete a copy. Of the damaged ones, the latest stays in `damaged/` for an operator to look at."""
+        """Delete the copy of the member `label`.
+
+        A damaged copy is moved to `damaged/` instead, in place of any earlier one, for an operator to inspect.
+        """
         folder = self[label].folder
         target = self._aside if folder in self._damaged else self._scrap
         self._damaged.discard(folder)
@@ -149,8 +160,10 @@ class Copies:
         shutil.rmtree(self._scrap, ignore_errors=True)
 
     def create(self, label: str, snapshot: Snapshot | None) -> None:
-        """Create a member's folder, with the records that a new cluster starts from, or empty for a member that
-        joins.
+        """Create the folder of the etcd member `label`.
+
+        `snapshot` holds the records that a new cluster starts from. It is None for a member that joins a running
+        cluster.
         """
         self._make_folder()
         shutil.rmtree(self._scrap, ignore_errors=True)
@@ -164,7 +177,10 @@ class Copies:
         sync_folder(self._folder)
 
     def noted_generation(self) -> int:
-        """Return the generation on disk. A damaged file counts as an erased one, which the other sites make up for."""
+        """Return the generation number that `note_generation` last wrote, or 0 if its file is missing or damaged.
+
+        Losing the number is safe, because the other sites have written it down too.
+        """
         try:
             return int(bytes(verified(self._note.read_bytes(), "the note of the records' generation")))
         except FileNotFoundError:
@@ -184,9 +200,9 @@ class Copies:
 
 
 def write_first_copy(folder: Path, records: Mapping[str, bytes]) -> None:
-    """Give a site that has never run a copy of these records, as `overfly restore` does.
+    """Write `records` into `folder` as the first copy of a site that has never run. `overfly restore` uses this.
 
-    To the sites it looks as if the fleet had stopped with them, so its first start is an ordinary recovery.
+    The copy looks like one left by a fleet that has stopped, so the restored fleet starts by an ordinary recovery.
     """
     progress = Progress()
     entries = tuple(Entry(key, value, progress.revision) for key, value in records.items())

@@ -1,7 +1,7 @@
 """Lets control sites learn each other's state without etcd: each keeps asking the others for their member's status.
 
-A site that is cut off, or too slow, has no status. A site that joins also fetches the records here. Only other
-control sites may connect, in mutual TLS.
+A site that is cut off, or too slow to answer, is left out of the statuses. A site that joins the etcd cluster also
+fetches the job records through this service. Only other control sites may connect, over mutual TLS.
 """
 
 import asyncio
@@ -30,11 +30,11 @@ _SERVICE = "etcd gate"
 
 class _AskStatus(Message, frozen=True):
     generation: int
-    """The other site writes this to disk before it answers, if it is the highest so far."""
+    """A generation number that the asked site must write to disk before it answers, unless it has seen one as high."""
 
 
 class _AskRecords(Message, frozen=True):
-    """The answer is the records as a series of byte strings, of which the last is empty."""
+    """Asks a site for all the job records. The answer is a series of byte strings, ended by an empty one."""
 
 
 _Request = _AskStatus | _AskRecords
@@ -70,8 +70,9 @@ class StatusExchange:
         await self._identity.answer(_SERVICE, listener, self._others, self._serve)
 
     async def fetch_records(self, site: str) -> bytes:
-        """Fetch a site's records, on a separate connection since it is slow. Raises `Unavailable` if the transfer
-        stops.
+        """Fetch the encoded job records from `site`. Raises `Unavailable` if the transfer fails or stalls.
+
+        The transfer has its own connection, so that it does not delay status requests.
         """
         parts = []
         with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes)) as channel:
@@ -89,7 +90,7 @@ class StatusExchange:
         return Channel(await self._identity.call(_SERVICE, site, address), receives, _LIMIT_BYTES)
 
     async def ask(self, sites: Iterable[str], generation: int = 0) -> dict[str, MemberStatus]:
-        """Return the status of each of these sites that answers. Each status is newer than this call."""
+        """Ask each of `sites` for its status now, and return the statuses of those that answer."""
         asked = [site for site in sites if site in self._others]
         statuses = await asyncio.gather(*(self._ask(site, generation) for site in asked))
         return {site: status for site, status in zip(asked, statuses, strict=True) if status is not None}
@@ -134,5 +135,5 @@ class StatusExchange:
                 records = await self._share()
                 for at in range(0, len(records), _PART_BYTES):
                     await channel.send_and_drain(records[at : at + _PART_BYTES])
-                    await asyncio.sleep(0)  # This site's clients and links go on meanwhile.
+                    await asyncio.sleep(0)  # Let the event loop serve clients and links meanwhile.
                 channel.send(b"")

@@ -1,4 +1,4 @@
-"""The life of one etcd member: it gets the records, follows etcd's log, and keeps its copy on disk verified."""
+"""One run of an etcd member: obtains the job records, follows etcd's log, and keeps verifying the copy on disk."""
 
 import asyncio
 import time
@@ -19,33 +19,42 @@ RETRY_AFTER_S = 0.02
 
 
 class BadSnapshot(Exception):
-    """The database that the leader sent to this learner does not agree with the records."""
+    """Raised when the database that etcd's leader sent to this learner does not agree with the job records."""
 
 
 class Incarnation:
     def __init__(self, client: Client, copy: Copy, start: Snapshot | None) -> None:
-        """Prepare a member. `start` has the records with which a new cluster starts, and is None for a joiner."""
+        """Prepare to run a member.
+
+        `start` holds the initial records of a new cluster, or is None if the member joins one.
+        """
         self.client = client
         self.replica = Replica(client, State(start)) if start else None
-        """The records in memory. They are set once the copy on disk is complete."""
+        """The job records in memory. This is None until the member's copy on disk is complete."""
         self.answers, self.votes = asyncio.Event(), asyncio.Event()
-        """`Member` sets the first once etcd has caught up, and the second once it is a voter."""
+        """`Member` sets `answers` once etcd has caught up, and `votes` once this member has become a voter."""
         self.took_snapshot = self.too_far_behind = False
         self._copy = copy
         self._to_compact = 0, time.monotonic()
         """The next revision to compact to, and when this site had applied it."""
         self._joined_at: dict[str, int] = {}
-        """By label, the revision at which each recent learner appeared."""
+        """For each recent learner's label, the revision that this site had applied when it first saw that learner."""
 
     def takes_snapshot(self) -> bool:
-        """Return whether the member may take the leader's database (rule 8). One that refuses must be replaced."""
+        """Decide whether to accept the database snapshot that etcd's leader is offering (rule 8 in `rules.py`).
+
+        Only a learner that has no records yet accepts it. Any other member is marked `too_far_behind`, and must be
+        replaced.
+        """
         self.too_far_behind = self.replica is not None or self.answers.is_set()
         self.took_snapshot |= not self.too_far_behind
         return not self.too_far_behind
 
     async def run(self, fetch: Callable[[], Awaitable[bytes]], alarm: Callable[[Damaged], None]) -> None:
-        """Run until the member is of no more use, and then raise `Damaged`, `BadSnapshot`, `Unavailable` or
-        `OSError`.
+        """Keep the records up to date and verified, after getting them with `fetch` if this member is joining.
+
+        This never returns. It raises `Damaged`, `BadSnapshot`, `Unavailable` or `OSError` when the member must be
+        replaced.
         """
         place = Bookmark()
         if self.replica is None:
@@ -53,7 +62,7 @@ class Incarnation:
             snapshot, place = await self._receive(fetch)
             self.replica = Replica(self.client, State(snapshot))
         scrubber = Scrubber(self._copy, self.replica, place, alarm)
-        await self.votes.wait()  # etcd lets no learner watch.
+        await self.votes.wait()  # etcd does not serve watches on a learner.
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.replica.follow())
@@ -62,7 +71,11 @@ class Incarnation:
             raise errors.exceptions[0] from None
 
     async def share(self) -> bytes:
-        """Return the records for a joiner. They end with a new, empty commit, which the joiner's own log must have."""
+        """Return the job records, encoded with a checksum, for a site that is joining the cluster.
+
+        An empty commit is appended first, so that the records end at a commit that the joining site can find in its own
+        log.
+        """
         if self.replica is None:
             raise Unavailable("this site has no records yet")
         await self.replica.commit(encode_commit({}, {}, ()), SHARE_TIMEOUT_S)
@@ -70,7 +83,10 @@ class Incarnation:
         return await asyncio.to_thread(lambda: with_checksum(snapshot.encode()))
 
     async def compact(self, learners: Collection[str]) -> None:
-        """As the leader's site, keep only a few seconds of commits in etcd, and all that a joiner may still need."""
+        """Compact etcd's history to the last few seconds of commits, but keep what `learners` may still need.
+
+        Only the site of etcd's leader calls this.
+        """
         if self.replica is None:
             return
         (earlier, since_s), applied = self._to_compact, self.replica.state.progress.applied
@@ -95,7 +111,10 @@ class Incarnation:
 
 
 async def _retry(call: Callable[[], Awaitable[bytes]]) -> bytes:
-    """Retry a call for ever. A learner that makes no progress stands down by `rules.outlook`."""
+    """Repeat `call` until it no longer raises `Unavailable`, and return its result.
+
+    No limit is needed here, because `rules.outlook` has a learner that makes no progress stopped.
+    """
     while True:
         try:
             return await call()

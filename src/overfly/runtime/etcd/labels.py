@@ -8,11 +8,14 @@ INWARD = "inward"
 CLIENT = "client"
 """Used in place of a label, for the socket on which etcd takes its own site's calls."""
 LOG_KEY = b"log"
-"""etcd holds only this key. Each of its revisions is one commit."""
+"""The only key that is stored in etcd. Each revision of its value is one commit to the job records."""
 
 
 def site_tag(site: str) -> str:
-    """Return the prefix of a site's labels. The site's own name may not fit in a URL or a socket's path."""
+    """Return a short hash of a site's name, with which the labels of its etcd members begin.
+
+    The name itself might not fit in a URL or a socket's path.
+    """
     return hashlib.sha256(site.encode()).hexdigest()[:8]
 
 
@@ -25,7 +28,7 @@ def fresh_label(site: str) -> str:
 
 
 def socket_name(label: str) -> str:
-    return f"{label}:0"  # etcd insists on a port, even here.
+    return f"{label}:0"  # etcd requires a port number even for a Unix socket.
 
 
 def peer_url(label: str) -> str:

@@ -1,9 +1,9 @@
 """Tunnels the traffic between this site's etcd and its peers, over links that a fault can cut.
 
-A member's peer URL names a Unix socket in the working folder of whichever etcd dials it. So every connection leaves
-through its own site, which knows both ends without reading a byte. The socket exists only while the member's site
-answers status requests, names that member, and is not cut off. Dialling a dead, frozen or replaced member thus fails
-at once, where etcd would otherwise wait ten seconds or reach the wrong process.
+A member's peer URL names a Unix socket in the working folder of whichever etcd dials it. So every outgoing connection
+passes through the dialling site's process, which can tell the destination from the socket alone. The socket exists only
+while the destination site answers status requests, reports that member as its own, and is not cut off. Dialling a dead,
+frozen or replaced member thus fails at once, instead of making etcd wait ten seconds or reach the wrong process.
 
 The tunnels use mutual TLS from site to site, and etcd itself listens only on a Unix socket.
 """
@@ -33,9 +33,9 @@ _SNAPSHOT_REQUEST = b"POST /raft/snapshot HTTP/1.1\r\n"
 
 
 def make_socket_folder() -> Path:
-    """Create a private folder for Unix sockets, and remove those of sites that were killed.
+    """Create a private folder for Unix sockets, and remove the socket folders of sites that were killed.
 
-    It is not on the site's disk, because that gets copied.
+    The folder is outside the site's data folder, because that one gets copied, and sockets cannot be.
     """
     for old in Path(tempfile.gettempdir()).glob(f"{FOLDER_PREFIX}*"):
         owner = old.name.removeprefix(FOLDER_PREFIX).partition("-")[0]
@@ -75,9 +75,10 @@ async def guard_peers(
     identity: Identity,
     takes_snapshot: Callable[[], bool],
 ) -> None:
-    """Let the other control sites through to the local etcd, for ever.
+    """Accept tunnels from the other control sites, and forward their traffic to the local etcd, until cancelled.
 
-    `takes_snapshot` is asked whenever a leader offers its database in place of its log: see rule 8 in `rules.py`.
+    When a leader sends its database instead of log entries, `takes_snapshot` decides whether to let it through: see
+    rule 8 in `rules.py`.
     """
 
     def passes(data: bytes) -> bool:
@@ -93,7 +94,7 @@ async def guard_peers(
 
 
 async def _splice(caller: Streams, called: Streams, passes: Callable[[bytes], bool] = bool) -> None:
-    """Forward bytes both ways, with backpressure, until either side ends or the caller sends what may not pass."""
+    """Forward bytes between two connections until either ends, or `passes` rejects data from `caller`."""
 
     async def copy(source: Streams, sink: Streams, passes: Callable[[bytes], bool]) -> None:
         reader, writer = source[0], sink[1]

@@ -1,4 +1,4 @@
-"""Runs a control site's etcd member for as long as it is of use, and then replaces it with a new one.
+"""Runs a control site's etcd member until it fails or loses its quorum for good, and then replaces it with a new one.
 
 `rules.py` decides each step, and argues why no acknowledged write is lost. This module carries the steps out. All
 times here are wall time.
@@ -34,15 +34,24 @@ from overfly.security.identity import Identity
 STEP_S = 0.05
 WATCH_EVERY_S = 0.1
 STEADY_WATCH_STEPS = 5
-"""While the cluster is steady, etcd is checked only once in this many steps. A check is a Raft round of all sites."""
+"""While the cluster is healthy, etcd is checked only once in this many intervals of `WATCH_EVERY_S`.
+
+Each check costs a Raft round trip among all sites.
+"""
 JOINER_TIMEOUT_S = 0.25
 CHECK_TIMEOUT_S = 1.0
 HOPELESS_FOR_S = 1.0
 DOUBTFUL_FOR_S = 30.0
-"""How long a member may go without a quorum while one is possible. It doubles each time, so a long catch-up ends."""
+"""How long a member waits for a quorum that is still possible, before it stops and is replaced.
+
+The wait doubles each time that it runs out, so that a member that is slow to catch up gets enough time in the end.
+"""
 FAILED_START_PAUSE_S = 1.0
 HAND_OVER_EVERY_S = 60.0
-"""The least time between two transfers of leadership. One fails the writes in progress, and may not even help."""
+"""The shortest time between two transfers of etcd's leadership.
+
+They are limited because a transfer fails the writes in progress, and may not solve the problem.
+"""
 REFUSE_AFTER_S = 3.0
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
 
@@ -61,7 +70,7 @@ class Member:
         cut: Callable[[str, str], bool] = lambda a, b: False,
     ) -> None:
         self.replica: Replica | None = None
-        """The records, while this site may answer for them, and otherwise None."""
+        """The job records in memory, while this site may serve reads and writes of them. Otherwise None."""
         self._me = next(member for member in members if member.name == name)
         self._others = [member for member in members if member.name != name]
         self._sites = [member.name for member in members]
@@ -159,7 +168,7 @@ class Member:
 
     async def _join(self) -> None:
         self._status = replace(self._status, phase=Phase.JOINING)
-        # etcd checks its flags against the membership at any one peer, so wait until they all agree.
+        # A joining etcd compares its list of members with that of any one peer, so wait until all peers agree.
         while views := {status.members for status in self._statuses.values() if status.quorate}:
             labels = [member.label for member in views.pop()]
             if not views and self._status.label in labels:
@@ -179,11 +188,16 @@ class Member:
         self._status = replace(self._status, phase=Phase.VOTING)
         progress = Progress(generation, revision=records.progress.revision)
         await self._run_member([label], replace(records, progress=progress))
-        if not self._status.members:  # It never ran, so nobody has joined it, and it must not win next time.
+        # The new cluster never ran, so no site has joined it. Delete its copy, which would otherwise count as the
+        # newest.
+        if not self._status.members:
             await asyncio.to_thread(self._copies.drop, label)
 
     async def _run_member(self, labels: Sequence[str], start: Snapshot | None) -> None:
-        """Run etcd until it dies or should stand down. It starts a new cluster from `start`, or else joins one."""
+        """Run an etcd member in a cluster with the members `labels`, until it dies or must be stopped.
+
+        It starts a new cluster from the records in `start`, or joins a running cluster if that is None.
+        """
         label = self._status.label
         copy, flags = self._copies[label], cluster_flags(labels, new=start is not None)
         try:
@@ -199,7 +213,7 @@ class Member:
         try:
             done, _ = await asyncio.wait((watching, keeping), return_when=asyncio.FIRST_COMPLETED)
             if watching not in done and isinstance(keeping.exception(), Unavailable):
-                # If etcd has died, let that be reported.
+                # If etcd has died, give `_watch` time to report that.
                 await asyncio.wait([watching], timeout=HOPELESS_FOR_S)
             (watching if watching.done() else keeping).result()
         except Damaged as damage:
@@ -217,7 +231,7 @@ class Member:
             await incarnation.client.close()
 
     async def _watch(self, etcd: EtcdProcess, incarnation: Incarnation) -> None:
-        """Check on etcd and publish this site's status, until etcd dies or should stand down."""
+        """Poll etcd and update this site's status, until etcd dies or the rules say that it must be stopped."""
         quorate_s = time.monotonic()
         outlook, since_s = "fine", quorate_s
         while etcd.running:
@@ -254,7 +268,7 @@ class Member:
     async def _report_death(self, etcd: EtcdProcess) -> None:
         if self._status.phase is Phase.VOTING:
             self._failure("etcd_died", etcd.last_error())
-        else:  # A change of membership just then is enough to cause this.
+        else:  # A join can fail merely because the membership changed at the same time.
             self._log("etcd_join_failed", reason=etcd.last_error())
         if not self._status.members:
             self._status = replace(self._status, phase=Phase.LOOKING)
@@ -262,7 +276,8 @@ class Member:
 
     async def _check(self, incarnation: Incarnation) -> None:
         client = incarnation.client
-        joining = self._status.phase is Phase.JOINING  # Then the call hangs, and should be tried afresh.
+        # A call to an etcd that is still joining hangs, so it gets a short timeout and is retried.
+        joining = self._status.phase is Phase.JOINING
         learner, leads = await (client.standing(JOINER_TIMEOUT_S) if joining else client.standing())
         incarnation.answers.set()
         if incarnation.replica is None:
@@ -280,14 +295,18 @@ class Member:
         if first:
             await in_thread(lambda: self._copies.keep_only(self._status.label))
         if leads:
-            with suppress(Unavailable):  # Such as a learner that lags again. The next check tries anew.
+            # A change can fail, say if a learner has fallen behind again. The next check retries it.
+            with suppress(Unavailable):
                 await self._mend(client, members)
                 await incarnation.compact([member.label for member in self._status.members if member.learner])
 
     async def _mend(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
-        """As the leader's site, change the membership until every site that answers has a voting member."""
+        """Add, promote and remove etcd members until every reachable site has a voter.
+
+        Only the leader's site does this.
+        """
         while change := rules.next_change(members, self._statuses, len(self._sites)):
-            # Act only on a status that is newer than the member, and on a membership that is newer still.
+            # Refresh the site's status and then the membership, and go on only if they still call for the same change.
             await self._exchange.ask({change.member.site} & self._exchange.statuses.keys())
             if (
                 await client.members() != members
@@ -303,7 +322,10 @@ class Member:
                 await self._hand_over(client, members)
 
     async def _hand_over(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
-        """Let another member lead, since this one's database may be damaged and joiners are sent the leader's."""
+        """Transfer etcd's leadership to another member, after a joining site could not use this leader's database.
+
+        That database may be damaged, and every joining site is sent the leader's.
+        """
         running = {status.label for status in self._exchange.statuses.values() if status.quorate}
         successors = [member for member in members if member.label in running]
         if successors and time.monotonic() > self._may_hand_over_s:

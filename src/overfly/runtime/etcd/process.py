@@ -16,7 +16,8 @@ SETTINGS = (
     "--heartbeat-interval=100",
     "--election-timeout=800",
     "--pre-vote=true",
-    # It would refuse a joiner while another site is down. `rules.next_change` guards the quorum instead.
+    # etcd's strict check would refuse a new member while another site is down. `rules.next_change` protects the quorum
+    # instead.
     "--strict-reconfig-check=false",
     "--snapshot-count=1000",
     "--max-snapshots=2",
@@ -30,8 +31,8 @@ SETTINGS = (
 )
 ENVIRONMENT = {"GOMAXPROCS": "4", "GOGC": "50"}
 
-# Asks the kernel for SIGKILL when the parent dies, then becomes etcd. A program of its own, because running
-# Python between fork and exec is unsafe in a process with threads.
+# This script asks the kernel for SIGKILL when its parent dies, and then execs etcd. It is a separate program because
+# running Python between fork and exec is unsafe in a process with threads.
 _DIE_WITH_PARENT = """
 import ctypes, os, sys
 PR_SET_PDEATHSIG, SIGKILL = 1, 9
@@ -77,10 +78,11 @@ class EtcdProcess:
             )
 
     def hurry_learner(self) -> None:
-        """Restart a learner that does not answer yet, once, as soon as it has installed a snapshot.
+        """Speed up a joining learner by restarting its etcd, at most once, as soon as it has installed a snapshot.
 
-        etcd serves once it has seen its own announcement in the log. A snapshot skips that entry, and etcd would wait
-        seven seconds to repeat it. The restart forgets nothing, because this site has held the disk throughout.
+        etcd serves clients only once it has applied the log entry in which it announced itself. A snapshot skips that
+        entry, and etcd would wait seven seconds before announcing itself again. The restart loses no Raft state,
+        because the site has kept running, so its disk cannot have been erased or rolled back.
         """
         suffixes = {"".join(path.suffixes) for path in self._snapshots.glob("*")}
         if not self._hurried and ".snap" in suffixes and ".snap.db" not in suffixes and self.running:
@@ -93,7 +95,7 @@ class EtcdProcess:
         return self._process.poll() is None
 
     def last_error(self) -> str:
-        """Return the exit code and the most telling line of etcd's output."""
+        """Return the exit code and etcd's first panic or fatal error, or else the last line of its output."""
         lines = []
         with suppress(OSError):
             lines = self._output.read_text(errors="replace").splitlines()
@@ -101,6 +103,6 @@ class EtcdProcess:
         return f"exit code {self._process.returncode}: {''.join(grave[:1] or lines[-1:])[:400]}"
 
     def kill(self) -> None:
-        """Kill etcd. All that it has acknowledged is on disk, so a graceful stop would gain nothing."""
+        """Kill etcd. Everything that it has acknowledged is on disk, so a graceful stop would gain nothing."""
         self._process.kill()
         self._process.wait()

@@ -1,4 +1,4 @@
-"""Implements the `Records` port on this site's own replica.
+"""Reads and writes the job records through this site's own replica of them. It implements the `Records` port.
 
 Reads are retried until the call times out. A write is retried only if it is known not to have happened.
 """
@@ -57,7 +57,8 @@ class EtcdRecords:
         loop = asyncio.get_running_loop()
         deadline_s = loop.time() + TIMEOUT_S
 
-        # Settled from the loop, so that a bug in the waiting core reaches the loop's handler at once.
+        # The future is settled in a loop callback and not in this task, so that an exception in the core's own
+        # callbacks reaches the loop's exception handler at once.
         async def attempt() -> None:
             error = Unavailable("this site has not caught up with a majority")
             while (replica := self._member.replica) is not None and (left_s := deadline_s - loop.time()) > 0:
@@ -69,7 +70,8 @@ class EtcdRecords:
                 if not isinstance(error, retry_on):
                     break
                 await asyncio.sleep(RETRY_AFTER_S)
-            loop.call_later(RETRY_AFTER_S, future.fail, error)  # Paces a caller that asks again at once.
+            # The delay keeps a caller that retries at once from spinning.
+            loop.call_later(RETRY_AFTER_S, future.fail, error)
 
         task = loop.create_task(attempt())
         self._calls.add(task)

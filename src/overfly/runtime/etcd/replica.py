@@ -24,7 +24,10 @@ class Replica:
         """The results that this site is waiting for, by the checksum of the commit."""
 
     async def follow(self) -> None:
-        """Apply commits until etcd stops (`Unavailable`), or hands over one that is wrong (`Damaged`)."""
+        """Apply each new commit from etcd to the records in memory.
+
+        Raises `Unavailable` when etcd stops, and `Damaged` if a commit is corrupt or missing.
+        """
         async for revision, commit in self._client.commits_after(self.state.progress.applied):
             if revision != self.state.progress.applied + 1:
                 raise Damaged("a commit is missing from etcd's database")
@@ -44,7 +47,10 @@ class Replica:
         return self.state
 
     async def commit(self, commit: bytes, timeout_s: float) -> int | None:
-        """Append a commit to the log, and return its revision, or None if an expectation did not hold."""
+        """Append an encoded commit to etcd's log, and return the records' revision once it has been applied.
+
+        Return None if it was rejected because a key did not have the revision that the commit expected.
+        """
         name = checksum_of(commit)
         outcome: asyncio.Future[int | None] = asyncio.Future()
         self._outcomes[name] = outcome

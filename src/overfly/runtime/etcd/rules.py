@@ -1,4 +1,4 @@
-"""When a site may join, recover or stand down, and how the membership changes. No I/O.
+"""The rules for when a site joins the etcd cluster, rebuilds it, or stops its member ("stands down"). No I/O.
 
 etcd puts commits in order, and each site applies them to its own records in memory (`state.py`). A site cannot
 tell whether its disk is current, old or empty, and any byte on it may be wrong. Raft is safe only if a voter
@@ -9,35 +9,37 @@ never forgets, so:
    a learner, and is promoted once it has caught up. No vote or acknowledgement is ever forgotten.
 2. **A quorum always spans most sites.** Voters are never removed below `min_voters`, and a cluster with
    fewer answers no client. So every acknowledged write is on the disks of most sites: three of five.
-3. **A site deletes a copy of the log only when it has a newer one that it has verified.** Newer is Raft's order,
-   by generation, then the last entry's term and then its index. In that order a log has every committed
-   entry of any log that it beats.
-4. **Without a quorum, all sites elect the newest log.** With two of five disks bad, one good disk still has
-   any acknowledged write (2, 3), so the newest log has it too. An old disk is just an older log. The winner
-   applies its whole log, for it cannot know which entries were acknowledged, and starts a new *generation*: an
-   empty etcd with itself as the only voter. The rest join by rule 1. Revisions are counted in the records, so
-   they never go back.
-5. **One generation runs at a time.** The winner first shows that it is claiming, then asks everyone again,
-   and goes on only if all are idle and have been since it first asked. At that instant no etcd ran anywhere.
-   None can start later: joining takes a running member, and of two claimants at least one sees the other.
-   A paused or cut-off member therefore needs no fence: nothing happens until it has stood down.
-6. **Generations rise.** Every site notes the number on disk before it is used, so rule 3's order holds across
-   generations. A damaged note is like an erased one.
-7. **A copy counts only as far as it can be verified.** It is a checkpoint under one checksum, so no record
-   can be wrong or missing in it, and the log after it under a running checksum (`copies.py`). A damaged copy is
-   thus an older log or none, which rule 4 allows for. Answers and expectations depend on no file at all: a
-   running site takes commits from etcd in sequence, each with its own checksum, and stands down at a bad one.
-8. **etcd's database file is never believed.** It has no checksums, and a leader sends it to a member that is far
-   behind. Only a learner that has no copy yet may take it. That learner then fetches the records from another
-   site's memory, checks that its own etcd has their last commit at the right revision, finds that commit in its
-   own log and writes a checkpoint. Only then is it promoted, and only later does it drop its old copy. A
-   member that is offered the database after that refuses it and stands down.
+3. **A site deletes a copy of the log only when it has a newer one that it has verified.** Newer is Raft's order, by
+   generation, then the last entry's term and then its index. In that order, a newer log has every committed entry of an
+   older one.
+4. **Without a quorum, all sites elect the newest log.** With two of five disks bad, one good disk still has any
+   acknowledged write (rules 2 and 3), so the newest log has it too. An old disk is just an older log. The winner
+   applies its whole log, for it cannot know which entries were acknowledged, and starts a new *generation*: an empty
+   etcd with itself as the only voter. The rest join by rule 1. Revisions are counted in the records, so they never go
+   back.
+5. **One generation runs at a time.** The winner first sets its status to "claiming", then asks every site for its
+   status again, and goes on only if all the others have stayed idle since it first asked. At that instant no etcd ran
+   anywhere. None can start later: joining needs a running member, and of two sites that claim at once, at least one
+   sees the other. A paused or cut-off member therefore needs no fencing: no new generation starts until it has stood
+   down.
+6. **Generations rise.** Every site writes a generation's number to disk before the generation starts, so rule 3's order
+   holds across generations. A damaged file of that number counts as an erased one.
+7. **A copy counts only as far as it can be verified.** A copy consists of a checkpoint, whose single checksum reveals
+   any wrong or missing record, and the later log, which has a running checksum (`copies.py`). A damaged copy is thus an
+   older log or none, which rule 4 allows for. Reads and the conditions of commits depend on no file at all: a running
+   site takes commits from etcd in sequence, each with its own checksum, and stands down at a bad one.
+8. **etcd's database file is never trusted.** It has no checksums, and a leader sends it to a member that is far behind.
+   Only a learner that has no copy yet may take it. That learner then fetches the records from another site's memory,
+   checks that its own etcd has their last commit at the right revision, finds that commit in its own log and writes a
+   checkpoint. Only then is it promoted, and only later does it drop its old copy. A member that is offered the database
+   after that refuses it and stands down.
 
-Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes, right after a
-linearizable look at the membership; one frozen between the two could, on waking in the middle of another
-site's join, leave a voter too few for the tenth of a second until the sites notice and stop answering.
+Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
+linearizable read of the membership. If it were frozen between the read and the removal, and woke during another site's
+join, it could leave one voter too few. That would last for the tenth of a second until the sites notice and stop
+answering.
 
-Standing down is a crash, which is always safe. Its timing matters only for getting back to work.
+To Raft, standing down looks like a crash, which is always safe. Its timing affects only how soon service resumes.
 """
 
 from collections.abc import Mapping, Sequence
@@ -48,7 +50,7 @@ from msgspec import Struct
 
 
 class Position(NamedTuple):
-    """The last entry of a log. The default stands for no copy at all."""
+    """How new a copy of the log is: the generation, term and index of its last entry. The default means no copy."""
 
     generation: int = -1
     term: int = 0
@@ -87,7 +89,7 @@ class MemberStatus(Struct, frozen=True):
     generation: int = 0
     """The highest generation that the site has heard of."""
     quorate: bool = False
-    """Whether the site has just made a linearizable read."""
+    """Whether the site's member has a quorum, as shown by a linearizable read that has just succeeded."""
     members: tuple[MemberEntry, ...] = ()
     """The membership as the site last saw it."""
     damaged: bool = False
@@ -106,7 +108,7 @@ class Change(Struct, frozen=True):
 
 
 def min_voters(sites: int) -> int:
-    """Return the fewest voters whose quorum is a majority of the sites."""
+    """Return the fewest voting members that etcd needs for its quorum to be a majority of all `sites` control sites."""
     return max(1, sites // 2 * 2)
 
 
@@ -119,16 +121,21 @@ def next_generation(statuses: Statuses) -> int:
 
 
 def next_move(me: str, statuses: Statuses, sites: int) -> Literal["join", "recover", "wait"]:
-    """Decide what an idle site does next (rules 1 and 4)."""
+    """Decide whether the idle site `me` joins a running etcd cluster, recovers by starting a new one, or waits.
+
+    See rules 1 and 4.
+    """
     if any(status.quorate for status in statuses.values()):
         return "join"
     if len(statuses) < sites or any(status.phase is not Phase.IDLE for status in statuses.values()):
         return "wait"
     newest = max(status.newest for status in statuses.values())
     if newest == Position() and any(status.damaged for status in statuses.values()):
-        return "wait"  # There were records. Starting empty would deny every job, so an operator must restore them.
+        # Records existed, but every copy is damaged. Starting empty would lose every job, so wait for an operator to
+        # restore them.
+        return "wait"
     winners = sorted(site for site, status in statuses.items() if status.newest == newest)
-    # Equals take turns, so that one whose etcd cannot start does not block the rest.
+    # Sites with equally new logs take turns, so that one whose etcd cannot start does not block the rest.
     return "recover" if winners[next_generation(statuses) % len(winners)] == me else "wait"
 
 
@@ -142,7 +149,7 @@ def claim_holds(me: str, before: Statuses, after: Statuses) -> bool:
 
 
 def is_steady(statuses: Statuses, sites: int) -> bool:
-    """Return whether every site answers and has a quorum, and all agree that the members are exactly theirs."""
+    """Return whether every site answers, has a quorum, and sees a membership of exactly the sites' current members."""
     labels = {status.label for status in statuses.values()}
     return len(statuses) == sites and all(
         status.quorate and {member.label for member in status.members} == labels
@@ -151,7 +158,11 @@ def is_steady(statuses: Statuses, sites: int) -> bool:
 
 
 def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtful", "hopeless"]:
-    """Judge whether a running member can regain a quorum. It stands down soon if hopeless, and late if doubtful."""
+    """Judge the chance that the etcd member of the site `me` has a quorum or will regain one.
+
+    The member keeps running if the result is "fine". It is stopped after a long wait if the result stays "doubtful",
+    and after a short wait if it stays "hopeless".
+    """
     mine = statuses[me]
     if mine.quorate:
         return "fine"
@@ -173,9 +184,10 @@ def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtfu
 
 
 def next_change(members: Sequence[MemberEntry], statuses: Statuses, sites: int) -> Change | None:
-    """Return the leader's next change of membership toward a voting member for every site that answers.
+    """Return the next membership change needed to give every reachable site a voter, or None if none is due now.
 
-    Dead voters are removed first, while there are some to spare, so a joiner that dies never costs the quorum.
+    Voters that their sites have replaced are removed first, down to `min_voters`. That way the quorum survives even if
+    a newly promoted member dies.
     """
     if count_voters(members) > min_voters(sites):
         for member in members:
@@ -183,7 +195,7 @@ def next_change(members: Sequence[MemberEntry], statuses: Statuses, sites: int) 
             if not member.learner and status is not None and status.label != member.label:
                 return Change("remove", member)
     for member in members:
-        if member.learner:  # etcd takes one at a time, so a silent one must make way.
+        if member.learner:  # etcd allows only one learner at a time, so an unreachable one must be removed.
             status = statuses.get(member.site)
             if status is None or status.label != member.label:
                 return Change("remove", member)

@@ -1,6 +1,6 @@
-"""Keeps a running member's copy on disk intact and short: reads it back every few seconds, and writes checkpoints.
+"""Rereads a site's copy of the job records every few seconds to detect damage, and writes its checkpoints.
 
-A running site reads nothing else from its copy, so damage would otherwise go unnoticed until the copy was needed.
+A running site has no other reason to read its copy, so damage would otherwise go unnoticed until the copy was needed.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 SHORTEST_REST_S, LONGEST_REST_S = 5.0, 60.0
 REST_PER_WORK = 20
-"""Large records are read back less often, so that this takes a small share of the disk's time."""
+"""The pause between two scrubs, as a multiple of the time that the last one took. This limits the load on the disk."""
 CHECKPOINT_AFTER_BYTES = 16 << 20
 CHECKPOINT_AFTER_COMMITS = 1000
 
@@ -58,7 +58,8 @@ class Scrubber:
             try:
                 place = await in_thread(lambda: self._copy.find(progress.last, self._place))
             except Damaged:
-                # Save what is in memory, without the log. It is at least as new as the old checkpoint's place.
+                # The log is damaged, so write the records in memory as a checkpoint that refers to no log file. They
+                # are at least as new as the old checkpoint, so it is safe to give them its position.
                 with suppress(OSError):
                     await in_thread(lambda: self._copy.write_checkpoint(snapshot, place._replace(file="")))
                 raise
@@ -72,6 +73,7 @@ class Scrubber:
             self._alarm(damage)
             due = True
         if due:
-            with suppress(OSError):  # Such as a full disk. The log has it all, and the next turn retries.
+            # The disk may be full. The log still has every commit, and the next scrub tries again.
+            with suppress(OSError):
                 await in_thread(lambda: self._copy.write_checkpoint(snapshot, place))
                 self._place, self._applied, self._applied_bytes = place, progress.applied, applied_bytes

@@ -1,7 +1,8 @@
 """The records as a state machine: the same commits in the same order give the same records at every site.
 
-A commit's expectations are judged here, in memory. etcd would judge them against each member's own database
-file, which has no checksums, and one wrong bit there would make the members differ for good. No I/O.
+A commit may expect keys to have certain revisions. Those conditions are checked here, in memory, and not by etcd. etcd
+would check them against each member's own database file, which has no checksums, so one flipped bit could make the
+members diverge for good. No I/O.
 """
 
 import secrets
@@ -31,7 +32,7 @@ def encode_commit(expect: Mapping[str, int], put: Mapping[str, bytes], delete: S
 
 
 class Progress(Struct, frozen=True):
-    """How much of the log a state has applied."""
+    """How far the records in memory have got in applying etcd's log of commits."""
 
     generation: int = 0
     applied: int = 1
@@ -48,7 +49,11 @@ class Snapshot(Struct, frozen=True):
     """The records, in order of revision."""
 
     def encode(self) -> bytes:
-        """Encode one entry at a time, so that a thread which calls this never holds up the event loop."""
+        """Return the snapshot as MessagePack.
+
+        Entries are encoded one at a time, so that a thread that calls this does not hold the GIL for long and stall the
+        event loop.
+        """
         count = _MSGPACK_ARRAY + len(self.entries).to_bytes(4)
         return b"".join((b"\x92", msgpack.encode(self.progress), count, *map(msgpack.encode, self.entries)))
 
@@ -68,7 +73,10 @@ class State:
         return Snapshot(self.progress, tuple(self._entries.values()))
 
     def apply(self, encoded: bytes) -> int | None:
-        """Apply the log's next commit. Return the revision, or None if an expectation did not hold."""
+        """Apply the log's next commit, and return the records' revision after it.
+
+        If a key does not have the revision that the commit expects, write nothing and return None.
+        """
         commit = msgpack.decode(verified(encoded, "a commit to the job records"), type=_Commit)
         holds = all(self._revision_of(key) == revision for key, revision in commit.expect.items())
         was = self.progress

@@ -21,13 +21,13 @@ from overfly.runtime.etcd.labels import LOG_KEY
 ENTRY = 2
 FIRST_FILE = f"{0:016x}-{0:016x}.wal"
 FILE_BYTES = 64_000_000
-"""etcd makes each file at least this long from the start."""
+"""The size to which etcd preallocates each log file. A shorter file has been truncated."""
 _LONGEST_RECORD_BYTES = 1 << 25
 _PUT_OF_LOG_KEY = b"\x0a" + bytes([len(LOG_KEY)]) + LOG_KEY + b"\x12"
 
 
 class Bookmark(NamedTuple):
-    """A place in the log: just after the entry with this term and index."""
+    """A position in etcd's write-ahead log: just after the Raft entry with this term and index."""
 
     term: int = 0
     entry: int = 0
@@ -37,10 +37,10 @@ class Bookmark(NamedTuple):
 
 
 def read_entries(folder: Path, start: Bookmark) -> Iterator[tuple[Bookmark, bytes | None]]:
-    """Yield each Raft entry after `start`, in the order written, with its commit if it has one.
+    """Yield the position of each Raft entry after `start`, in the order written, with its commit or None.
 
-    Raises `Damaged` on reaching bytes that are wrong. A kill may leave the last record half written. That
-    one was never acknowledged, and is no damage.
+    Raises `Damaged` on reaching corrupt bytes. A kill may leave the last record half written. That record was never
+    acknowledged, so it does not count as damage.
     """
     if not start.offset and not folder.exists():
         return  # etcd had not started yet.
@@ -69,7 +69,11 @@ def read_entries(folder: Path, start: Bookmark) -> Iterator[tuple[Bookmark, byte
 
 
 def _read_record(record: bytes, crc: int) -> tuple[int, tuple[int, int, bytes] | None]:
-    """Return the new CRC and, if the record is an entry, its term, index and request."""
+    """Verify one log record against the running `crc`, and raise ValueError if it is corrupt.
+
+    Return the updated CRC, and the term, index and request of the Raft entry in the record, or None if it holds no
+    entry.
+    """
     outer, payloads = _decode(record)
     data = payloads.get(3, b"")
     if (crc := google_crc32c.extend(crc, data)) != outer[2]:
@@ -88,12 +92,12 @@ def _commit_in(request: bytes) -> bytes | None:
 
 
 def _has_more(file: BinaryIO) -> bool:
-    """Return whether anything was written past this point. etcd fills a new file with zeros."""
+    """Return whether the rest of `file` has any nonzero byte. etcd preallocates its log files with zeros."""
     return any(block != bytes(len(block)) for block in iter(lambda: file.read(1 << 20), b""))
 
 
 def _decode(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
-    """Return a protobuf message's numbers and its strings of bytes, each by field."""
+    """Decode a protobuf message into its integer fields and its byte-string fields, each by field number."""
     numbers, payloads, at = {}, {}, 0
     while at < len(message):
         tag, at = _read_varint(message, at)

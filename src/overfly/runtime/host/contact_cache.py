@@ -1,4 +1,4 @@
-"""Maintains a host's contact-plan cache: computes the plan so far ahead that no node waits, and drops the past."""
+"""Maintains a host's contact-plan cache: computes contacts before any node needs them, and drops old ones."""
 
 import os
 import time
@@ -7,9 +7,9 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
 
 AHEAD_S = 6 * 3600
-"""The cache covers any search that starts this far ahead. Such a search can reach a day further."""
+"""How far ahead a search for contacts may start and still be served from the cache. It may then reach a day further."""
 FIRST_AHEAD_S = 3600
-"""The same, for the part that is computed before any node starts."""
+"""Like `AHEAD_S`, but for the part of the cache that is computed before any node starts."""
 KEEP_S = 6 * 3600
 STRIDE_S = 3600
 

@@ -1,9 +1,9 @@
-"""The fork server: imports and warms up everything once, and then forks each of a host's nodes.
+"""The fork server: imports all modules and loads the compiled kernels once, and then forks each of a host's nodes.
 
 - It is a separate process with no threads, so forking is safe, and nodes share its memory.
 - Each child leads its own process group. It is reported as `Exited` only when the whole group has ended, so its
   folder is then safe to erase.
-- When the supervisor disconnects, the fork server kills every child. If it is killed itself, the kernel does.
+- When the supervisor disconnects, the fork server kills every child. If it is killed itself, the kernel kills them.
 """
 
 import contextlib
@@ -33,7 +33,7 @@ from overfly.runtime.overrun import guarded_for
 class ForkServer:
     def __init__(self, supervisor: BlockingChannel[Start], deployment: Deployment) -> None:
         self._supervisor = supervisor
-        # The contact plan follows from the fleet file alone, whatever the speed.
+        # Build the contact plan before the guard times are scaled, so that it does not depend on the clock's speed.
         self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
         self._contacts.discard_damaged()
         fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).speed)
@@ -67,7 +67,7 @@ class ForkServer:
         except ConnectionError:
             pass
         finally:
-            # All are stopped before any is killed, or the last would report the first as failures.
+            # Stop all children before killing any, so that none reports another's death as a failure.
             for ending in (signal.SIGSTOP, signal.SIGKILL):
                 for pid in self._children:
                     signal_group(pid, ending)

@@ -1,10 +1,11 @@
 """Injects the faults of a fault file into one host's nodes, with real kills, stops, erased folders and flipped bytes.
 
-- `begin` is logged once a fault holds, and `end` just before it is lifted.
-- A miss or a corruption begins at its time, and ends when it strikes, if it ever does.
+- A fault's `begin` event is logged once it has taken effect, and `end` just before it is lifted.
+- A `miss` or `corrupt` fault is armed at its scheduled time, and ends once it has hit a contact or a stored blob, which
+  may be never.
 - A rollback needs an earlier state of the disk, so the disk is copied at that time, as a crash would have left it. A
-  station is stopped for the copy, and so is the clock. A satellite would take a stop for a pause fault, so its disk
-  is copied while it runs, unless that fails.
+  station is stopped for the copy, and so is the clock. A satellite would mistake being stopped for a pause fault, so
+  its disk is copied while it runs, and it is stopped only if that copy fails.
 - Every host of a fleet is given the whole file. It injects the faults of its own nodes, and every isolation.
 """
 
@@ -48,7 +49,10 @@ class Injector:
         self._chance = random.Random(0)
 
     async def resume(self) -> None:
-        """Catch up after a late start or a restart: drop the faults that are over, and keep down the nodes that are."""
+        """Pick up the fault schedule after the host has started late or restarted.
+
+        Faults that are over are skipped, and nodes that a fault in progress had killed are kept down.
+        """
         phases = {
             (event["at"], event["kind"], event["node"]): event["phase"]
             for event in read_event_file(self._events.path, ("fault",))
@@ -160,7 +164,7 @@ class Injector:
             self._log(fault, "end")
 
     async def _strike(self, fault: Fault, strikes: Callable[[], bool]) -> None:
-        """Poll `strikes` until the fault has struck, and then log its end."""
+        """Poll `strikes` until it returns True, which means that `fault` has done its harm, and then log its end."""
         await asyncio.sleep(_STRIKE_POLL_WALL_S)
         while not strikes():
             await asyncio.sleep(_STRIKE_POLL_WALL_S)
@@ -203,9 +207,9 @@ class Injector:
 
 
 def _still_runs(pid: int | None, *, children: bool) -> bool:
-    """Return whether any thread has yet to stop, as it does only after its current write.
+    """Return whether any thread of the process `pid` has yet to stop after SIGSTOP. A thread first finishes any write.
 
-    Looking for children, such as etcd, is slow, so it is optional.
+    Child processes, such as etcd, are checked only if `children` is set, because finding them is slow.
     """
     if pid is None:
         return False

@@ -1,4 +1,4 @@
-"""Compiles the numeric kernels, or loads them if that has been done. `make setup` runs this once."""
+"""Compiles the numeric kernels, or loads them from the cache of compiled code. `make setup` runs this once."""
 
 import multiprocessing
 from collections.abc import Callable
@@ -11,7 +11,10 @@ _WARM_UPS = (planner.warm_up, imager.warm_up, routes.warm_up)
 
 
 def warm_up(meanwhile: Callable[[], None] = lambda: None) -> None:
-    """Load the kernels. Compiling takes a minute in one process, so children first fill the cache in parallel."""
+    """Load the compiled numeric kernels, compiling them first if they are not cached.
+
+    Compiling takes a minute in one process, so child processes do it in parallel, while this one calls `meanwhile`.
+    """
     children = [multiprocessing.get_context("fork").Process(target=work, daemon=True) for work in _WARM_UPS]
     for child in children:
         child.start()

@@ -1,4 +1,4 @@
-"""Rotates the events, logs and meters of a fleet that stays up, so that they keep within a size, and reads them.
+"""Rotates a long-running fleet's event logs, process logs and link meters to bound their size, and reads them back.
 
     RECORD/KIND/NAME                  the current file, where KIND is events, logs or meters
     RECORD/archive/KIND/NAME@TIME.gz  what it held up to that time
@@ -54,7 +54,10 @@ def rotate(record: Path, keep_mb: float) -> None:
 
 
 def files_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
-    """Yield every file of a kind, with the name that it was written under. Files of one name come oldest first."""
+    """Yield the original name and the path of every archived or current file of `kind` (events, logs or meters).
+
+    Files with the same original name come oldest first.
+    """
     # A kill can leave a file both compressed and uncompressed.
     archived = {path.name.removesuffix(".gz"): path for path in (record / ARCHIVE / kind).glob("*@*")}
     for path in sorted(archived.values(), key=_stamp):
@@ -70,12 +73,15 @@ def whole_lines(path: Path) -> bytes:
 
 
 def read_meters(records: Iterable[Path]) -> Counter[tuple[str, str, float]]:
-    """Return the bytes that both ends of each contact sent besides job data, by the two nodes and the start."""
+    """Return each contact's control traffic in bytes, from the meter files in the folders `records`.
+
+    That is everything but job data, summed over both directions. The key is the two nodes and the contact's start time.
+    """
     control_bytes: Counter[tuple[str, str, float]] = Counter()
     for record in records:
         for _, path in files_of(record, "meters"):
             for row in csv.reader(whole_lines(path).decode(errors="replace").splitlines()):
-                with suppress(ValueError):  # Meters are not synced, so a power cut can tear one anywhere.
+                with suppress(ValueError):  # Meter files are not synced, so a power cut can garble any line.
                     a, b, start_s, sent = row
                     control_bytes[a, b, float(start_s)] += int(sent)
     return control_bytes

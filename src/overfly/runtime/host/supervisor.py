@@ -1,7 +1,7 @@
 """Starts and supervises the nodes of one host, and controls that host's clock.
 
 - A node that crashes is restarted, with exponential backoff while it keeps crashing.
-- A fleet that has run before starts without any node that cannot start. That node is reported, and retried for ever.
+- If a node cannot start, a fleet that has run before starts without it. That node is reported, and retried for ever.
 - The clock stands still until every node is ready, and is slowed while the host cannot keep up.
 - No process that the supervisor started outlives it, even if the supervisor is killed.
 """
@@ -35,7 +35,7 @@ STARTS_AWAITED = 4
 _FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
 _NO_HUGE_PAGES = {"NUMPY_MADVISE_HUGEPAGE": "0"}
-"""Huge pages are off, because a process that touches a fresh one may wait for the kernel to compact memory."""
+"""Turns off NumPy's huge pages, because a process that touches a new one may stall while the kernel compacts memory."""
 
 
 class _Child:
@@ -70,7 +70,7 @@ class Supervisor:
 
     @contextlib.asynccontextmanager
     async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
-        """Start every node, and enter once all are ready, with the clock still stopped.
+        """Start every node, and enter the `with` block once all are ready. The clock is still stopped then.
 
         Tasks that are added to the yielded group are cancelled when the fleet stops.
         """
@@ -100,7 +100,10 @@ class Supervisor:
 
     @contextlib.asynccontextmanager
     async def clock_held(self) -> AsyncIterator[None]:
-        """Stop the clock for a while, but only if the whole fleet is on this host: other hosts would not wait."""
+        """Stop the mission clock for the duration of the `with` block.
+
+        This does nothing if part of the fleet runs on other hosts, because their clocks would run on.
+        """
         if len(self.names) < len(self.deployment.fleet.names):
             yield
             return
@@ -139,10 +142,10 @@ class Supervisor:
             signal_group(pid, number)
 
     async def kill(self, name: str) -> None:
-        """Kill a node. It does nothing more after this returns, and stays down until `revive`."""
+        """Kill the node `name`, and keep it down until `revive`. It runs no more code once this returns."""
         self._children[name].wanted = False
         if self.pid(name) is None:
-            async with self._forking:  # It may be starting just now.
+            async with self._forking:  # Wait for any fork of this node that is in progress.
                 pass
         self.signal(name, signal.SIGKILL)
 
@@ -178,14 +181,15 @@ class Supervisor:
         return ours
 
     def _close_fork_server(self, connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):  # The loop would close it only after the wait below.
+        # Shut the socket down now: the event loop would close it only after the blocking wait below.
+        with contextlib.suppress(OSError):
             connection.shutdown(socket.SHUT_RDWR)
         self._channel.close()
         try:
             self._fork_server.wait(
                 20 if any(child.started_wall_s for child in self._children.values()) else 0
             )
-        except subprocess.TimeoutExpired:  # Still warming up, or stopped.
+        except subprocess.TimeoutExpired:  # The fork server is still warming up, or is paused.
             signal_group(self._fork_server.pid, signal.SIGKILL)
             self._fork_server.wait()
 

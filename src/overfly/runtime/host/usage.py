@@ -8,7 +8,10 @@ import time
 import psutil
 
 _BUSY_SHARE = 0.05
-"""The share of one core that sampling may use. It walks page tables, which takes seconds for a large fleet."""
+"""The share of one core that measuring memory may use.
+
+A sample walks page tables, which takes seconds for a large fleet.
+"""
 _SHORTEST_REST_WALL_S = 2.0
 
 

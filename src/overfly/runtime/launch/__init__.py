@@ -1,1 +1,1 @@
-"""A whole fleet on this machine: `overfly run` and `overfly up`."""
+"""Starts a whole fleet on this machine, for `overfly run` and `overfly up`."""

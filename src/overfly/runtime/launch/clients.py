@@ -1,4 +1,4 @@
-"""Runs a workload's analysts over real HTTP.
+"""Plays a workload as simulated analysts, who submit and follow its jobs over real HTTP.
 
 They have their own thread and event loop, so that faults are injected on time however busy the analysts are.
 """
@@ -95,7 +95,10 @@ class Clients:
         self._abandoned = threading.Event()
 
     async def play(self) -> None:
-        """Play the workload. Return once the last round of status reads, which `begin_last_round` starts, is over."""
+        """Submit and follow the workload's jobs.
+
+        Return after the final status reads, which `begin_last_round` starts.
+        """
         try:
             await asyncio.to_thread(lambda: uvloop.run(self._play()))
         finally:

@@ -36,9 +36,9 @@ def deploy_locally(
     tls: bool = False,
     stand_ins: bool = False,
 ) -> Deployment:
-    """Prepare a fleet on loopback, with the layout and token of an earlier start if there was one.
+    """Return a deployment of `fleet` on loopback. Pass `layout` and `token` to reuse those of an earlier start.
 
-    Its ports stay reserved until `held` closes.
+    The fleet's ports stay reserved until `held` closes.
     """
     etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet)
     layout = lay_out_locally(fleet, held, layout)
@@ -63,7 +63,8 @@ def raise_file_limit() -> None:
 def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
     """Return how many planner workers a site gets on this machine.
 
-    Half of the cores are left to satellites. On a host without any, one core is left to the site and one to its etcd.
+    Half of the CPU cores are left for satellites. On a host without satellites, one core is left for the site's own
+    process and one for its etcd.
     """
     cores = len(os.sched_getaffinity(0))
     return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
@@ -72,8 +73,8 @@ def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
 def renew_credentials(deployment: Deployment) -> None:
     """Issue every node's credentials, before any node starts.
 
-    The authority of an earlier start is kept only if clients have to trust it. So a fleet with a plain API starts
-    whatever has become of the old files.
+    The certificate authority of an earlier start is kept only if the API uses TLS, because clients then trust it.
+    Otherwise it is replaced, so that damaged or missing credentials cannot keep the fleet from starting.
     """
     if not deployment.tls:
         shutil.rmtree(deployment.credentials, ignore_errors=True)
@@ -81,9 +82,9 @@ def renew_credentials(deployment: Deployment) -> None:
 
 
 def claim(folder: Path, folders: Folders, held: ExitStack) -> None:
-    """Lock the folder against other fleets until `held` closes, and keep other users out of what is written there.
+    """Lock `folder` against use by another fleet until `held` closes, and make the fleet's files private to this user.
 
-    Nodes inherit the umask, and so do their etcd members.
+    New files are made private through the umask. Nodes inherit it, and so do their etcd members.
     """
     held.callback(os.umask, os.umask(0o077))
     try:
@@ -114,7 +115,8 @@ def until_signalled(work: Coroutine[Any, Any, None]) -> bool:
         task = asyncio.create_task(work)
         if threading.current_thread() is threading.main_thread():
             for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-                if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
+                # nohup ignores SIGHUP, and it must stay ignored.
+                if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:
                     asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         try:
             await task

@@ -1,7 +1,7 @@
 """`overfly run`: plays a workload and its faults on real processes, and leaves a record.
 
 A run ends once every admitted job has ended and the satellites' stores are empty, or 12 mission hours after the last
-job's start. The stores are inspected from outside, on the nodes' disks. Those are in a folder beside the record,
+job's start. The stores are inspected from outside, on the nodes' disks. The disks are in a folder beside the record,
 together with an endpoints.json for other clients. That folder is deleted after the run, and so are empty logs.
 """
 
@@ -77,7 +77,8 @@ class _Run:
         if not until_signalled(self._play_with_pulses()):
             raise KeyboardInterrupt
         self._on_status(RunStatus(self._end_s, self._clients.tally, "writing the record"))
-        # The cache is named after the fleet as the fork server decoded it, with every whole default as a float.
+        # The contact cache is keyed by the fleet as the fork server decoded it, which turns integer defaults into
+        # floats. Encode and decode the fleet here too, to get the same key.
         contacts = ContactPlan(decoder(Fleet).decode(encode(self._fleet)), self._folders.contacts)
         self._record.write_contacts(contacts.rows(0, self._end_s), read_meters([self._folders.work]))
         return self._record.finish(

@@ -2,7 +2,8 @@
 
 - Mission time never goes back. The folder always holds a time a little ahead of the clock, and the next start resumes
   from there.
-- The fleet is initialised once. If a first start is cut short, nothing was promised yet, so the next starts afresh.
+- The fleet is initialised once. If its first start is interrupted, it has accepted no job yet, so the next start begins
+  afresh.
 - The few files that a start needs have spare copies, so damage to any one of them does not keep the fleet down.
 """
 
@@ -36,11 +37,14 @@ _RESUME = "resume_s"
 _RENEW_WALL_S = 0.5
 _LEAD_WALL_S = 1.5
 _LONGEST_UNWATCHED_S = 365 * 86400
-"""Stats which say that nodes ran on for longer than this without their launcher must be damaged."""
+"""The longest mission time for which nodes can plausibly have run on without their launcher.
+
+If the nodes' stats file shows a time further ahead than this, it is taken to be damaged.
+"""
 
 
 class _State(Struct, frozen=True):
-    """What a restart must keep the same. It is written once the fleet has started for the first time."""
+    """The settings that must stay the same when `overfly up` restarts. They are saved once the fleet has started."""
 
     fleet_sha256: str
     layout: Layout
@@ -59,7 +63,7 @@ def up(
         check_format(data, folders)
         authority = [folders.credentials / name for name in (AUTHORITY, AUTHORITY_KEY) if tls]
         mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
-        # A kill often leaves this file and its spare apart, so that is no alarm.
+        # This file is rewritten constantly, so a kill often leaves it different from its spare. That needs no alarm.
         mend_from_spare(data / _RESUME)
         state = _earlier_state(data, fleet, fleet_path)
         (data / ENDPOINTS).unlink(missing_ok=True)
@@ -83,7 +87,10 @@ def up(
 
 
 def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
-    """Set up an empty folder as if a fleet had stopped there at this mission time, with a new token and no disks."""
+    """Set up the empty folder `data` as if `overfly up` had stopped there at mission time `from_s`.
+
+    The fleet gets a new token. The caller fills in the nodes' disks, in the folders that are returned.
+    """
     fleet = load_fleet(fleet_path)
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
@@ -156,7 +163,10 @@ def _earlier_state(data: Path, fleet: Fleet, fleet_path: Path) -> _State | None:
 
 
 def _clear(data: Path, folders: Folders) -> None:
-    """Remove what an unfinished first start left, and nothing that is somebody else's."""
+    """Delete the disks and event logs left by an interrupted first start.
+
+    Raises `InputError` instead if `overfly up` did not create those folders.
+    """
     for folder in (folders.work, folders.events):
         if folder.exists():
             if not (data / _RESUME).exists():
@@ -166,8 +176,8 @@ def _clear(data: Path, folders: Folders) -> None:
 
 
 def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
-    # The nodes run on while their launcher is stopped, so they may have seen a later time than it wrote.
-    # Every node that was up published a time ahead of the clock. The median ignores any that are damaged.
+    # Nodes keep running while their launcher is paused, so they may have seen a later mission time than it saved. Every
+    # node that was up published a time ahead of the clock. Taking the median ignores damaged values.
     shown_s = [time_s for time_s in NodeStats(folders.stats, fleet).of_all(Stat.BEFORE_S) if time_s > 0]
     seen_s = statistics.median_low(shown_s) if len(shown_s) > 2 else 0.0
     try:

@@ -1,8 +1,8 @@
 """A control site's API process: the child that runs the site's etcd member and takes its clients' requests.
 
 Ground control blocks the site's event loop for tens of milliseconds at a time, and neither Raft nor a status read
-should wait for that. The API process is in the site's process group and reads the same link faults, so every fault
-strikes both.
+should wait for that. The API process is in the site's process group and reads the same link faults, so an injected
+fault affects both processes alike.
 
 Importing this module loads gRPC, which does not survive a fork. Import it only in the API process.
 """
@@ -38,7 +38,11 @@ async def run_api_process(
     relay: Path,
     founding: bool,
 ) -> None:
-    """Serve for ever. `connection` leads to the site, `listener` takes clients, and requests go to `relay`."""
+    """Run the etcd member and the HTTP API of the control site `name`, until the process is killed.
+
+    `connection` leads to the site's main process, and `listener` accepts clients. Requests that this process cannot
+    answer itself are forwarded to the Unix socket `relay`.
+    """
     crash_on_loop_errors(_crash)
     site = RecordsServer(await asyncio.open_unix_connection(sock=connection))
     folder, reject = deployment.folders.node(name), Rejections(site.log)

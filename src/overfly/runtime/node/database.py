@@ -9,14 +9,17 @@ WAL_INDEX = DATABASE + "-shm"
 BLOBS = "blobs"
 """The folder of the blobs that are too large for the database."""
 COMMITS = "commits"
-"""A file with a second count of the commits, because SQLite takes a damaged log for one that ends early."""
+"""The name of a file that counts the database's commits.
+
+SQLite silently ignores a write-ahead log from the point of any damage, and this separate count reveals the loss.
+"""
 DAMAGE_FOUND = "damage-found"
 """A file that says what damage was found. It exists until the disk has been salvaged."""
 SET_ASIDE = "damaged"
-"""The folder that holds what the latest salvage replaced."""
+"""The folder in which the damaged files are kept after the disk has been salvaged (rebuilt from its intact rows)."""
 
 PAGE_BYTES = 1024
-"""A commit writes half a dozen pages however little it holds, so they are small."""
+"""SQLite's page size. It is small because even the smallest commit writes about six pages."""
 ROW = "bucket, key, label, file, checksum"
 TABLES = (
     "CREATE TABLE blobs (bucket TEXT, key TEXT, label BLOB, file TEXT, checksum INT, data BLOB,"
@@ -33,7 +36,10 @@ PRAGMA wal_autocheckpoint = 1024;
 """
 
 ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
-"""All that the `sqlite3` module raises over a damaged file. The second is for SQLite's own message."""
+"""The exceptions that the `sqlite3` module can raise for a damaged file.
+
+`UnicodeDecodeError` arises when SQLite's own error message is not valid text.
+"""
 _NO_DAMAGE = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -44,7 +50,7 @@ _NO_DAMAGE = (
 
 
 def is_damage(error: BaseException) -> bool:
-    """Return whether an error means damage. A disk that is full, busy or out of reach may be perfectly intact."""
+    """Return whether `error` means that the database is damaged, as opposed to full, busy or inaccessible."""
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
     is_unreadable = code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
     return isinstance(error, ERRORS) and (is_unreadable or code & 0xFF not in _NO_DAMAGE)
@@ -60,7 +66,7 @@ def connect(path: Path) -> sqlite3.Connection:
 
 
 def visit(folder: Path, mode: str = "ro", timeout_s: float = 0) -> sqlite3.Connection:
-    """Open a database that exists. With the mode `ro`, not even closing it changes its files."""
+    """Open the existing database in `folder`. In the read-only mode `ro`, even closing it leaves the data unchanged."""
     uri = f"{(folder / DATABASE).absolute().as_uri()}?mode={mode}"
     return sqlite3.connect(uri, uri=True, timeout=timeout_s)
 

@@ -3,13 +3,14 @@
 - Writes gather in one transaction, and `sync` commits it with one fdatasync of the log.
 - A blob's file is durable before the row that names it, and is removed only after the row is. Files that no
   row names are what a crash left, and go when the disk is next opened.
-- No row is believed without its checksum, and no absence without the rows around it (`model/inventory.py`). A disk
-  that finds damage while it is open gives no answer at all: its node stops. Opening a damaged disk salvages it.
-  So damage comes down to a restart with some rows gone, and nodes are built to catch up after that.
+- A row is trusted only if it matches its checksum, and a key counts as absent only once the rows around it have been
+  verified (`model/inventory.py`). If damage is found while the disk is open, the node stops instead of answering.
+  Opening a damaged disk salvages it, which keeps the intact rows. So to a node, damage looks like a restart with some
+  rows missing, which nodes can recover from.
 - SQLite's own structure has no checksums: its links between pages, and the table's copy of each key, which a
   read by the index never sees. `PRAGMA integrity_check` covers those, at opening and repeatedly after that.
-- The database is not locked exclusively, so it can be looked at, and damaged, from outside while its node
-  runs. `DiskReader`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
+- The database is not locked exclusively, so other processes can read it, or inject damage, while its node runs.
+  `DiskReader`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
 import errno
@@ -46,14 +47,20 @@ from overfly.runtime.node.database import (
 from overfly.runtime.node.salvage import salvage
 
 LARGE_BYTES = 256 * 1024
-"""Above this, writing a blob twice (log, then database) costs more than a file's two extra syncs."""
+"""Blobs larger than this are stored in files of their own.
+
+SQLite would write them twice, to its log and then to the database, which costs more than a file's two extra syncs.
+"""
 
 _FILES_AT_ONCE = 16
-"""Any more files than this are removed on a thread, since freeing a gigabyte can take over a second."""
+"""The most files that `sync` deletes itself. More go to a thread, since freeing a gigabyte can take over a second."""
 _SCRUB_RANGES = 32
 """How many key ranges one step of a scrub reads. It then takes a few milliseconds."""
 _PAGES_PER_SCRUB = 4096
-"""The structure is checked once in as many steps of a scrub as the database has multiples of this."""
+"""The database pages per scrub step that are allowed for SQLite's integrity check.
+
+A database with N times this many pages is checked once in N steps, so larger ones are checked less often.
+"""
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
 
 
@@ -129,7 +136,7 @@ class SqliteDisk:
                 self._db.execute(f"DELETE {_ONE}", (bucket, key))
 
     def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
-        # A range at a time. A cursor that is left half read would keep the log from being reused.
+        # Read one whole key range at a time. A half-read cursor would keep SQLite from reusing its log.
         start: str | None = after
         while start is not None:
             keys, low = self._inventory.range_of(bucket, start), start
@@ -150,14 +157,16 @@ class SqliteDisk:
     def scrub(self) -> None:
         """Check the next few hundred rows, so that damage is found while other nodes still have good copies.
 
-        They are read as a restart would read them: by the files' names, and past this connection's cache.
+        The rows are read as they would be after a restart: through a new connection, which opens the files by name and
+        has no cache.
         """
         self.sync()
         with self._guarded():
             if self._inodes_now() != self._inodes:
                 raise Damaged("one of its files is missing")
             if self._checkpointed != self._commits:
-                # One bad byte in the log would cost all later commits. The commit makes SQLite begin it anew.
+                # Empty the write-ahead log, since one bad byte there would lose all later commits. The commit after the
+                # checkpoint makes SQLite start the log afresh.
                 self._db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
                 self._commit()
                 self._checkpointed = self._commits
@@ -205,9 +214,10 @@ class SqliteDisk:
             self._read(self._db, row.bucket, self._inventory.range_of(row.bucket, row.key))
 
     def _forget(self, bucket: str, key: str) -> bool:
-        """Take a row out of the inventory, and return whether there was one.
+        """Remove the row of `key` from the in-memory inventory of checksums, and return whether the row existed.
 
-        A row that damage hides stays in the inventory, so the next read finds it missing.
+        If damage has hidden the row from SQLite, it stays in the inventory, so the next read of its range detects the
+        loss.
         """
         if (row := _row_at(self._db, bucket, key)) is not None:
             self._inventory.remove(row)
@@ -233,8 +243,9 @@ class SqliteDisk:
         self._count_commits()
 
     def _count_commits(self) -> None:
-        """Write the count of commits. It is written after the commit and not synced, so it may lag but is never
-        ahead.
+        """Write the number of commits to the `COMMITS` file.
+
+        The file is written after each commit and is not synced, so it may lag behind the database but is never ahead.
         """
         os.pwrite(self._counter, 2 * self._commits.to_bytes(8), 0)
 
@@ -259,7 +270,7 @@ class _StructureCheck:
         self._steps_to_wait = 0
 
     def step(self) -> None:
-        """Raise what the latest check found, if it has ended, and begin the next one if it is due."""
+        """Raise the error of a check that has finished and failed, if any. Start the next check if it is due."""
         if self._running is not None and self._running.done():
             ended, self._running = self._running, None
             self._steps_to_wait = ended.result() // _PAGES_PER_SCRUB
@@ -272,7 +283,10 @@ class _StructureCheck:
 
 
 def _check_structure(folder: Path) -> int:
-    """Return the number of pages in the database, or raise `Damaged`. `quick_check` would skip the index."""
+    """Run SQLite's integrity check on the database in `folder`. Return its number of pages, or raise `Damaged`.
+
+    The faster `quick_check` is not enough, because it skips the index.
+    """
     with closing(visit(folder, timeout_s=30)) as db:
         if (finding := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
             raise Damaged(f"its database is malformed ({finding.splitlines()[-1]})")
@@ -280,7 +294,10 @@ def _check_structure(folder: Path) -> int:
 
 
 def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
-    """Check every row. Return the inventory, the count of commits, and the files that rows name."""
+    """Verify every row of the disk in `folder`, and raise `Damaged` if anything is wrong.
+
+    Return the inventory of rows, the number of commits, and the names of the blob files that rows refer to.
+    """
     if (finding := read_if_there(folder / DAMAGE_FOUND)) is not None:
         raise Damaged(finding.decode(errors="replace") or "it failed a check")
     counter = read_if_there(folder / COMMITS) or b""
@@ -311,7 +328,7 @@ def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
 
 
 def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:
-    """Return the count of commits, and the sum of all checksums."""
+    """Return the number of commits and the sum of all rows' checksums, as stored in the `totals` table."""
     if tables_of(db) == TABLES:
         match db.execute("SELECT commits, checksum FROM totals").fetchmany(2):
             case [(int(commits), str(total))] if 0 <= commits < 1 << 62 and total.isdecimal():
@@ -329,18 +346,24 @@ def _row_at(db: sqlite3.Connection, bucket: str, key: str) -> Row | None:
 
 
 def _note_damage(folder: Path, error: Exception) -> str:
-    """Make sure that the disk is salvaged before it is used again. An error that is not damage is raised again."""
+    """Mark the disk in `folder` to be salvaged when it is next opened, and return a description of the damage.
+
+    If `error` does not indicate damage, it is raised again instead.
+    """
     if not (isinstance(error, Damaged) or is_damage(error)):
         raise error
     finding = str(error) if isinstance(error, Damaged) else f"SQLite cannot use its database ({error})"
     finding = finding[:200].encode("ascii", "replace").decode()
-    with suppress(OSError):  # Then the next start has to find it for itself.
+    with suppress(OSError):  # Without the marker, the next start must detect the damage again.
         write_durably(folder / DAMAGE_FOUND, finding.encode())
     return finding
 
 
 class DiskReader:
-    """Reads the synced labels of a disk that another process has open. It cannot be sure that one is absent."""
+    """Reads blobs' labels from a node's disk while another process has it open.
+
+    It sees only synced writes, and cannot tell an absent label from one that damage has hidden.
+    """
 
     def __init__(self, folder: Path) -> None:
         self._folder = folder
@@ -370,8 +393,9 @@ def holds(folder: Path, bucket: str) -> bool:
 
 
 def corrupt(folder: Path, buckets: Sequence[str], chance: random.Random) -> bool:
-    """Flip bytes in one blob in these buckets. Return False if there is none, or the node is in the middle of a
-    write.
+    """Inject corruption: flip a few bytes in a random blob of the disk in `folder`, chosen from `buckets`.
+
+    Return False if there is no such blob, or if the node is in the middle of a write.
     """
     query = "SELECT rowid FROM blobs WHERE bucket = ? AND (file IS NOT NULL OR length(data) > 0)"
     try:
@@ -396,7 +420,7 @@ def corrupt(folder: Path, buckets: Sequence[str], chance: random.Random) -> bool
 
 
 def damage(folder: Path, chance: random.Random) -> None:
-    """Flip a bit in one file of a disk whose node is down, or cut that file off, or delete it."""
+    """Inject damage into a stopped node's disk: pick one file, and flip a bit in it, truncate it or delete it."""
     paths = [folder / DATABASE, folder / WAL, *sorted(folder.glob(f"{BLOBS}/*"))[:1]]
     if not (paths := [path for path in paths if path.exists() and path.stat().st_size]):
         return
@@ -414,7 +438,10 @@ def damage(folder: Path, chance: random.Random) -> None:
 
 
 def copy_synced(folder: Path, copy: Path) -> bool:
-    """Copy a disk as a crash just now would leave it. Return False, and leave no copy, if the node interferes."""
+    """Copy the synced content of a running node's disk from `folder` to `copy`, and return whether that worked.
+
+    If the node's own writes get in the way, no copy is left behind.
+    """
     (copy / BLOBS).mkdir(parents=True, exist_ok=True)
     try:
         with closing(visit(folder, "rw")) as db:

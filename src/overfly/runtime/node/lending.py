@@ -1,8 +1,9 @@
 """Lets a leader whose planner workers are all busy borrow more from the other control sites.
 
-- A loan is one connection between the two sites, with one new worker at its far end. The lender only forwards bytes,
-  so the worker is sent what any other is: all reservations, and then every change, in order.
-- A replica therefore cannot miss a change. Whatever would lose one ends the connection, and the worker with it.
+- A loan is one connection between the two sites, with one new worker at its far end. The lender only forwards bytes, so
+  a borrowed worker gets the same messages as a local one: all reservations, and then every change, in order.
+- The worker's replica of the ledger therefore cannot miss a change: any failure that would lose one also ends the
+  connection, and the worker with it.
 - The leader checks and commits every proposed plan itself, and asks another worker if one is lost. So a lender that
   is dead, frozen, slow or cut off can cost only time.
 - Nothing is borrowed from a site on the same host, since that site shares the same cores.
@@ -20,12 +21,12 @@ from overfly.runtime.layout import Deployment
 from overfly.runtime.node.planners import PlannerPool, Report, Worker, kill, start_worker
 
 IDLE_WALL_S = 30.0
-"""A borrowed worker that gets no request for this long is given back, since every change must be sent to it."""
+"""How long a borrowed worker may be idle before it is given back. Even an idle one is sent every ledger change."""
 
 _SAMPLE_WALL_S = 0.1
 _SAMPLES = 10
 _BUSY_SHARE = 0.5
-"""More workers are borrowed after a round of samples, if all workers were busy in at least this share of them."""
+"""More workers are borrowed if every worker was busy in at least this share of the last `_SAMPLES` samples."""
 _ANSWER_WALL_S = 2.0
 _CHUNK_BYTES = 2**18
 
@@ -52,7 +53,7 @@ class Borrower:
         self._loans: Counter[str] = Counter()
 
     async def run(self, sites: Sequence[str], max_workers: int) -> None:
-        """Borrow one more worker from each site after every busy round, up to `max_workers` in all."""
+        """Borrow one more worker from each reachable site whenever the pool stays busy, up to `max_workers` in all."""
         async with asyncio.TaskGroup() as loans:
             while sites and max_workers > 0:
                 if await self._busy_share() >= _BUSY_SHARE:
@@ -110,7 +111,10 @@ class Lender:
         self._fork_server, self._sites, self._max_workers = fork_server, sites, max_workers
         self._is_cut_from, self._reject = is_cut_from, reject
         self._loans: Counter[str] = Counter()
-        """Loans are counted for each borrower, so those of a vanished leader do not keep its successor waiting."""
+        """The number of workers lent to each site.
+
+        The limit is per site, so that loans to a leader that has died do not block loans to its successor.
+        """
 
     async def lend(self, site: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if site not in self._sites:
@@ -126,9 +130,11 @@ class Lender:
         self._loans[site] -= 1
 
     async def _relay(self, site: str, source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-        """Forward bytes one way, and then close `sink`, which ends the other way too.
+        """Forward bytes from `source` to `sink` until the loan to `site` ends.
 
-        A live loan is never silent for as long as this waits, since the borrower gives back an idle worker sooner.
+        Then close `sink`, to end both directions.
+
+        The read timeout cannot end a healthy loan, because the borrower gives back an idle worker in half that time.
         """
         with contextlib.suppress(OSError):
             while chunk := await asyncio.wait_for(source.read(_CHUNK_BYTES), 2 * IDLE_WALL_S):

@@ -4,8 +4,8 @@
 - A worker is given one request at a time. The rest wait here: repairs first, then urgent jobs, then the others.
 - Workers come from a fork server, which the site forks before it has threads and which has the planner loaded. A
   worker that dies or hangs is replaced, and the new one is sent all reservations.
-- A new job on which the planner raises an exception is refused. If told to try again, its client would do so for
-  ever.
+- A new job on which the planner raises an exception is refused. Reporting a temporary error instead would make its
+  client retry for ever.
 - A worker may be borrowed from another site: see `lending.py`. The site's own workers are asked first.
 """
 
@@ -34,7 +34,10 @@ from overfly.processes.forks import fork
 HUNG_WALL_S = 60.0
 
 _BATCH = 16
-"""Changes wait for the next request, or until there are this many, because waking a worker costs the site time."""
+"""The most ledger changes that are buffered for a worker.
+
+Waking a worker costs the site time, so changes are sent only with the next request, or once there are this many.
+"""
 
 
 class _Reset(Message, frozen=True):
@@ -47,7 +50,7 @@ class _Apply(Message, frozen=True):
 
 class _Solve(Message, frozen=True):
     request: Raw
-    """A `PlanRequest`. The worker decodes it as part of planning, so one that is invalid fails only its own job."""
+    """An encoded `PlanRequest`. The worker decodes it as part of planning, so an invalid one fails only its own job."""
 
 
 class Ready(Message, frozen=True):
@@ -98,7 +101,7 @@ def start_fork_server(planner: Planner) -> socket.socket:
 
 def _work(planner: Planner, connection: socket.socket) -> None:
     """Run a worker: keep its replica of the ledger up to date, and plan on request, until the site disconnects."""
-    # Linux tends to wake a worker on the site's own processor, which it would then take from the site.
+    # Use batch scheduling. Otherwise Linux tends to wake a worker on the site's own CPU, and preempt the site.
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     site = BlockingChannel[_Command](connection, _Command)
@@ -182,7 +185,7 @@ class PlannerPool:
         self._latest: PlanRequest | None = None
 
     async def run(self, workers: int) -> None:
-        """Keep this many of the site's own workers running, until cancelled."""
+        """Keep `workers` local planner workers running, and replace any that dies, until cancelled."""
         self.workers += workers
         await asyncio.gather(*(self._keep_worker() for _ in range(workers)))
 
@@ -212,8 +215,8 @@ class PlannerPool:
     async def use_borrowed(self, worker: Worker) -> None:
         """Use a borrowed worker until its channel ends, and then give its unfinished task to another worker.
 
-        The worker first plans the latest job as a warm-up, since a cold worker's first plan would be stale on
-        arrival.
+        The worker first plans the latest job as a warm-up, and that plan is discarded. A new worker's first plan is
+        slow, and would be out of date by the time it arrived.
         """
         self._add(worker)
         if self._latest is not None:
@@ -235,7 +238,7 @@ class PlannerPool:
             worker.send(encoded)
 
     def _dispatch(self) -> None:
-        # Always start from the first worker: the fewer that work, the warmer their caches.
+        # Always prefer the earliest workers in the list, so that a few do most of the work and keep their caches warm.
         for worker in self._workers:
             if self._queue and worker.task is None:
                 worker.ask(heapq.heappop(self._queue))

@@ -1,4 +1,4 @@
-"""The `PlugIns` port on a real process: each step runs in a child process, while the node's loop goes on."""
+"""Runs each plug-in step in a child process, so that the node's event loop is not blocked (the `PlugIns` port)."""
 
 import asyncio
 

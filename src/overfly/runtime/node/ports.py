@@ -22,19 +22,20 @@ from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
-"""The contract allows the longer of these from a piece's last byte until it is durable."""
+"""The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
 
 
 def store_deadline_s(clock: Clock, closes_s: float) -> float:
-    """Return by when a piece that has just arrived must be durable. A host that takes longer has overrun.
+    """Return the mission time by which a piece that has just arrived must be durable. A later store is an overrun.
 
-    Past the end of the contact no wall time is allowed for, since the speed that the run will reach is not known yet.
+    The deadline is at most `_STORE_S` after the contact ends at `closes_s`. The allowance in wall time does not extend
+    that, because it depends on the speed that the run will achieve, which is not known yet.
     """
     return min(clock.now() + max(_STORE_S, _STORE_WALL_S * clock.speed), closes_s + _STORE_S)
 
 
 class ProcessHost:
-    """The ports that every node has."""
+    """The services that every node's core is given in a real process: the clock, disk, radio and event log."""
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         fleet, folders = deployment.fleet, deployment.folders
@@ -95,7 +96,7 @@ class ProcessHost:
         os._exit(1)
 
     def crash(self, error: BaseException) -> NoReturn:
-        """Log a bug and end the process. Its memory can no longer be trusted, but a restart from its disk can."""
+        """Log a bug and end the process. Its state in memory may be wrong now, so the node restarts from its disk."""
         try:
             print(f"{self.name} crashed at {self.now():.1f} s:", file=sys.stderr)
             traceback.print_exception(error)
@@ -125,7 +126,10 @@ class StationProcessHost(ProcessHost):
 class SiteProcessHost(StationProcessHost):
     records: Records
     planners: Planners
-    """The records and planners are set before the core is made. They log through this host, so it must exist first."""
+    """`records` and `planners` are assigned after this host is built, because they log through it.
+
+    Both are set before the core is created.
+    """
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

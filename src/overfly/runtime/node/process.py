@@ -48,7 +48,10 @@ BEAT_WALL_S = 0.5
 """How often a node publishes its stats, and syncs the writes that its core has not synced itself."""
 SCRUB_WALL_S = 4.0
 SATELLITE_SCRUB_WALL_S = 20.0
-"""How often a node checks a part of its disk. Satellites do so less often: they are many, and keep nothing long."""
+"""How often a satellite checks part of its disk for damage.
+
+Stations do so more often, every `SCRUB_WALL_S`. Satellites are many, and keep no data for long.
+"""
 
 
 class NodeProcess:
@@ -65,7 +68,7 @@ class NodeProcess:
         """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
         if self._name in self._fleet.sites:
-            # Every job waits for a site, which would otherwise get no more processor time than a satellite.
+            # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
             fork_server = start_fork_server(planner)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding)))
@@ -168,7 +171,7 @@ class NodeProcess:
         name, stats = self._name, self._stats
         stats[name, Stat.READY] = 1
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
-        # Nodes take turns, since a scrub syncs and many nodes may share one device.
+        # Stagger the nodes' scrubs by their index, since a scrub syncs the disk and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
             await asyncio.sleep(BEAT_WALL_S)
             host.disk.sync()
@@ -179,7 +182,7 @@ class NodeProcess:
             stats[name, Stat.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
 
     async def _watch_backlog(self, site: SiteCore) -> None:
-        """Count a lag while jobs wait too long for a planner, so that the supervisor slows the clock."""
+        """Record a lag whenever jobs wait too long for a planner, so that the supervisor slows the clock."""
         while True:
             await asyncio.sleep(ROUND_WALL_S)
             if site.planning_backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:

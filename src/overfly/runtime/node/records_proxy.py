@@ -19,7 +19,11 @@ from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
 
 TIMEOUT_WALL_S = 2.5
-"""This is longer than the API process waits for etcd. A leader whose API process is stuck must notice, and resign."""
+"""How long the site waits for its API process to answer a call on the job records.
+
+It is longer than the API process waits for etcd. Its purpose is to make a leader whose API process is stuck notice
+that, and resign.
+"""
 
 _SIGNATURES: dict[str, tuple[Any, Any]] = {
     "get": (tuple[str], Entry | None),
@@ -49,7 +53,7 @@ class _Event(Message, frozen=True):
 
 
 class RecordsProxy:
-    """The site's end. It implements the `Records` port."""
+    """Implements the `Records` port in a site's main process, by forwarding each call to the site's API process."""
 
     def __init__(self, streams: Streams) -> None:
         self._channel = Channel[_Reply | _Event](streams, _Reply | _Event)
@@ -57,7 +61,7 @@ class RecordsProxy:
         self._pending: dict[int, tuple[str, Future[Any], asyncio.TimerHandle]] = {}
 
     async def run(self, log: Callable[..., None]) -> None:
-        """Settle calls and log the API process's events. Raises EOFError when the connection ends."""
+        """Receive the results of pending calls, and log the API process's events. Raises EOFError on disconnection."""
         while message := await self._channel.receive():
             if isinstance(message, _Event):
                 log(message.event, **message.fields)
@@ -102,13 +106,13 @@ class RecordsProxy:
 
 
 class RecordsServer:
-    """The API process's end."""
+    """Runs in a site's API process, and serves the calls on the job records that `RecordsProxy` forwards."""
 
     def __init__(self, streams: Streams) -> None:
         self._channel = Channel[_Call](streams, _Call)
 
     async def run(self, records: Records) -> None:
-        """Make the site's calls on `records`. Raises EOFError when the connection ends."""
+        """Run each forwarded call on `records`, and send back its result. Raises EOFError when the connection ends."""
         while call := await self._channel.receive():
             arguments = decoder(_SIGNATURES[call.method][0]).decode(call.arguments)
             outcome = getattr(records, call.method)(*arguments)

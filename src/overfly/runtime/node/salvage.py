@@ -1,7 +1,7 @@
 """Replaces a damaged database with a new one that has every row that still matches its checksum.
 
-The old one is set aside, with the files that no row names any more, in place of whatever was set aside before.
-Nothing is removed until the new database is durable, so a salvage that is cut short is simply done again.
+The old database is set aside, with any blob files that no row refers to any more. They replace whatever an earlier
+salvage set aside. Nothing is removed until the new database is durable, so an interrupted salvage is simply done again.
 """
 
 import shutil
@@ -32,12 +32,18 @@ from overfly.runtime.node.database import (
 
 _DRAFT = "draft"
 _PAGE_COUNT = slice(28, 32)
-"""In the header: see sqlite.org/fileformat.html. Where it is 0, SQLite goes by the size of the file."""
+"""The bytes of SQLite's file header that hold the page count (sqlite.org/fileformat.html).
+
+If the count is 0, SQLite uses the size of the file instead.
+"""
 _FILES = (DATABASE, WAL, WAL_INDEX)
 
 
 def salvage(folder: Path, finding: str) -> None:
-    """Rebuild a damaged disk. The new one records in its `DAMAGE` bucket what was found, for its node to act on."""
+    """Rebuild the damaged disk in `folder` from its intact rows.
+
+    `finding` describes the damage. It is stored under `DAMAGE` on the new disk, for the node to act on.
+    """
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
     (aside / BLOBS).mkdir(mode=0o700, parents=True)
@@ -82,8 +88,10 @@ def _fill(db: sqlite3.Connection, blobs: Iterable[tuple[Row, bytes | None]]) -> 
 
 
 def _mend_first_page(path: Path) -> None:
-    """Rewrite the first page, without which SQLite reads nothing. Its header and list of tables are alike in all
-    disks.
+    """Overwrite the first page of the database at `path` with that of a new, empty database.
+
+    SQLite reads nothing if this page is damaged. It holds only the header and the schema, which are alike on every
+    node's disk.
     """
     with closing(connect(path.with_name(_DRAFT))):
         pass
@@ -98,7 +106,8 @@ def _mend_first_page(path: Path) -> None:
 def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[tuple[Row, bytes | None]]:
     """Yield every intact row. A scan ends at a bad page, so the table and its index are scanned from both ends."""
     most = sum((folder / name).stat().st_size for name in _FILES if (folder / name).exists())
-    list(_until_damage(db, "PRAGMA writable_schema = ON"))  # Or SQLite will not read a file that was cut off.
+    # Without this setting, SQLite refuses to read a truncated file.
+    list(_until_damage(db, "PRAGMA writable_schema = ON"))
     numbers: set[int] = set()
     for order in ("rowid", "rowid DESC", "bucket, key", "bucket DESC, key DESC"):
         scan = _until_damage(db, f"SELECT rowid FROM blobs ORDER BY {order}")

@@ -19,7 +19,10 @@ BACKLOG_BYTES = 64 * 1024 * 1024
 
 _CONNECT_WALL_S = 2.0
 _USER_TIMEOUT_WALL_MS = 3000
-"""The TCP user timeout (RFC 5482). TCP backs off in a partition, so a connection would stay silent long after one."""
+"""How long sent data may go unacknowledged before the connection is dropped (the TCP user timeout, RFC 5482).
+
+Without it, TCP's exponential backoff would keep a connection silent long after a partition has healed.
+"""
 _RETRY_WALL_S = 0.02
 _SERVICE = "terrestrial"
 _STREAM = b"stream"
@@ -50,7 +53,7 @@ class Terrestrial:
         self.on_stream: Handler | None = None
 
     def start(self, hear: Callable[[bytes], None]) -> None:
-        """Listen at once. `hear` is called with each message, from the event loop's next turn on."""
+        """Start listening for other stations. `hear` is called with each message, but never before this returns."""
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
         self._server = asyncio.create_task(
@@ -109,5 +112,5 @@ class Terrestrial:
                 if self.on_stream is not None:
                     await self.on_stream(sender, reader, writer)
                 return
-            # Through the loop, so that a failure in the core ends the node and not just this task.
+            # Deliver in a loop callback, so that an exception in the core crashes the node and not just this task.
             asyncio.get_running_loop().call_soon(self._hear, message)

@@ -1,1 +1,1 @@
-"""Contacts on real sockets: a paced TCPCL session for each, and the faults that can be injected into them."""
+"""Contacts on real sockets: a rate-limited TCPCL session (RFC 9174) for each, and injected link faults."""

@@ -37,7 +37,7 @@ class Connection(asyncio.Protocol):
     """Runs one session on a TCP transport. Both asyncio and uvloop turn Nagle's algorithm off for it."""
 
     def __init__(self, name: str, transfer_mru: int, owner: Owner, trust: Identity | Proofs, to: str | None):
-        """Prepare a session. `to` is the node that this end calls, or None if this end answers."""
+        """Prepare a session. `to` is the node that this end connects to, or None for an incoming connection."""
         self.caller = "?"
         self._trust = trust
         self._tls: Tls | None = None

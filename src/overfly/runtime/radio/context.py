@@ -18,7 +18,7 @@ from overfly.security.identity import Identity
 P = ParamSpec("P")
 
 SKEW_S = 2.0
-"""How far two nodes' clocks may differ, and so how long after a window its last bundle may still arrive."""
+"""How far two nodes' clocks may differ. A bundle is still accepted for this long after its contact has ended."""
 
 
 class Timeouts:
@@ -53,14 +53,16 @@ class Timeouts:
         return now_s
 
     def waited_s(self, since_s: float) -> float:
-        """Return the time since `since_s` or since the last stall, whichever is later. Only that counts against a
-        peer.
+        """Return how long this process has waited for a peer since `since_s`.
+
+        If this process has stalled since then, the wait is counted from the end of the stall, which was not the peer's
+        fault.
         """
         now_s = self.check_in()
         return now_s - max(since_s, self._awake_s)
 
     def just_woke(self) -> bool:
-        """Return whether this process came out of a stall within the last round."""
+        """Return whether this process resumed from a stall less than `round_s` ago."""
         now_s = self.check_in()
         return self._stalled and now_s - self._awake_s < self.round_s
 
@@ -77,17 +79,21 @@ class RadioContext:
     log: Callable[..., None]
     identity: Identity
     proofs: Proofs | None
-    """Set if contacts are authenticated by HMAC instead of TLS."""
+    """What makes and checks the HMACs that authenticate contacts on loopback, or None if contacts use TLS."""
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
-        """Return a new session for a call to the node `to`, or for an incoming call if that is None."""
+        """Return a new TCPCL connection to the node `to`, or for an incoming connection if `to` is None."""
         settings = self.fleet.settings
-        # Rasters have a smallest size and products a header, so real pieces may be well over their scale.
+        # Allow much more than a piece's nominal size: rasters have a minimum size, and products have a header.
         transfer_mru = int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
         return Connection(self.name, transfer_mru, owner, self.proofs or self.identity, to)
 
     def reject(self, connection: Connection, peer: str | None, error: WireError) -> None:
-        """Log a protocol error. Anything that an outsider could have caused goes to the bounded log of rejections."""
+        """Log a protocol error on `connection`.
+
+        An error that an unauthenticated caller could have caused goes to the rate-limited log of rejections. Any other
+        is logged as a bad bundle from `peer`.
+        """
         if peer is None or isinstance(error, Untrusted):
             self.identity.reject("contact", connection.caller, str(error))
         else:
@@ -98,7 +104,10 @@ class RadioContext:
 
 
 def tell(callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
-    """Call the core, and report any exception as a bug. A transport would take an OSError for a lost connection."""
+    """Call `callback`, a method of the node's core, and pass any exception to the event loop's handler as a bug.
+
+    If it propagated, the asyncio transport would mistake an OSError for a lost connection.
+    """
     try:
         callback(*args, **kwargs)
     except Exception as error:

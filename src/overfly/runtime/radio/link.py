@@ -1,4 +1,4 @@
-"""One end of one contact.
+"""One node's end of one contact: opens the TCPCL session, sends and receives bundles, and detects a broken link.
 
     WAITING --session open, window open--> UP --lost, blacked out, missed or silent--> CUT --core told--> OVER
     WAITING or UP --the window ends--> OVER
@@ -6,7 +6,8 @@
 - Only a link that is UP carries bundles. The window and the link faults are checked before every write and delivery.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
 - The core hears of a CUT on a later turn of the event loop, because the cut may happen inside `transmit`.
-- The pacer is told of a pause before it is next used, so that no data is sent for the time that the node was frozen.
+- The pacer, which limits sending to the link's rate, is told of any pause of the node before it is next used. Otherwise
+  it would send a burst to make up for the time that the node was frozen.
 """
 
 import asyncio
@@ -38,7 +39,7 @@ class Link:
         self.phase = Phase.WAITING
         self._radio, self._clock, self._timeouts = radio, radio.clock, radio.timeouts
         self._address = address
-        # The satellite dials in a pass, so a station never has to reach into orbit first.
+        # The node that comes first in the fleet opens the connection. In a pass, that is always the satellite.
         self.dials = radio.fleet.index[radio.name] < radio.fleet.index[contact.peer]
         self._connection: Connection | None = None
         self._dialling: asyncio.Task[None] | None = None
@@ -47,7 +48,10 @@ class Link:
         self._frozen_s = radio.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()
-        """The pacer's control bundles and custody signals, in its order. They are encoded early to learn their size."""
+        """The encoded control bundles and custody signals that wait in the pacer, in the same order.
+
+        They are encoded on being queued, because the pacer needs their sizes.
+        """
         self._due: deque[Bundle] = deque()
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
@@ -60,10 +64,10 @@ class Link:
         return max(0, self._control_bytes + (self._connection.sent_bytes if self._connection else 0))
 
     def dial(self) -> None:
-        """Call the peer, if this is the end that calls and the window is near or open."""
+        """Connect to the peer, if this end is the one that connects and the contact is under way or about to begin."""
         wanted = self.dials and self.phase is Phase.WAITING and self._connection is None
         ahead_s = self._timeouts.dial_ahead_s
-        # A call at the very end of a window could be taken for one at the start of the next.
+        # The peer could mistake a connection at the very end of this contact for one at the start of the next.
         timely = self.contact.start_s - ahead_s <= self._clock.now() < self.contact.end_s - ahead_s - SKEW_S
         if wanted and timely and self.may_write():
             self._connection = self._radio.connection(self, to=self.contact.peer)
@@ -81,12 +85,12 @@ class Link:
         self._come_up()
 
     def open(self) -> None:
-        """Start carrying bundles once the session is open too, since the window has begun."""
+        """Note that the contact's window has begun. The link comes up as soon as its TCPCL session is open too."""
         self._opened = True
         self._come_up()
 
     def watch(self) -> None:
-        """Check for a blackout or a silent peer, and dial again if need be. The radio calls this once a round."""
+        """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this every `round_s`."""
         if self._connection is not None and self._dark():
             self._lose(broken=True)
         self.dial()
@@ -107,7 +111,7 @@ class Link:
         self._send()
 
     def finish(self) -> None:
-        """End the contact, and tell the core unless it has heard already."""
+        """End the contact, and report `link_down` and the unsent bundles to the core, unless already reported."""
         if self.phase is Phase.OVER:
             return
         self.phase = Phase.OVER
@@ -179,7 +183,8 @@ class Link:
             except WireError as error:
                 self._radio.log_bad_bundle(self.contact.peer, str(error))
             else:
-                # A sender on another host cannot see that this end is to miss a contact.
+                # Check for an injected `miss` fault here too, since a sender on another host cannot see this host's
+                # faults.
                 if isinstance(bundle, DataBundle) and self._is_missed():
                     self._lose(broken=True)
                 else:
@@ -216,7 +221,7 @@ class Link:
             self._clock.at(next_s, self._on_alarm)
 
     def _allow_for_pause(self) -> None:
-        """Delay what is queued by any time that this node was frozen, and log the jobs that this sets back."""
+        """Delay the queued bundles by any time that this node has just spent frozen, and log the affected jobs."""
         before_s, self._frozen_s = self._frozen_s, self._clock.frozen_s
         if self._frozen_s > before_s:
             self._pacer.delay(self._frozen_s - before_s, self._clock.now())
@@ -229,7 +234,7 @@ class Link:
             self._send()
 
     def _time_left_s(self) -> float:
-        """Return how much longer the peer may stay silent."""
+        """Return how much longer the peer may stay silent before the link is reported as broken."""
         if self.phase is Phase.UP and self._in_flight:
             return self._timeouts.ack_within_s - self._timeouts.waited_s(self._silent_since_s)
         if self.phase is Phase.WAITING and not self._reported:

@@ -42,11 +42,14 @@ class LinkFaults:
         self._flags[self._slot(node, _MISS)] = _ARMED
 
     def strike(self, a: str, b: str) -> bool:
-        """Return whether a contact that is about to carry job data is missed. This uses up each end's armed miss."""
+        """Return whether an armed `miss` fault at `a` or `b` makes their contact fail, and use that fault up.
+
+        Call this when the contact is about to carry job data.
+        """
         return self._spend(self._slot(a, _MISS)) | self._spend(self._slot(b, _MISS))
 
     def struck(self, node: str) -> bool:
-        """Return whether the miss that was last armed has happened."""
+        """Return whether the `miss` fault that was last armed for `node` has made a contact fail yet."""
         return self._flags[self._slot(node, _MISS)] == _STRUCK
 
     def set_isolated(self, *groups: Collection[str]) -> None:

@@ -1,8 +1,8 @@
 """Authenticates the two ends of a contact to each other without TLS, when the whole fleet is on loopback.
 
-A TLS handshake for each contact would cost a large fleet two cores at speed (`journal/security.md`). On loopback no
-outsider can read or change a connection, so it is enough that each end's SESS_INIT carries an HMAC under a key that
-only the fleet's processes have.
+A TLS handshake for each contact would cost a large fleet two CPU cores at a high clock speed (`journal/security.md`).
+On loopback no outsider can read or change a connection, so it is enough that each end's SESS_INIT carries an HMAC under
+a key that only the fleet's processes have.
 
 An outsider can still listen on the port of a node that is down, and collect the proofs of those who call it. To stop
 a replay, a proof has the time of its call on the machine's monotonic clock, and a radio accepts none from before it
@@ -20,7 +20,11 @@ _TAG_BYTES = 16
 
 
 class Proofs:
-    """Makes and checks one node's proofs. Create it once the radio listens. Nodes are named by their node IDs."""
+    """Makes and checks the HMAC proofs with which a node and its peers authenticate each other in a contact.
+
+    Create it once the radio is listening, since it rejects proofs made before then. Nodes are named by their DTN node
+    IDs.
+    """
 
     def __init__(self, key: bytes, node_id: str) -> None:
         self._key, self._node_id = key, node_id
@@ -28,12 +32,15 @@ class Proofs:
         self._last_call_ns: dict[str, int] = {}
 
     def call(self, peer: str) -> bytes:
-        """Return the proof for a call to `peer`."""
+        """Return the proof, a timestamp and its HMAC, that this node sends when it connects to `peer`."""
         stamp = _STAMP.pack(time.monotonic_ns())
         return stamp + self._tag("call", self._node_id, peer, stamp)
 
     def answer(self, peer: str, call: bytes) -> bytes:
-        """Return the proof that answers a call from `peer`. Raises `Untrusted` unless the call is genuine and new."""
+        """Verify the proof `call` that `peer` sent on connecting, and return the proof to send back.
+
+        Raises `Untrusted` if `call` is forged or replayed.
+        """
         stamp, tag = call[: _STAMP.size], call[_STAMP.size :]
         if not hmac.compare_digest(tag, self._tag("call", peer, self._node_id, stamp)):
             raise Untrusted(f"SESS_INIT: {peer[:80]!r} calls without a valid proof")
@@ -44,7 +51,7 @@ class Proofs:
         return self._tag("answer", self._node_id, peer, call)
 
     def check_answer(self, peer: str, call: bytes, answer: bytes) -> None:
-        """Raise `Untrusted` unless `peer` gave this answer to this call."""
+        """Raise `Untrusted` unless `answer` is the proof that `peer` made in reply to this node's proof `call`."""
         if not hmac.compare_digest(answer, self._tag("answer", peer, self._node_id, call)):
             raise Untrusted(f"SESS_INIT: {peer[:80]!r} answers without a valid proof")
 

@@ -1,7 +1,7 @@
 """A node's radio, its only way to reach its neighbours: one paced TCPCL session for each contact in the plan.
 
-The radio opens every contact of the contact plan, for as long as it runs. It admits a caller only if the two have a
-contact now. `link.py` has what happens within one contact.
+The radio opens every contact of the contact plan, for as long as it runs. It accepts a connection only from a node with
+which it has a contact now. `link.py` handles what happens within one contact.
 """
 
 import asyncio
@@ -30,7 +30,7 @@ from overfly.runtime.radio.proofs import Proofs
 from overfly.security.identity import Identity
 
 MAX_CALLERS = 128
-"""The most connections that have yet to name their node. A new one takes the place of the oldest."""
+"""The most incoming connections that may still be unauthenticated. Beyond this, the oldest is dropped."""
 
 _READ_AHEAD_S = 300
 
@@ -62,11 +62,14 @@ class Radio:
         self._current: dict[str, Link] = {}
         """For each peer, the link whose window is open."""
         self._callers: dict[Connection, float] = {}
-        """The connections that have yet to name their node, and when each arrived."""
+        """The incoming connections that have not yet identified their node, and when each arrived."""
         self._server: asyncio.Server | None = None
 
     async def start(self, core: Node) -> None:
-        """Listen, and open contacts, including those already under way. The core is not called until this returns."""
+        """Start listening, and schedule this node's contacts, including any that are already under way.
+
+        `core` is not called until this returns.
+        """
         fleet, name, clock = self._fleet, self._name, self._clock
         host, port = self._addresses[name]
         try:
@@ -122,8 +125,10 @@ class Radio:
                 del self._callers[connection]
 
     def _read_plan(self, *, under_way: bool = False) -> None:
-        """Schedule the next contacts. It resumes where it left off, so a contact slept through still gets
-        `link_down`.
+        """Create a link for each of this node's next contacts, and set timers to open and end it.
+
+        Reading resumes where the last call stopped, so the core gets `link_down` even for a contact that passed while
+        the node was paused. With `under_way`, contacts that have already begun are included.
         """
         clock, timeouts = self._clock, self._context.timeouts
         from_s, self._read_to_s = self._read_to_s, clock.now() + 3 * timeouts.round_s + _READ_AHEAD_S
@@ -138,7 +143,7 @@ class Radio:
                 clock.at(contact.end_s + SKEW_S, partial(self._end, link))
 
     def _open(self, link: Link) -> None:
-        # The core knows a link by its peer, so the last contact with this one must be down first.
+        # The core identifies a link by its peer, so the previous contact with this peer must end first.
         if (last := self._current.get(link.contact.peer)) is not None:
             self._end(last)
         self._current[link.contact.peer] = link
@@ -188,7 +193,7 @@ class Radio:
             connection.hang_up(Reason.BUSY)
 
     def on_room(self) -> None:
-        """Do nothing, since a SESS_INIT never fills a socket."""
+        """Ignore that the socket has room again. The radio itself sends only handshakes, which never fill a socket."""
 
     def on_lost(self, connection: Connection, error: WireError | None) -> None:
         del self._callers[connection]

@@ -17,8 +17,9 @@ class Tls:
         self._tls = context.wrap_bio(self._in, self._out, server_side=not active)
 
     def unwrap(self, data: bytes) -> bytes:
-        """Return the plaintext that has arrived. Raises `Untrusted` for a bad certificate, or a changed or replayed
-        record.
+        """Take in `data` from the socket, and return the plaintext that can be decrypted so far.
+
+        Raises `Untrusted` for a bad certificate, or for a TLS record that was altered or replayed.
         """
         self._in.write(data)
         plain = []
@@ -35,8 +36,9 @@ class Tls:
         return b"".join(plain)
 
     def wrap(self, plain: bytes) -> bytes:
-        """Return the bytes to send, including any handshake. Plaintext is dropped during the handshake and after a
-        failure.
+        """Encrypt `plain`, and return the bytes to write to the socket, including any handshake messages.
+
+        `plain` is discarded if the handshake is unfinished or TLS has failed.
         """
         if plain and self.peer is not None:
             try:

@@ -9,13 +9,11 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
-from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from overfly.model.artifact import Artifact, Holders
 from overfly.model.fleet import GROUND, Fleet
@@ -26,7 +24,10 @@ from overfly.planning.problem.problem import Problem
 from overfly.resources import timelines as tl
 from overfly.resources.catalog import STORE, parts_of
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Ints, Rows
+from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Rows
+
+_Use = tuple[int, int, int, int]
+"""Identifies a reservation by its purpose, its step, its node and its time: the start, or for a relay the end."""
 
 
 class ResidualPlan:
@@ -164,28 +165,42 @@ class ResidualPlan:
     @cached_property
     def _kept(self) -> Rows:
         """The old reservations that are still needed, but for the storage of copies, which `_storage` makes anew."""
-        problem, index = self._problem, self._fleet.index
-        old = _timed_rows(problem.ledger, self.plan)
-        old = old[old[:, tl.END] > problem.now_s]
-        exclusive, levels = old[old[:, tl.PARTS] == 0], old[old[:, tl.PARTS] > 0]
-        standing = (task for step, task in self.tasks.items() if step in self._progress.sound - self.to_redo)
-        slots = {(index[task.node], int(task.start_s)) for task in standing}
-        relayed: set[tuple[int, int]] = set()
-        release_s = problem.policy.transfers.release_s
+        old, uses = _timed_rows(self._problem.ledger, self.plan), self._remaining_uses()
+        old = old[old[:, tl.END] > self._problem.now_s]
+        nodes = self._problem.ledger.resources.node[old[:, tl.RESOURCE]].tolist()
+        rows = zip(old.tolist(), nodes, strict=True)
+        return _as_rows([row for row, node in rows if self._is_still_needed(row, node, uses)])
+
+    def _is_still_needed(self, row: list[int], node: int, uses: set[_Use]) -> bool:
+        purpose, step, start_s = row[tl.PURPOSE], row[tl.STEP], row[tl.START]
+        match purpose:
+            case tl.CAPTURE | tl.COMPUTE | tl.TRANSMIT:
+                return (purpose, step, node, start_s) in uses or start_s < self._problem.commanded_s[node]
+            case tl.RELAY:
+                return (purpose, step, node, row[tl.END]) in uses
+            case tl.HOLD | tl.HOLD_INTERMEDIATE:
+                # A pipeline that is given up still runs, and needs its storage, until the satellite hears of that.
+                is_given_up = self._graph.capture_of.get(self._graph.steps[step].id) in self.to_redo
+                return is_given_up and start_s < self._problem.commanded_s[node]
+        return purpose == tl.COMMAND
+
+    def _remaining_uses(self) -> set[_Use]:
+        """Return what the tasks that stand, and the transfers that go ahead, will use."""
+        index, position = self._fleet.index, self._graph.position
+        uses = {
+            (tl.CAPTURE if task.target else tl.COMPUTE, position[step], index[task.node], int(task.start_s))
+            for step, task in self.tasks.items()
+            if step in self._progress.sound and step not in self.to_redo
+        }
         for transfer in (*self.transfers, *filter(self._is_past_recall, self.plan.transfers)):
-            senders = (transfer.source, *(hop.to for hop in transfer.route[:-1]))
-            slots.update((index[s], int(hop.start_s)) for s, hop in zip(senders, transfer.route, strict=True))
-            relayed.update((index[a.to], int(b.end_s) + release_s) for a, b in pairwise(transfer.route))
-        given_up = (self.tasks[s] for s in self.to_redo if self._graph.capture_of.get(s) in self.to_redo)
-        starts = {(index[task.node], int(task.start_s)) for task in given_up}
-        run_anyway = {(node, start_s) for node, start_s in starts if start_s < problem.commanded_s[node]}
-        nodes, stores = (problem.ledger.resources.node[rows[:, tl.RESOURCE]] for rows in (exclusive, levels))
-        is_too_soon = exclusive[:, tl.START] < problem.commanded_s[nodes]
-        holds_data = _among(relayed, stores, levels[:, tl.END]) | _among(
-            run_anyway, stores, levels[:, tl.START]
-        )
-        exclusive = exclusive[_among(slots, nodes, exclusive[:, tl.START]) | is_too_soon]
-        return np.concatenate((exclusive, levels[(levels[:, tl.PURPOSE] == tl.COMMAND) | holds_data]))
+            step, sender = position[transfer.output.step], transfer.source
+            for hop in transfer.route:
+                uses.add((tl.TRANSMIT, step, index[sender], int(hop.start_s)))
+                uses.add(
+                    (tl.RELAY, step, index[sender], int(hop.end_s) + self._problem.policy.transfers.release_s)
+                )
+                sender = hop.to
+        return uses
 
     def _storage(self, hold_until_s: int, transfers: list[Transfer]) -> list[tuple[int, ...]]:
         """Return a storage reservation for each copy of each output.
@@ -281,9 +296,5 @@ def _storage_for(
     return rows
 
 
-def _as_rows(rows: list[tuple[int, ...]]) -> Rows:
+def _as_rows(rows: Sequence[Sequence[int]]) -> Rows:
     return np.array(rows, np.int32).reshape(-1, tl.COLUMNS)
-
-
-def _among(pairs: set[tuple[int, int]], nodes: Ints, times_s: Rows) -> NDArray[np.bool_]:
-    return np.array([pair in pairs for pair in zip(nodes.tolist(), times_s.tolist(), strict=True)], np.bool_)

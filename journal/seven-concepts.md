@@ -48,3 +48,18 @@ makers, since giving them one changes behaviour.
   The type checker found the broken code, but only reading found the broken sentences.
 - We expected the new structure to be smaller at once. It was 750 lines of code larger, mostly in named events and actions and
   in the policy.
+
+## The one later change of behaviour
+
+A repair used to recognise the reservations that it keeps by node and time. Since reservations now have a purpose and a step, it
+asks for those instead, which drops the few rows that only happened to coincide. That changes plans, so it came in a commit
+of its own. These are p95 latencies in minutes of the whole reference day with churn, simulated with different seeds. Every run
+passed `overfly check`.
+
+| code | runs | mean |
+|---|---|---|
+| `1170729` | 67.4, 67.4, 68.0 | 67.6 |
+| rebuilt, by node and time | 67.5, 67.4, 67.9, 67.5, 67.8 | 67.6 |
+| rebuilt, by purpose and step | 67.6, 68.2, 67.9, 66.8, 67.6, 67.8 | 67.7 |
+
+After three seeds the new rule looked 0.3 minutes worse. Three more showed that this was noise.

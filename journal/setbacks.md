@@ -57,8 +57,28 @@ The swarm's tight fleet, in runs of 90 jobs with two to six satellite faults:
 | after, the same runs | 150 | 10,794 | 3 | 1 | 0 |
 | after, fresh runs | 400 | 29,026 | 19 | 2 | 0 |
 
-What is left are stores full of saved data that the satellite must take to be needed. To rule that out too, no job could book room that a
-live job holds, however long before it was to be free. We did not try that, since every calm day would pay for it in refusals.
+What was left were stores full of saved data that the satellite must take to be needed. A scenario in
+`tests/simulation/test_tight_stores.py` made an untouched job 137 s late that way. Only the end of its job frees such data, so
+ground control now gives up the job that was set back. The question was when. These are new runs of the same kind:
+
+| the job is given up if | jobs admitted | given up |
+|---|---|---|
+| its data overbooks a store that an untouched job has reserved | 1,148 | 11 |
+| the same, counting only needed data against the whole store | 1,147 | 7 |
+| **kept**: a forecast of what the store cannot free leaves no room for an untouched job's output or piece | 2,289 | 2 |
+
+We guessed that this would end the drops, and it did not. In all three that remained, a satellite had come back from a reboot with
+data that nothing reserved, and a new job was planned onto it. In two of them a repair had given that data up for lost.
+
+| 420 runs, about 30,240 jobs | given up | steps dropped | of untouched jobs | late with no cause | main job's p95 |
+|---|---|---|---|---|---|
+| giving up only | 2 | 24 | 3 | 0 | 89.4 min, as before |
+| **kept**: and data on a satellite that is down stays reserved | 4 | 12 | 1 | 0 | 89.0 min |
+| and a half-full store reports every 200 s | 6 | 9 | 0 | 0 | 91.0 min |
+
+The last column is one run each of `python -m benchmarks main_job --simulate`, so the last row may be chance. The one drop that is
+left was caused by a delivered job whose end the satellite had not heard of. To rule that out, no job could reserve room that another
+has held until the satellite has confirmed that it is free. We did not try that, since every calm day would pay for it in refusals.
 
 ## What it costs
 

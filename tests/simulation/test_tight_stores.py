@@ -120,3 +120,15 @@ def test_a_job_that_was_set_back_carries_on_if_an_untouched_job_fits_beside_it(t
     stage = beside_saved_data_that_overstays(tmp_path, size_mb=2300)
     figures = stage.keeps_every_promise().figures
     assert (figures["delivered"], figures["late"]) == (2, 0)
+
+
+def test_the_room_of_data_that_a_repair_gave_up_for_lost_stays_reserved_until_its_holder_reports(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense", policy="repair.min_gain_s = 1e6")
+    maker = stage.until("captured")["node"]
+    stage.strike("reboot", maker, for_s=300)
+    stage.until("replanned")
+    stage.until("kept", node=maker)
+    assert booked_mb(stage, maker) >= held_mb(stage, maker) > 0
+    stage.keeps_every_promise()

@@ -176,6 +176,8 @@ class Progress(Struct, frozen=True):
     """The steps whose task is known to have started."""
     leftovers: tuple[Copy, ...] = ()
     """Reported copies of outputs that the plan no longer uses. They occupy storage until the job ends."""
+    unheard_s: dict[str, tuple[float, float]] = {}
+    """The nodes that have not said what they hold since they went down, and between which times they went down."""
 
 
 class PlanRequest(Struct, frozen=True):

@@ -85,7 +85,8 @@ class ResidualPlan:
         problem, leftovers = self._problem, self._progress.leftovers
         stores = self._storage(hold_until_s, [*self.transfers, *new_transfers])
         stores += _storage_for(leftovers, self._fleet, problem.ledger, self.plan, problem.now_s, hold_until_s)
-        return np.concatenate((self._kept, _as_rows(stores)))
+        unheard = _storage_of_unheard(self._progress, self._fleet, problem.ledger, hold_until_s)
+        return np.concatenate((self._kept, _as_rows(stores), unheard))
 
     def copies(self) -> list[Copy]:
         """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
@@ -263,7 +264,10 @@ def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: floa
     stores = _storage_for(
         (*progress.copies, *progress.leftovers), fleet, ledger, plan, int(now_s), int(until_s)
     )
-    reservations = ledger.pack(plan.job, np.concatenate((_timed_rows(ledger, plan), _as_rows(stores))))
+    unheard = _storage_of_unheard(progress, fleet, ledger, int(until_s))
+    reservations = ledger.pack(
+        plan.job, np.concatenate((_timed_rows(ledger, plan), _as_rows(stores), unheard))
+    )
     return replace(plan, revision=plan.revision + 1, command_routes={}, reservations=reservations)
 
 
@@ -276,6 +280,21 @@ def _timed_rows(ledger: Ledger, plan: Plan) -> Rows:
     timed: Rows = rows[rows[:, tl.FLAGS] & UNTIL_JOB_ENDS == 0]
     timed[timed[:, tl.PARTS] > 0, tl.FLAGS] = SUNK
     return timed
+
+
+def _storage_of_unheard(progress: Progress, fleet: Fleet, ledger: Ledger, until_s: int) -> Rows:
+    """Return the storage that the job had on each node when that went down, reserved until the job ends.
+
+    No repair relies on that data. But most nodes come back with it, and other jobs must not count on its room.
+    """
+    rows = ledger.unpack(progress.plan.reservations)
+    rows = rows[np.isin(rows[:, tl.PURPOSE], (tl.HOLD, tl.HOLD_INTERMEDIATE, tl.BACKUP))]
+    nodes = ledger.resources.node[rows[:, tl.RESOURCE]].tolist()
+    spans_s = [progress.unheard_s.get(fleet.names[node], (0, 0)) for node in nodes]
+    earliest_s, latest_s = np.array(spans_s).reshape(-1, 2).T
+    held: Rows = rows[(rows[:, tl.START] < latest_s) & (earliest_s <= rows[:, tl.END])]
+    held[:, tl.END], held[:, tl.FLAGS] = np.maximum(held[:, tl.END], until_s), SUNK | UNTIL_JOB_ENDS
+    return held
 
 
 def _storage_for(

@@ -194,6 +194,6 @@ async def _leads(etcd: psutil.Process) -> bool:
 
     client = Client(Path(etcd.cwd()), [])
     try:
-        return (await client.standing(PATIENCE_S))[1]
+        return (await client.role(PATIENCE_S))[1]
     finally:
         await client.close()

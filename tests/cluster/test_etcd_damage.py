@@ -28,7 +28,7 @@ def busy_sites(root: Path, count: int, writers: int) -> Iterator[Sites]:
     """With jobs that were delivered so long ago that etcd has since made a snapshot."""
     with Sites(root, count, value_bytes=10, write_gap_s=0.005, writers=writers, jobs=JOBS) as sites:
         wait_until(
-            lambda: all(list(root.glob(f"{name}/seat-*/member/snap/*.snap")) for name in sites.names),
+            lambda: all(list(root.glob(f"{name}/member-*/member/snap/*.snap")) for name in sites.names),
             "snapshots",
         )
         yield sites

@@ -36,7 +36,7 @@ def test_a_site_rejoins_while_another_stays_down_and_a_joiner_has_died(five: Sit
     five.kill("ab")
     five.start("a")
     wait_until(
-        lambda: any(e["change"] == "add" for e in five.events("cde", "etcd_membership")), "a's new seat"
+        lambda: any(e["change"] == "add" for e in five.events("cde", "etcd_membership")), "a's new member"
     )
     five.kill("a")
     five.wait_for_writes("cde")

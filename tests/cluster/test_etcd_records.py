@@ -74,6 +74,6 @@ def test_the_very_last_write_survives_each_restart(tmp_path: Path) -> None:
                     await asyncio.gather(*(outcome(records.commit({}, {"k": b""})) for _ in range(10)))
                 assert await outcome(records.commit({}, {"k": b"last"})) == 1 + 701 * (life + 1)
                 last = Entry("k", b"last", 1 + 701 * (life + 1))
-        assert len(list(tmp_path.glob("seat-*"))) == 1
+        assert len(list(tmp_path.glob("member-*"))) == 1
 
     asyncio.run(scenario())

@@ -18,7 +18,7 @@ class PlainEtcd:
     def __init__(self, root: Path) -> None:
         self.root, members = root, free_addresses(3)
         self.peers = {member.name: f"http://{member.host}:{member.peer_port}" for member in members}
-        self.clients = {member.name: f"http://{member.host}:{member.gate_port}" for member in members}
+        self.clients = {member.name: f"http://{member.host}:{member.status_port}" for member in members}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self, names: str) -> None:

@@ -68,12 +68,12 @@ def test_nothing_is_open(tmp_path: Path, options: tuple[str, ...]) -> None:
 
         ports = json.loads((data / "state.json").read_text())["layout"]["ports"]["oregon"]
         keys, ignore = data / "disks" / "credentials", Rejections(lambda *_, **__: None)
-        for service in ("radio", "terrestrial", "etcd peer", "etcd gate", *(["api"] if options else [])):
+        for service in ("radio", "terrestrial", "etcd peer", "etcd status", *(["api"] if options else [])):
             knock(ports[service], None)
-        eventually(lambda: rejected("") >= {"contact", "terrestrial", "etcd peer", "etcd gate"}, launcher)
-        for service in ("etcd peer", "etcd gate"):
+        eventually(lambda: rejected("") >= {"contact", "terrestrial", "etcd peer", "etcd status"}, launcher)
+        for service in ("etcd peer", "etcd status"):
             knock(ports[service], Identity(keys, "singapore", ignore).calling)
-        eventually(lambda: rejected("singapore has no business") == {"etcd peer", "etcd gate"}, launcher)
+        eventually(lambda: rejected("singapore has no business") == {"etcd peer", "etcd status"}, launcher)
 
         for etcd in (process for process in family(launcher) if process.name() == "etcd"):
             listening = [c.laddr.ip for c in etcd.net_connections() if c.status == psutil.CONN_LISTEN]

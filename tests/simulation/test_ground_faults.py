@@ -139,7 +139,7 @@ def test_a_site_never_holds_a_product_and_a_piece_of_it(tmp_path: Path) -> None:
     machine.disk.delete(PRODUCTS, "a")
     machine.core.handle(Forward("singapore", *late))
     assert machine.core.store.jobs
-    secured = spawn(machine.core.products.secure("a", delivery))
+    secured = spawn(machine.core.products.ensure_copy("a", delivery))
     stage.run(1)
     assert secured.result() and not machine.core.store.jobs
 

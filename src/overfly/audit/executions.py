@@ -36,7 +36,7 @@ class Executions:
         self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
 
     def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
-        ordered_s = {command.node: command.t for command in reversed(log.all(Ordered))}
+        commanded_s = {command.node: command.t for command in reversed(log.all(Ordered))}
         for event in log.all(Captured) + log.all(Computed):
             step = job.step[event.step]
             rule = Rule.CAPTURE if isinstance(event, Captured) else Rule.STEP
@@ -47,7 +47,7 @@ class Executions:
             elif isinstance(event, Captured) != (step.op == CAPTURE):
                 wrong = f"is the wrong kind of event for a {step.op}"
             elif isinstance(event, Captured):
-                wrong = self._capture(event, step, log, ordered_s.get(event.node))
+                wrong = self._capture(event, step, log, commanded_s.get(event.node))
             else:
                 wrong = self._step(event, step, sizes_mb, traces)
             if wrong:
@@ -69,14 +69,14 @@ class Executions:
         if self._captures:
             self._check_geometry(orbits)
 
-    def _capture(self, event: Captured, step: Step, log: JobLog, ordered_s: float | None) -> str | None:
+    def _capture(self, event: Captured, step: Step, log: JobLog, commanded_s: float | None) -> str | None:
         """Return what is wrong with a capture, or None. Its geometry is checked later."""
         end_s = event.start + self._audit.fleet.satellite.capture_s
         self._captures.append((event, step))
         self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
         if event.t < end_s - SKEW_S:
             return f"is shorter than {end_s - event.start:g} s"
-        if ordered_s is None or event.start < ordered_s - SKEW_S:
+        if commanded_s is None or event.start < commanded_s - SKEW_S:
             return "starts before a command has reached that satellite"
         if event.start < log.start_s - SKEW_S:
             return f"starts before its job does, at {log.start_s:.1f} s"

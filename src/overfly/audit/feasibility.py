@@ -62,11 +62,11 @@ def plug_in_failed(audit: Audit, log: JobLog) -> bool:
     """Return whether a satellite with a command for the job reported that one of the job's plug-ins failed."""
     ours = (CAPTURE, DOWNLINK, *BUILT_IN, *audit.record.summary.stand_ins)
     steps = [step.id for step in log.job.steps if step.op not in ours] if log.job else []
-    ordered = {command.node for command in log.all(Ordered)}
+    commanded = {command.node for command in log.all(Ordered)}
     return any(
         failure.kind == "operation_failed"
         and failure.step in steps
-        and failure.node in ordered
+        and failure.node in commanded
         and failure.t <= log.ended_s + SKEW_S
         for failure in audit.setbacks[log.key]
     )

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from overfly.runtime.cluster.bundles import HostBundle
     from overfly.runtime.cluster.file import Host
 
-OperatorsKit = Annotated[Path, typer.Argument(help="The folder that `overfly cluster init` wrote.")]
+ClusterFolder = Annotated[Path, typer.Argument(help="The folder that `overfly cluster init` wrote.")]
 _HOST = "[NAME=]ADDRESS"
 
 
@@ -51,7 +51,7 @@ def init(
 
 
 def update(
-    folder: OperatorsKit,
+    folder: ClusterFolder,
     fleet: Annotated[Path | None, typer.Option(help="A fleet file with nodes added or retired.")] = None,
     as_json: AsJson = False,
 ) -> None:
@@ -83,7 +83,7 @@ def host(
 
 
 def play(
-    folder: OperatorsKit,
+    folder: ClusterFolder,
     workload: Workload,
     out: Out,
     linger: Annotated[float, typer.Option(min=0, help="Mission seconds for the stores to empty in.")] = 3600,
@@ -103,7 +103,7 @@ def play(
 
 
 def merge(
-    folder: OperatorsKit,
+    folder: ClusterFolder,
     played: Annotated[Path, typer.Argument(help="The --out folder of `overfly play`.")],
     parts: Annotated[list[Path], typer.Argument(help="The record/ folder of each host's --data.")],
     out: Out,

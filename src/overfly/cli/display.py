@@ -25,17 +25,17 @@ def progress(console: Console | None = None) -> Iterator[Callable[[RunStatus], N
     period_s = REDRAW_WALL_S if console.is_terminal else LOG_LINE_WALL_S
     next_s, shown = 0.0, RunStatus(-1, Tally())
 
-    def on_status(pulse: RunStatus) -> None:
+    def on_status(status: RunStatus) -> None:
         nonlocal next_s, shown
-        if pulse == shown or (time.monotonic() < next_s and pulse.note == shown.note):
+        if status == shown or (time.monotonic() < next_s and status.note == shown.note):
             return
-        next_s, shown = time.monotonic() + period_s, pulse
+        next_s, shown = time.monotonic() + period_s, status
         if console.is_terminal:
-            tally = pulse.tally
+            tally = status.tally
             bar = ProgressBar(max(tally.lines, 1), tally.answered - tally.under_way, width=60)
-            live.update(Group(Text(_pulse_line(pulse)), bar), refresh=True)
+            live.update(Group(Text(_status_line(status)), bar), refresh=True)
         else:
-            console.out(_pulse_line(pulse), highlight=False)
+            console.out(_status_line(status), highlight=False)
 
     # No refresh thread and no redirected streams: a driver may fork while this is on show.
     live = Live(
@@ -105,9 +105,9 @@ def quote_line(quote: Quote) -> str:
     )
 
 
-def _pulse_line(pulse: RunStatus) -> str:
-    tally = pulse.tally
-    hours, minute = divmod(int(pulse.now_s // 60), 60)
+def _status_line(status: RunStatus) -> str:
+    tally = status.tally
+    hours, minute = divmod(int(status.now_s // 60), 60)
     parts = [f"{tally.answered:,}/{tally.lines:,} sent"]
     counts = {
         "under way": tally.under_way,
@@ -120,4 +120,4 @@ def _pulse_line(pulse: RunStatus) -> str:
     parts += [f"{count:,} {what}" for what, count in counts.items() if count]
     if tally.wait_p95_s is not None:
         parts.append(f"p95 so far {minutes(tally.wait_p95_s)}")
-    return f"T+{hours:02d}:{minute:02d}  {', '.join(parts)}{f'  ({pulse.note})' if pulse.note else ''}"
+    return f"T+{hours:02d}:{minute:02d}  {', '.join(parts)}{f'  ({status.note})' if status.note else ''}"

@@ -119,7 +119,7 @@ class StationCore(Agent):
             self.products.accept(job, delivery)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
-        kept = await self.products.secure(request.key, request.delivery)
+        kept = await self.products.ensure_copy(request.key, request.delivery)
         self.calls.reply(request, Answer(200 if kept else 404))
 
     def link_up(self, contact: Contact) -> None:
@@ -171,7 +171,7 @@ class StationCore(Agent):
         self.calls.reply(request, Answer(404 if data is None else 200))
 
     def _piece_stored(self, output: Output) -> None:
-        self.products.absorb(output.job)
+        self.products.release_pieces(output.job)
         if self.store.label(output) is not None:
             self._report_holdings(output.job)
         else:

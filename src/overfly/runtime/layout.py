@@ -37,7 +37,7 @@ class Layout(Struct, frozen=True):
 
     def members(self) -> list[MemberAddress]:
         return [
-            MemberAddress(site, self.hosts[site], own["etcd peer"], own["etcd gate"])
+            MemberAddress(site, self.hosts[site], own["etcd peer"], own["etcd status"])
             for site, own in self.ports.items()
             if "api" in own
         ]
@@ -172,7 +172,7 @@ def lay_out_locally(fleet: Fleet, held: ExitStack, earlier: Layout | None = None
 
 def services_of(fleet: Fleet, node: str) -> tuple[str, ...]:
     if node in fleet.sites:
-        return ("api", "radio", "terrestrial", "etcd peer", "etcd gate")
+        return ("api", "radio", "terrestrial", "etcd peer", "etcd status")
     return ("radio", "terrestrial") if fleet.is_station(node) else ("radio",)
 
 

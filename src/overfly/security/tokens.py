@@ -44,9 +44,11 @@ def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
 class Tokens:
     """One site's view of the fleet's tokens. Any call may raise `Unavailable`."""
 
-    def __init__(self, records: Records, founders: str, wall: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self, records: Records, initial_token: str, wall: Callable[[], float] = time.monotonic
+    ) -> None:
         self._records, self._wall = records, wall
-        self._founders = founders.encode()
+        self._initial_token = initial_token.encode()
         self._table: _Table = {}
         self._revision = 0
         self._read_wall_s = self._failed_wall_s = -math.inf
@@ -54,7 +56,7 @@ class Tokens:
 
     async def holder(self, token: bytes) -> Principal | None:
         """Return whose token this is, or None if it is not valid."""
-        if hmac.compare_digest(token, self._founders):
+        if hmac.compare_digest(token, self._initial_token):
             return FIRST_OPERATOR
         if not token:
             return None
@@ -64,7 +66,7 @@ class Tokens:
 
     def derived_key(self, purpose: str) -> bytes:
         """Return a secret key that is the same at every site and across restarts, and that no analyst can know."""
-        return hmac.digest(self._founders, purpose.encode(), "sha256")
+        return hmac.digest(self._initial_token, purpose.encode(), "sha256")
 
     async def holders(self) -> list[Principal]:
         await self._read()

@@ -158,7 +158,7 @@ def test_an_older_good_copy_is_kept_and_a_newer_damaged_one_set_aside(
     copies.create("joiner", None)
     assert copies.keep_newest()[0] == Position(0, 1, 1)
     assert len(alarms) == 2
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["damaged", "seat-first"]
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["damaged", "member-first"]
 
 
 def test_a_damaged_generation_is_not_believed(tmp_path: Path, copies: Copies, alarms: list[Damaged]) -> None:

@@ -7,7 +7,11 @@ from tests.dtn.samples import FLEET, STATION, A, B, C
 def test_a_blackout_darkens_every_contact_of_its_node_for_all_who_look(tmp_path: Path) -> None:
     LinkFaults(tmp_path / "link_faults", FLEET).set_blackout(A, True)
     link_faults = LinkFaults(tmp_path / "link_faults", FLEET)
-    assert (link_faults.dark(A, B), link_faults.dark(C, A), link_faults.dark(B, C)) == (True, True, False)
+    assert (link_faults.is_cut(A, B), link_faults.is_cut(C, A), link_faults.is_cut(B, C)) == (
+        True,
+        True,
+        False,
+    )
 
 
 def test_a_miss_strikes_once_each_time_it_is_armed(tmp_path: Path) -> None:

@@ -68,7 +68,7 @@ class FairShare:
         """
         self._unpacked: dict[Reservations, tl.Rows] = {}
 
-    def used_up(
+    def exhausted_share(
         self, job: Job, start_s: float, own: list[Reservations], others: list[Reservations]
     ) -> Share | None:
         """Return the `Share` of a resource that `job` needs and of which its analyst already holds too much, or None.
@@ -88,11 +88,14 @@ class FairShare:
             return Share(resource, used_s[is_own].sum() / capacity_s, max(0, 1 - used_s.sum() / capacity_s))
 
         end_s, purpose = start_s + SPAN_S, rows[:, tl.PURPOSE]
-        used_s, is_down = _overlap_s(rows, start_s, end_s), np.isin(rows[:, tl.RESOURCE], self._ground_radios)
+        used_s, is_downlink = (
+            _overlap_s(rows, start_s, end_s),
+            np.isin(rows[:, tl.RESOURCE], self._ground_radios),
+        )
         for resource, units, is_use in (
             ("the fleet's processor time", self._processors, purpose == tl.COMPUTE),
-            ("the fleet's crosslink time", self._terminals, (purpose == tl.TRANSMIT) & ~is_down),
-            ("the ground stations' antenna time", self._antennas, is_down),
+            ("the fleet's crosslink time", self._terminals, (purpose == tl.TRANSMIT) & ~is_downlink),
+            ("the ground stations' antenna time", self._antennas, is_downlink),
         ):
             yield share(resource, units * SPAN_S, used_s * is_use, is_own)
 

@@ -143,7 +143,9 @@ class AnalystLimits:
         # A cancelled job keeps its reservations until its satellites have heard, so it still counts here.
         others = [b.plan.reservations for b in admitted if b.record.owner != name]
         start_s = max(start_s, self._clock.now())
-        if share := self._fair_share.used_up(job, start_s, [b.plan.reservations for b in own], others):
+        if share := self._fair_share.exhausted_share(
+            job, start_s, [b.plan.reservations for b in own], others
+        ):
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "

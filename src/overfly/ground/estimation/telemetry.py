@@ -91,7 +91,7 @@ class JobTelemetry:
                     pieces.setdefault(arrival.output, set()).update(arrival.pieces)
         return pieces
 
-    def is_product_down(self, state: FleetState) -> bool:
+    def is_product_on_ground(self, state: FleetState) -> bool:
         """Return whether the product is on the ground: the stations together hold all pieces of one version of it."""
         pieces = self.on_ground(state)
         arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)

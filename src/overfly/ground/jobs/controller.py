@@ -101,7 +101,7 @@ class JobController:
         self._is_cancelled = False
         self._must_vacate: str | None = None
         """If set, the job must be given up because its data takes storage that another job needs on this satellite."""
-        self._has_news = False
+        self._has_unreviewed_change = False
         """Whether an event has come since the last evaluation began."""
         self._timer = 0
         """The serial number of the current timer. Timers with earlier numbers are ignored when they fire."""
@@ -137,7 +137,7 @@ class JobController:
                 self.record, self.live = event.record, event.live
                 self._saved()
             case _ if self._take_in(event):
-                self._has_news = True
+                self._has_unreviewed_change = True
                 if self.state in (State.FOLLOWING, State.COLLECTING):
                     self._evaluate()
         actions = self._actions.copy()
@@ -213,9 +213,9 @@ class JobController:
         state, plan, errors = self._fleet_state, self.live.plan, self.telemetry.errors
         if not state.term.is_open:
             return
-        self._has_news, self._timer = False, self._timer + 1
-        is_down, grace_s = self.telemetry.is_product_down(state), state.fleet.policy.repair.grace_s
-        if self._setbacks.notice_wait_on_ground(self.live, is_down=is_down):
+        self._has_unreviewed_change, self._timer = False, self._timer + 1
+        is_on_ground, grace_s = self.telemetry.is_product_on_ground(state), state.fleet.policy.repair.grace_s
+        if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
         if delivery := self._collection.delivery():
             self._end(replace(self.record, status="delivered", delivery=delivery))
@@ -223,7 +223,7 @@ class JobController:
             self._end(replace(self.record, status="cancelled"))
         elif state.now_s > self.record.due_s + grace_s:
             self._decide(GiveUp(f"still not delivered {grace_s / 3600:.0f} hours after its deadline"))
-        elif is_down:
+        elif is_on_ground:
             self._collection.pursue()
             self._wait()
         elif self._must_vacate:
@@ -336,7 +336,7 @@ class JobController:
     def _wait(self) -> None:
         """Wait for the next event, or evaluate again at once if one has come meanwhile."""
         state = self._fleet_state
-        if self._has_news:
+        if self._has_unreviewed_change:
             self._evaluate()
         elif self._collection.resend_s is not None:
             self._enter(State.COLLECTING, act.SetTimer(self._collection.resend_s, self._timer))

@@ -66,7 +66,7 @@ class Replanner:
         self._first_delivery_s = first.delivery_s
         self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
         self.needs_review = False
-        self._has_good_news = False
+        self._may_improve = False
         self._stall = _Stall()
         self.blamed: list[str] = []
         """The nodes that are blamed for the latest setback."""
@@ -83,11 +83,11 @@ class Replanner:
             self.needs_review = True
             for run in (run for run in event.report.runs if run.end_s >= event.telemetry.at_s):
                 planned_s = next((task.end_s for task in plan.tasks if task.output == run.output), 0)
-                self._has_good_news |= run.end_s < planned_s - self._policy.min_gain_s
+                self._may_improve |= run.end_s < planned_s - self._policy.min_gain_s
 
     def node_changed(self, node: str) -> None:
         self.needs_review = True
-        self._has_good_news |= node not in self._state.detector.down
+        self._may_improve |= node not in self._state.detector.down
 
     def check_outages(self, plan: Plan) -> None:
         """Schedule a review if the plan needs a node during a planned outage. Call this for each new plan or outage."""
@@ -159,9 +159,9 @@ class Replanner:
 
         If outputs that were thought lost have been reported again, a plan that reuses them is tried first.
         """
-        if not self._has_good_news or self._planners_are_behind():
+        if not self._may_improve or self._planners_are_behind():
             return None
-        self._has_good_news, plan, policy = False, live.plan, self._policy
+        self._may_improve, plan, policy = False, live.plan, self._policy
         worthwhile_s = max(
             self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
         )

@@ -66,14 +66,14 @@ class Setbacks:
         if live.held_up_by and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - live.unseen_s:
             self.log("admission_held_up", live.held_up_by, live)
 
-    def notice_wait_on_ground(self, live: LiveJob, *, is_down: bool) -> bool:
-        """Log a setback if the product is on the ground (`is_down`) but its delivery is overdue.
+    def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> bool:
+        """Log a setback if the product is on the ground (`is_on_ground`) but its delivery is overdue.
 
         Return whether a new entry was logged.
         """
         state, now_s, planned_s = self._state, self._state.now_s, live.plan.delivery_s
         was_frozen, self._frozen_s = self._state.frozen_s > self._frozen_s, self._state.frozen_s
-        if not is_down:
+        if not is_on_ground:
             self._down_since_s = None
             return False
         entries = len(self._logged)

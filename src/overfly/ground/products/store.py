@@ -88,7 +88,7 @@ class ProductStore:
             else:
                 self._discard(key, delivery)
         for key in list(self._store.jobs):
-            self.absorb(key)
+            self.release_pieces(key)
 
     def accept(self, key: str, delivery: Delivery) -> None:
         """Store the delivered product of job `key` permanently, if this station has all of its pieces."""
@@ -102,7 +102,7 @@ class ProductStore:
         elif (data := self._store.read_whole(output)) is not None:
             self._keep(key, delivery, data)
 
-    def absorb(self, key: str) -> None:
+    def release_pieces(self, key: str) -> None:
         """Delete this station's loose pieces of job `key`'s product, if the whole product is already stored here."""
         if (label := self._host.disk.label(PRODUCTS, key)) is not None:
             self._store.remove(list(self._store.pieces(output_of(key, _decode(label))).values()))
@@ -156,7 +156,7 @@ class ProductStore:
                 return None
         return Absence(tuple(site for site in self._fleet.product_sites if site not in sites))
 
-    async def secure(self, key: str, delivery: Delivery) -> bool:
+    async def ensure_copy(self, key: str, delivery: Delivery) -> bool:
         """Make sure that this station has an intact copy of the product, and return whether it does.
 
         A missing or corrupt copy is fetched from another site.
@@ -173,7 +173,7 @@ class ProductStore:
     async def secure_at(self, site: str, key: str, delivery: Delivery) -> bool:
         """Ask `site` to verify its copy of the product, or fetch one. Return whether it now has an intact copy."""
         if site == self._host.name:
-            return await self.secure(key, delivery)
+            return await self.ensure_copy(key, delivery)
         return (await self._calls.ask(site, FETCH_WALL_S, ReplicateProduct, key, delivery)).code == 200
 
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
@@ -224,7 +224,7 @@ class ProductStore:
 
     def _keep(self, key: str, delivery: Delivery, data: bytes = b"") -> None:
         self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
-        self.absorb(key)
+        self.release_pieces(key)
         self._host.disk.sync()
 
     def _discard(self, key: str, delivery: Delivery) -> None:

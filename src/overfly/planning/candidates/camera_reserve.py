@@ -36,15 +36,17 @@ def open_overflights(problem: Problem, flights: Overflights) -> Overflights:
     )
     offered_s = max((end_s - start_s)[soon].sum(), _MIN_WINDOWS * window_s)
     size = captures * problem.fleet.satellite.capture_s / window_s
-    kept = policy.urgent_camera_share + np.interp(
+    withheld = policy.urgent_camera_share + np.interp(
         size, policy.large_job_windows, (0, policy.small_camera_share)
     )
     crowding = np.interp(reserved_s / offered_s, policy.camera_loads, (0, 1))
-    share = min(1.0, float(crowding * (kept + by_smaller_s / offered_s)))
+    share = min(1.0, float(crowding * (withheld + by_smaller_s / offered_s)))
     # Satellites with consecutive numbers cross a place one after another. Multiples of the golden ratio spread the
     # withheld overflights evenly among them, whatever the share.
-    is_kept = flights.satellite * _GOLDEN_RATIO % 1 < np.where(
+    is_withheld = flights.satellite * _GOLDEN_RATIO % 1 < np.where(
         ahead_s < policy.camera_far_s, share, share / 2
     )
-    is_open = ~is_kept | (ahead_s < np.interp(size, policy.camera_release_windows, policy.camera_release_s))
+    is_open = ~is_withheld | (
+        ahead_s < np.interp(size, policy.camera_release_windows, policy.camera_release_s)
+    )
     return Overflights(*(column[is_open] for column in flights))

@@ -7,4 +7,4 @@ class MemberAddress(Struct, frozen=True):
     name: str
     host: str
     peer_port: int
-    gate_port: int
+    status_port: int

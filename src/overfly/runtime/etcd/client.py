@@ -87,7 +87,7 @@ class Client:
         request = rpc.MoveLeaderRequest(targetID=member.member_id)
         await _call(self._maintenance.MoveLeader, request, _UPKEEP_TIMEOUT_S)
 
-    async def standing(self, timeout_s: float = _UPKEEP_TIMEOUT_S) -> tuple[bool, bool]:
+    async def role(self, timeout_s: float = _UPKEEP_TIMEOUT_S) -> tuple[bool, bool]:
         """Return whether the local etcd member is a Raft learner, and whether it is the leader.
 
         etcd answers only once it has caught up with the log.

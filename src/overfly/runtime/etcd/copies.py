@@ -108,10 +108,10 @@ class Copies:
         self._make_folder()
 
     def __getitem__(self, label: str) -> Copy:
-        return Copy(self._folder / f"seat-{label}")
+        return Copy(self._folder / f"member-{label}")
 
     def labels(self) -> list[str]:
-        return sorted(path.name.removeprefix("seat-") for path in self._folder.glob("seat-*"))
+        return sorted(path.name.removeprefix("member-") for path in self._folder.glob("member-*"))
 
     @property
     def has_damage(self) -> bool:

@@ -25,7 +25,7 @@ SILENT_AFTER_S = 2.0
 FETCH_STALLED_AFTER_S = 5.0
 _PART_BYTES = 1 << 18
 _LIMIT_BYTES = 1 << 20
-_SERVICE = "etcd gate"
+_SERVICE = "etcd status"
 
 
 class _AskStatus(Message, frozen=True):
@@ -66,7 +66,7 @@ class StatusExchange:
                 channel.close()
 
     async def _listen(self) -> None:
-        listener = socket.create_server((self._me.host, self._me.gate_port))
+        listener = socket.create_server((self._me.host, self._me.status_port))
         await self._identity.answer(_SERVICE, listener, self._others, self._serve)
 
     async def fetch_records(self, site: str) -> bytes:
@@ -86,7 +86,7 @@ class StatusExchange:
         raise Unavailable(f"{site} did not send the records")
 
     async def _call(self, site: str, receives: type[T]) -> Channel[T]:
-        address = self._others[site].host, self._others[site].gate_port
+        address = self._others[site].host, self._others[site].status_port
         return Channel(await self._identity.call(_SERVICE, site, address), receives, _LIMIT_BYTES)
 
     async def ask(self, sites: Iterable[str], generation: int = 0) -> dict[str, MemberStatus]:

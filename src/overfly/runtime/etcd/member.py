@@ -278,7 +278,7 @@ class Member:
         client = incarnation.client
         # A call to an etcd that is still joining hangs, so it gets a short timeout and is retried.
         joining = self._status.phase is Phase.JOINING
-        learner, leads = await (client.standing(JOINER_TIMEOUT_S) if joining else client.standing())
+        learner, leads = await (client.role(JOINER_TIMEOUT_S) if joining else client.role())
         incarnation.answers.set()
         if incarnation.replica is None:
             return

@@ -65,7 +65,7 @@ def connect(path: Path) -> sqlite3.Connection:
     return db
 
 
-def visit(folder: Path, mode: str = "ro", timeout_s: float = 0) -> sqlite3.Connection:
+def open_from_outside(folder: Path, mode: str = "ro", timeout_s: float = 0) -> sqlite3.Connection:
     """Open the existing database in `folder`. In the read-only mode `ro`, even closing it leaves the data unchanged."""
     uri = f"{(folder / DATABASE).absolute().as_uri()}?mode={mode}"
     return sqlite3.connect(uri, uri=True, timeout=timeout_s)

@@ -41,8 +41,8 @@ from overfly.runtime.node.database import (
     WAL_INDEX,
     connect,
     is_damage,
+    open_from_outside,
     tables_of,
-    visit,
 )
 from overfly.runtime.node.salvage import salvage
 
@@ -170,7 +170,7 @@ class SqliteDisk:
                 self._db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
                 self._commit()
                 self._checkpointed = self._commits
-            with closing(visit(self._folder, timeout_s=30)) as db:
+            with closing(open_from_outside(self._folder, timeout_s=30)) as db:
                 if _totals_of(db) != (self._commits, self._inventory.total):
                     raise Damaged("its latest writes are missing")
                 if not (step := list(islice(self._to_scrub, _SCRUB_RANGES))):
@@ -287,7 +287,7 @@ def _check_structure(folder: Path) -> int:
 
     The faster `quick_check` is not enough, because it skips the index.
     """
-    with closing(visit(folder, timeout_s=30)) as db:
+    with closing(open_from_outside(folder, timeout_s=30)) as db:
         if (finding := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
             raise Damaged(f"its database is malformed ({finding.splitlines()[-1]})")
         return int(db.execute("PRAGMA page_count").fetchone()[0])
@@ -315,7 +315,7 @@ def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
         named.add((row := Row._make(fields)).file)
         return row
 
-    with closing(visit(folder, timeout_s=30)) as db:
+    with closing(open_from_outside(folder, timeout_s=30)) as db:
         tables = tables_of(db)
         commits, total = _totals_of(db) if tables or files else (0, 0)
         if commits < int.from_bytes(counter[:8]):
@@ -372,7 +372,7 @@ class DiskReader:
     def label(self, bucket: str, key: str) -> bytes | None:
         """Return a label, or None if it is absent, or if the disk is missing, damaged or locked."""
         try:
-            self._db = self._db or visit(self._folder)
+            self._db = self._db or open_from_outside(self._folder)
             row = _row_at(self._db, bucket, key)
         except (Damaged, *ERRORS):
             self._db = None  # The node will put a new database in its place.
@@ -385,7 +385,7 @@ def holds(folder: Path, bucket: str) -> bool:
     if not (folder / DATABASE).exists():
         return False
     try:
-        with closing(visit(folder)) as db:
+        with closing(open_from_outside(folder)) as db:
             return db.execute("SELECT 1 FROM blobs WHERE bucket = ?", (bucket,)).fetchone() is not None
     except ERRORS as error:
         # A plain SQLITE_ERROR means that the node was killed before it had made its table.
@@ -399,7 +399,7 @@ def corrupt(folder: Path, buckets: Sequence[str], chance: random.Random) -> bool
     """
     query = "SELECT rowid FROM blobs WHERE bucket = ? AND (file IS NOT NULL OR length(data) > 0)"
     try:
-        with closing(visit(folder, "rw")) as db:
+        with closing(open_from_outside(folder, "rw")) as db:
             db.execute("BEGIN IMMEDIATE")
             rows = [row for bucket in buckets for (row,) in db.execute(query, (bucket,))]
             if not rows:
@@ -444,9 +444,9 @@ def copy_synced(folder: Path, copy: Path) -> bool:
     """
     (copy / BLOBS).mkdir(parents=True, exist_ok=True)
     try:
-        with closing(visit(folder, "rw")) as db:
+        with closing(open_from_outside(folder, "rw")) as db:
             db.execute("VACUUM INTO ?", (str(copy / DATABASE),))
-        with closing(visit(copy, "rw")) as db:
+        with closing(open_from_outside(copy, "rw")) as db:
             for (file,) in db.execute("SELECT file FROM blobs WHERE file IS NOT NULL").fetchall():
                 shutil.copyfile(folder / BLOBS / file, copy / BLOBS / file)
     except (FileNotFoundError, *ERRORS):

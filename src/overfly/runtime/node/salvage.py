@@ -27,7 +27,7 @@ from overfly.runtime.node.database import (
     WAL_INDEX,
     connect,
     is_damage,
-    visit,
+    open_from_outside,
 )
 
 _DRAFT = "draft"
@@ -53,7 +53,7 @@ def salvage(folder: Path, finding: str) -> None:
     files = {path.name for path in (folder / BLOBS).iterdir()}
     with _replacement(folder) as new:
         _mend_first_page(aside / DATABASE)
-        with closing(visit(aside)) as old:
+        with closing(open_from_outside(aside)) as old:
             _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
         (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
         _fill(new, [(damage_row(finding, kept), b"")])

@@ -271,4 +271,4 @@ class Link:
         return self._radio.link_faults.strike(self._radio.name, self.contact.peer)
 
     def _dark(self) -> bool:
-        return self._radio.link_faults.dark(self._radio.name, self.contact.peer)
+        return self._radio.link_faults.is_cut(self._radio.name, self.contact.peer)

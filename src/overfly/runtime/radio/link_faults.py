@@ -33,7 +33,7 @@ class LinkFaults:
     def set_blackout(self, node: str, on: bool) -> None:
         self._flags[self._slot(node, _BLACKOUT)] = on
 
-    def dark(self, a: str, b: str) -> bool:
+    def is_cut(self, a: str, b: str) -> bool:
         """Return whether either node is blacked out, so that a contact between them carries nothing."""
         return bool(self._flags[self._slot(a, _BLACKOUT)] or self._flags[self._slot(b, _BLACKOUT)])
 

@@ -174,7 +174,7 @@ class Radio:
         return connection
 
     def may_write(self) -> bool:
-        return not self._link_faults.dark(self._name, self._name)
+        return not self._link_faults.is_cut(self._name, self._name)
 
     def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
         assert isinstance(event, Greeted)
@@ -185,7 +185,7 @@ class Radio:
                 connection, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")
             )
             connection.hang_up(Reason.CONTACT_FAILURE)
-        elif self._link_faults.dark(self._name, peer):
+        elif self._link_faults.is_cut(self._name, peer):
             connection.cut()
         elif links := [link for link in self._links if link.contact.peer == peer and link.expects_call()]:
             links[-1].answer(connection)

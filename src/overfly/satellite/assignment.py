@@ -13,6 +13,8 @@ class Assignment:
     reported_s: float
     """When this satellite last reported on the job to ground control or, before any report, first heard of it."""
     command: Command | None = None
+    begins_s: float = -math.inf
+    """The first slot of any task or transfer in the command. Until then, the job is only waiting."""
     made: dict[Output, float] = field(default_factory=dict)
     """The outputs that were made here, and when."""
     saved: set[Output] = field(default_factory=set)
@@ -37,6 +39,11 @@ class Assignment:
     def is_off_plan(self) -> bool:
         """Whether this satellite knows that the job has deviated from its first plan, here or at another node."""
         return self.set_back or (self.command is not None and self.command.revision > 1)
+
+    def follow(self, command: Command) -> None:
+        self.command = command
+        slots_s = [task.start_s for task in command.tasks] + [t.route[0].start_s for t in command.transfers]
+        self.begins_s = min(slots_s, default=-math.inf)
 
     def to_run(self) -> list[Task]:
         return [

@@ -44,6 +44,8 @@ REMIND_S = 1800
 """The interval at which a job is reported again, in case the telecommand that ended it was lost."""
 CROWDED_REMIND_S = 200
 """Replaces `REMIND_S` while the store is nearly full, so that ground control says sooner what may be deleted."""
+WAITING_S = 2 * 3600
+"""A job with nothing in the store, and no slot this soon, is only waiting. The periodic work skips it."""
 REMEMBER_END_S = 3 * 3600
 """Commands and pieces of an ended job are refused for this long."""
 SPARE_WITHIN_S = 3 * 3600
@@ -121,7 +123,7 @@ class SatelliteCore(Agent):
         if assignment.command is not None and assignment.command.revision >= command.revision:
             return
         self.host.log("ordered", job=command.job, revision=command.revision)
-        assignment.command = command
+        assignment.follow(command)
         self.custody.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
         assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
@@ -144,6 +146,15 @@ class SatelliteCore(Agent):
         self._assign(job, [])
         self.custody.forget(job)
         self.store.release(self.store.of_job(job))
+
+    def _active_jobs(self) -> list[str]:
+        """Return the assigned jobs that are not only waiting, or that have waited half their time unreported."""
+        now_s, stored = self.host.now(), self.store.jobs
+        return [
+            job
+            for job, a in self._assignments.items()
+            if a.begins_s - now_s < WAITING_S or a.begins_s - now_s < now_s - a.reported_s or job in stored
+        ]
 
     def _assignment(self, job: str) -> Assignment:
         if job not in self._assignments:
@@ -251,8 +262,9 @@ class SatelliteCore(Agent):
         return running is not None and output in running.task.inputs
 
     def _is_crowded(self) -> bool:
-        """Return whether the stored data and the outputs of the pending tasks together exceed the plannable storage."""
-        coming_mb = sum(task.size_mb for a in self._assignments.values() for task in a.to_run())
+        """Return whether the stored data and the outputs of the active jobs' tasks exceed the plannable storage."""
+        active = (self._assignments[job] for job in self._active_jobs())
+        coming_mb = sum(task.size_mb for assignment in active for task in assignment.to_run())
         return self.store.used_mb + coming_mb > self.fleet.plannable_storage_mb(self.host.name)
 
     # Pieces
@@ -442,7 +454,7 @@ class SatelliteCore(Agent):
         self._stop_hopeless_plug_ins()
         overdue = self._overdue()
         remind_s = CROWDED_REMIND_S if self._is_crowded() else REMIND_S
-        for job in self.jobs():
+        for job in sorted({*self._active_jobs(), *self.store.jobs}):
             assignment = self._assignment(job)
             dated = assignment.command or next((held.piece for held in self.store.of_job(job)), None)
             if dated is None and job not in self._to_report:

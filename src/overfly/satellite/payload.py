@@ -6,7 +6,7 @@ Computing them at its end would make every step of a chain later than the one be
 
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 from typing import Protocol
 
 from overfly.dtn.store import Store
@@ -65,7 +65,12 @@ def _start_early(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
 
     Waiting for one turn lets the previous task's output leave first.
     """
-    made = cache(make)
+    results: list[bytes] = []
+
+    def made() -> bytes:
+        if not results:
+            results.append(make())
+        return results[0]
 
     def begin() -> None:
         with suppress(OverflyError):

@@ -65,6 +65,8 @@ class Unit:
         self._host = host
         self._work = work
         self.pending: dict[Output, Task] = {}
+        self._first_s = math.inf
+        """No pending task has an earlier slot. Until then there is nothing to look through, however many wait."""
         self.running: Execution | None = None
         self.overrunning: dict[Output, Execution] = {}
         """The executions whose planned duration has passed, but whose plug-in is still running."""
@@ -115,14 +117,16 @@ class Unit:
 
     def late_jobs(self) -> set[str]:
         now_s = self._host.now()
-        late = {task.output.job for task in self.pending.values() if now_s > task.start_s + ON_TIME_S}
+        pending = self.pending.values() if now_s > self._first_s + ON_TIME_S else ()
+        late = {task.output.job for task in pending if now_s > task.start_s + ON_TIME_S}
         return late | {output.job for output, e in self.overrunning.items() if now_s > e.end_s + ON_TIME_S}
 
     def advance(self) -> None:
         """Start the first task that is due and can run, if the unit is idle."""
-        if self.running is not None or not self.pending:
-            return
         now_s = self._host.now()
+        if self.running is not None or (now_s < self._first_s and not self._postponed):
+            return
+        self._first_s = min((task.start_s for task in self.pending.values()), default=math.inf)
         due = [
             task for task in self.pending.values() if task.start_s <= now_s or task.output in self._postponed
         ]
@@ -160,7 +164,7 @@ class Unit:
             if self.pending.get(task.output) is task:
                 self._work.overdue(task)
 
-        self.pending[task.output] = task
+        self.pending[task.output], self._first_s = task, min(self._first_s, task.start_s)
         self._host.at(task.start_s, when_due)
 
     def _is_in_the_way(self, task: Task) -> bool:

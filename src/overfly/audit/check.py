@@ -1,10 +1,13 @@
 """`overfly check`: checks the record of a run against the contract.
 
 Nearly every rule is about one job, so jobs are checked one at a time. Only the use of cameras, processors, links and
-stores is accumulated across jobs.
+stores is accumulated across jobs. The rules fall into groups that share nothing but the record, and the groups of a
+large record run side by side.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from copy import copy
+from functools import partial
 from pathlib import Path
 
 from overfly.audit.answers import check_answers
@@ -18,7 +21,7 @@ from overfly.audit.executions import Executions
 from overfly.audit.feasibility import check_feasibility
 from overfly.audit.figures import Figures, check_summary, job_figures, percentiles, repair_figures
 from overfly.audit.geometry import Orbits
-from overfly.audit.holdings import trace_outputs
+from overfly.audit.holdings import Traces, trace_outputs
 from overfly.audit.injection import check_inactive_nodes, check_injection
 from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.products import Products
@@ -29,6 +32,13 @@ from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.verdict import Rule, Verdict
 from overfly.model.job import DOWNLINK, Job
 from overfly.model.job_format import output_sizes_mb
+from overfly.processes.parallel import side_by_side
+
+FORK_FROM_CONTACTS = 20_000
+"""A smaller record is checked sooner than processes can be forked for it."""
+
+_Group = Callable[[Audit, Sequence[JobLog]], Figures]
+"""A group of rules. It flags violations in the audit, and returns its figures."""
 
 
 @gc_paused()
@@ -36,54 +46,104 @@ def check(folder: Path) -> Verdict:
     """Check the record in `folder`. Raises `InputError` if it is not the readable record of a run."""
     audit = Audit(read_record(folder))
     logs = gather_job_logs(audit.record)
-    orbits = Orbits(audit.fleet)
-    check_contacts(audit, orbits)
-    check_injection(audit)
+    groups = (
+        _check_jobs,
+        _check_contacts,
+        _check_executions,
+        _check_custody,
+        _check_crossings,
+        _check_products,
+    )
+    tasks = [partial(_verdict_of, group, audit, logs) for group in groups]
+    is_large = len(audit.record.contacts) >= FORK_FROM_CONTACTS
+    verdict = Verdict()
+    for part in side_by_side(tasks) if is_large else [task() for task in tasks]:
+        verdict.add(part)
+    return verdict
+
+
+def _verdict_of(group: _Group, audit: Audit, logs: Sequence[JobLog]) -> Verdict:
+    audit.verdict = Verdict()
+    audit.verdict.figures |= group(audit, logs)
+    return audit.verdict
+
+
+def _check_jobs(audit: Audit, logs: Sequence[JobLog]) -> Figures:
     for log in logs:
         check_inactive_nodes(audit, log.events)
         check_answers(audit, log)
         check_status(audit, log)
         check_feasibility(audit, log)
     check_commands(audit, logs)
-    data_figures = _follow_data(audit, orbits, logs)
-    audit.verdict.figures = job_figures(audit, logs) | data_figures | repair_figures(audit, logs)
+    audit.verdict.figures |= job_figures(audit, logs)
     check_summary(audit, logs)
-    return audit.verdict
+    return repair_figures(audit, logs)
 
 
-def _follow_data(audit: Audit, orbits: Orbits, logs: Sequence[JobLog]) -> Figures:
-    """Check the rules about executions, transfers, storage, custody and products, and return their statistics."""
-    executions, crossings, stores = Executions(audit), Crossings(audit), Stores(audit)
-    custody, products = Custody(audit), Products(audit)
-    for log in logs:
-        job = log.job
-        if job is None or not log.events:
-            continue
-        sizes_mb = output_sizes_mb(job, audit.fleet)
-        if _makes_sense(audit, log, job, sizes_mb):
-            traces = trace_outputs(audit, log, sizes_mb)
-            executions.add(log, job, sizes_mb, traces)
-            crossings.add(traces)
-            stores.add(log, traces)
-            custody.add(log, job, traces)
-            products.add(log, job, sizes_mb, traces)
-    executions.finish(orbits)
-    crossings.finish()
+def _check_contacts(audit: Audit, _: Sequence[JobLog]) -> Figures:
+    check_contacts(audit, Orbits(audit.fleet))
+    check_injection(audit)
+    return {"control_tb": sum(contact.control_mb for contact in audit.record.contacts) / 1e6}
+
+
+def _check_executions(audit: Audit, logs: Sequence[JobLog]) -> Figures:
+    executions, stores = Executions(audit), Stores(audit)
+    for log, job, sizes_mb, traces in _traced(audit, logs, flag=True):
+        executions.add(log, job, sizes_mb, traces)
+        stores.add(log, traces)
+    executions.finish(Orbits(audit.fleet))
     stores.finish()
-    products.finish()
+    return {"peak_storage_mb": stores.peak_mb, "left_in_orbit_mb": stores.left_mb}
+
+
+def _check_custody(audit: Audit, logs: Sequence[JobLog]) -> Figures:
+    custody = Custody(audit)
+    for log, job, _, traces in _traced(audit, logs):
+        custody.add(log, job, traces)
     return {
         **percentiles("exposure_p{}_s", custody.exposures_s, (50, 95)),
-        "moved_tb": (crossings.moved_mb["crosslinks"] + crossings.moved_mb["passes"]) / 1e6,
-        **{f"moved_{way}_tb": size_mb / 1e6 for way, size_mb in crossings.moved_mb.items()},
-        "control_tb": sum(contact.control_mb for contact in audit.record.contacts) / 1e6,
-        "peak_storage_mb": stores.peak_mb,
-        "left_in_orbit_mb": stores.left_mb,
         "saved_outputs_lost": custody.saved_outputs_lost,
         "second_copies_remade": len(custody.remakes_s),
         **percentiles("second_copy_p{}_s", custody.remakes_s, (50, 95, 100)),
+    }
+
+
+def _check_crossings(audit: Audit, logs: Sequence[JobLog]) -> Figures:
+    crossings = Crossings(audit)
+    for *_, traces in _traced(audit, logs):
+        crossings.add(traces)
+    crossings.finish()
+    return {
+        "moved_tb": (crossings.moved_mb["crosslinks"] + crossings.moved_mb["passes"]) / 1e6,
+        **{f"moved_{way}_tb": size_mb / 1e6 for way, size_mb in crossings.moved_mb.items()},
+    }
+
+
+def _check_products(audit: Audit, logs: Sequence[JobLog]) -> Figures:
+    products = Products(audit)
+    for log, job, sizes_mb, traces in _traced(audit, logs):
+        products.add(log, job, sizes_mb, traces)
+    products.finish()
+    return {
         "product_copies_remade": len(products.remakes_s),
         **percentiles("product_copy_p{}_s", products.remakes_s, (50, 100)),
     }
+
+
+def _traced(
+    audit: Audit, logs: Sequence[JobLog], *, flag: bool = False
+) -> Iterator[tuple[JobLog, Job, dict[str, float], Traces]]:
+    """Yield each job whose events make sense, with the sizes of its outputs and their paths from node to node.
+
+    Several groups do this, so only the one that asks with `flag` keeps the violations that tracing finds.
+    """
+    tracer = audit if flag else copy(audit)
+    tracer.verdict = audit.verdict if flag else Verdict()
+    for log in logs:
+        if (job := log.job) is not None and log.events:
+            sizes_mb = output_sizes_mb(job, audit.fleet)
+            if _makes_sense(tracer, log, job, sizes_mb):
+                yield log, job, sizes_mb, trace_outputs(tracer, log, sizes_mb)
 
 
 def _makes_sense(audit: Audit, log: JobLog, job: Job, sizes_mb: dict[str, float]) -> bool:

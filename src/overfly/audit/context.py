@@ -8,7 +8,7 @@ from overfly.audit.events import Failure, JobEvent, Ordered, Replanned
 from overfly.audit.outages import Outages
 from overfly.audit.record import Record
 from overfly.audit.tolerance import Tolerance
-from overfly.audit.verdict import Verdict
+from overfly.audit.verdict import Rule, Verdict
 from overfly.traffic.workload import run_limit_s
 
 
@@ -29,7 +29,6 @@ class Audit:
         self.tolerance = Tolerance.at(0 if record.summary.simulated else record.summary.speed)
         self.outages = Outages(record)
         self.verdict = Verdict()
-        self.flag = self.verdict.flag
         self.noticed: defaultdict[tuple[str, str], list[Notice]] = defaultdict(list)
         """What each node has learned of failures at other nodes, keyed by (observing node, failed node)."""
         self.setbacks: defaultdict[str, list[Failure]] = defaultdict(list)
@@ -45,6 +44,9 @@ class Audit:
         self.overruns_s = [overrun.t for overrun in self.overruns]
         self.ran_out = record.end_s >= run_limit_s(record.workload, record.fleet) - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
+
+    def flag(self, rule: Rule, message: str) -> None:
+        self.verdict.flag(rule, message)
 
     def _follow_repairs(self, events: Sequence[JobEvent]) -> None:
         """Add to `noticed` the failures that satellites learned of through the commands in one job's `events`.

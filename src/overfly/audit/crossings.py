@@ -164,8 +164,12 @@ class Crossings:
         The record gives `control_mb` without a direction, so both directions' capacities are added up.
         """
         ends = (contact.a, contact.b)
+        data_mb = self._carried_mb.get((contact, contact.a), 0.0) + self._carried_mb.get(
+            (contact, contact.b), 0.0
+        )
+        if data_mb + contact.control_mb <= 2 * SIZE_MB:
+            return
         room_mb = sum(self._room_mb(contact, end, contact.start_s, contact.end_s) for end in ends)
-        data_mb = sum(self._carried_mb.get((contact, end), 0.0) for end in ends)
         if data_mb + contact.control_mb > room_mb + 2 * SIZE_MB:
             self._audit.flag(
                 Rule.VOLUME,

@@ -5,8 +5,6 @@ Each product is recomputed from the captures that were accepted, so a wrong inpu
 
 import hashlib
 import math
-import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -22,6 +20,7 @@ from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
+from overfly.processes.parallel import side_by_side
 
 _BATCH = 100
 """The number of products that a worker process recomputes at a time. A single batch is done in this process."""
@@ -86,13 +85,8 @@ class Products:
 
     def finish(self) -> None:
         batches = [self._recipes[i : i + _BATCH] for i in range(0, len(self._recipes), _BATCH)]
-        make = partial(_digests, self._audit.fleet, self._audit.record.summary.stand_ins)
-        if len(batches) <= 1 or multiprocessing.current_process().daemon:
-            digests = list(map(make, batches))
-        else:
-            workers = min(len(batches), multiprocessing.cpu_count())
-            with ProcessPoolExecutor(workers, multiprocessing.get_context("fork")) as pool:
-                digests = list(pool.map(make, batches))
+        fleet, stand_ins = self._audit.fleet, self._audit.record.summary.stand_ins
+        digests = side_by_side([partial(_digests, fleet, stand_ins, batch) for batch in batches])
         for recipe, sha256 in zip(self._recipes, (one for batch in digests for one in batch), strict=True):
             if sha256 != recipe.sha256:
                 self._audit.flag(

@@ -84,6 +84,14 @@ class Verdict:
         if self.counts[rule] <= SHOWN_PER_RULE:
             self.violations.append(Violation(rule, message))
 
+    def add(self, other: "Verdict") -> None:
+        """Take in the violations and figures of another part of the same check."""
+        hidden = other.counts - Counter(violation.rule for violation in other.violations)
+        for violation in other.violations:
+            self.flag(violation.rule, violation.message)
+        self.counts += hidden
+        self.figures |= other.figures
+
 
 def render(verdict: Verdict) -> str:
     width = max(map(len, verdict.figures), default=0)

@@ -87,8 +87,8 @@ class _OperationJson(Table, frozen=True):
     ]
 
     def __post_init__(self) -> None:
-        source, count = Counter(self.inputs).most_common(1)[0]
-        if count > 1:
+        if len(set(self.inputs)) < len(self.inputs):
+            source, _ = Counter(self.inputs).most_common(1)[0]
             raise ValueError(f"`inputs` repeats {shown(source)}; name it once")
         if self.op == DOWNLINK and len(self.inputs) != 1:
             raise ValueError("`inputs` of a downlink must name one step, the product; join the others first")

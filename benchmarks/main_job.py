@@ -142,7 +142,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--jobs", type=int, default=9000, help="in the whole generated day")
     add("--lead-in-hours", type=float, default=1)
     add("--speed", type=float, default=120)
-    add("--simulate", action="store_true", help="on virtual time, in one process")
+    add("--simulate", action="store_true", help="on virtual time")
     add("--checkout", type=Path, default=ROOT, help="the version to measure; default: this one")
     add("--out", type=Path, help="keep the record here")
     add("--record", type=Path, help="run nothing, and report on all the jobs of this record")

@@ -161,7 +161,7 @@ def leftovers(world: World) -> Iterator[str]:
         elif machine.running and not has_intact_segments(machine.core.archive):
             yield f"the archive of {site} has a damaged segment"
     for name, machine in world.machines.items():
-        if machine.running and name not in world.radios.blacked_out:
+        if name not in world.radios.off_air:
             for what, things in _memory(machine).items():
                 if things:
                     yield f"{name} still has {what}: {str(list(things)[:3])[:120]}"

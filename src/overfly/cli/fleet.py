@@ -50,6 +50,10 @@ def simulate(
     out: Out,
     faults: Faults = None,
     seed: Seed = 0,
+    cores: Annotated[
+        int | None,
+        typer.Option(min=1, help="Use at most this many cores. The result is the same on any number."),
+    ] = None,
     products: Products = None,
     as_json: AsJson = False,
 ) -> None:
@@ -59,7 +63,7 @@ def simulate(
 
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
-    play(lambda on_status: drive(scenario, seed, on_status), as_json=as_json)
+    play(lambda on_status: drive(scenario, seed, on_status, cores), as_json=as_json)
     suggest_check(out)
 
 

@@ -1,4 +1,8 @@
-"""Injects the contract's eight kinds of fault, and disk damage, on virtual time."""
+"""Injects the contract's eight kinds of fault, and disk damage, on virtual time.
+
+Every partition follows every fault, since its radios must know who is off the air. Only the partition that has the
+node touches its machine and logs the fault.
+"""
 
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -26,11 +30,16 @@ class Injector:
         self._timeline.at(fault.at, partial(self._timeline.after, 0, partial(self._begin, fault)))
 
     def stores_are_empty(self) -> bool:
-        machines = (self._world.machines[satellite.name] for satellite in self._world.fleet.satellites)
-        return not any(m.disk.holds_pieces() for m in machines if m.name not in self._gone_for_good)
+        """Tell whether this partition's satellites hold no pieces, apart from those that are gone for good."""
+        return not any(
+            machine.disk.holds_pieces()
+            for name, machine in self._world.machines.items()
+            if name not in self._gone_for_good and not self._world.fleet.is_station(name)
+        )
 
     def _snapshot(self, fault: Fault) -> None:
-        self._snapshots[fault] = self._world.machines[str(fault.node)].disk.after_crash()
+        if machine := self._world.machines.get(str(fault.node)):
+            self._snapshots[fault] = machine.disk.after_crash()
 
     def _begin(self, fault: Fault) -> None:
         self._log(fault, "begin")
@@ -53,32 +62,34 @@ class Injector:
         if fault.kind == "isolate":
             world.terrestrial.isolated.append(frozenset(fault.nodes))
             return partial(world.terrestrial.isolated.remove, frozenset(fault.nodes))
-        machine = world.machines[node]
         world.radios.cut(node, frozen=fault.kind == "pause")
-        if fault.kind == "blackout":
-            world.radios.blacked_out.add(node)
-            return partial(world.radios.blacked_out.discard, node)
+        if (machine := world.machines.get(node)) is None or fault.kind == "blackout":
+            return lambda: None
         if fault.kind == "pause":
             machine.pause()
             return machine.resume
         machine.kill()
         if fault.kind == "damage":
-            machine.disk = machine.disk.after_damage(world.randomness.rng)
+            machine.disk = machine.disk.after_damage(world.randomness.stream(repr(fault)))
         elif fault.kind != "reboot":
             machine.disk = self._snapshots.pop(fault, MemoryDisk())
         return partial(world.restart, node, machine.disk)
 
     def _end(self, fault: Fault, lift: Callable[[], None]) -> None:
         self._log(fault, "end")
+        self._world.radios.off_air.discard(str(fault.node))
         lift()
         self._world.cluster.settle()
 
     def _corrupt(self, fault: Fault, node: str) -> None:
-        if self._world.machines[node].disk.corrupt(self._world.randomness.rng):
+        if (machine := self._world.machines.get(node)) is None:
+            return
+        if machine.disk.corrupt(self._world.randomness.stream(repr(fault))):
             self._log(fault, "end")
         else:
             self._timeline.after(CORRUPT_RETRY_S, partial(self._corrupt, fault, node))
 
     def _log(self, fault: Fault, phase: str) -> None:
         node = fault.node or fault.nodes[0]
-        self._world.events.write(self._timeline.now_s, node, "fault", fault.line() | {"phase": phase})
+        if node in self._world.machines:
+            self._world.events.write(self._timeline.now_s, node, "fault", fault.line() | {"phase": phase})

@@ -1,15 +1,19 @@
 """The simulated host that a node's core runs on, from one start until it is killed."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
+from typing import Protocol
 
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
 from overfly.model.ports import Planners, PlugIns, Records
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
-from overfly.traffic.events import EventLog
+
+
+class Events(Protocol):
+    def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None: ...
 
 
 class Machine:
@@ -24,7 +28,7 @@ class Machine:
         name: str,
         disk: MemoryDisk,
         timeline: Timeline,
-        events: EventLog,
+        events: Events,
         *,
         transmit: Callable[[str, Bundle], None],
         tell: Callable[[str, bytes], None],

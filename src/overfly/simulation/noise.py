@@ -26,7 +26,13 @@ class Randomness:
     def __init__(self, timeline: Timeline, seed: int, noise: Noise | None) -> None:
         self._timeline = timeline
         self._noise = noise
+        self._seed = seed
         self.rng = Random(seed)
+        """The ground's stream. The radios draw on it only for noise, which a partitioned world does not have."""
+
+    def stream(self, purpose: str) -> Random:
+        """Return a stream that depends only on the seed and its purpose, and so is the same in any partition."""
+        return Random(f"{self._seed} {purpose}")
 
     def delays_s(self) -> list[float] | None:
         """Return the extra delay of each copy of a message, or None if there is no noise now."""

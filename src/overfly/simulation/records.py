@@ -52,6 +52,7 @@ class Cluster:
                 self._caught_up_s[site] = self._timeline.now_s + CATCH_UP_S
 
     def answers(self, site: str) -> bool:
+        """Tell whether the site has caught up, and can reach a majority that has."""
         now_s = self._timeline.now_s
         voters = [s for s in self._peers(site) if s not in self._restarted and self._caught_up_s[s] <= now_s]
         return site in voters and 2 * len(voters) > len(self._sites)

@@ -1,13 +1,15 @@
 """The planners of a simulation, which run in its own process or in others while it carries on.
 
-A plan depends only on its request and on the reservations made before it. So a seed gives the same result with any
-number of processes.
+A plan depends only on its request and on the reservations made before it. Requests and results are encoded even
+within one process, since that turns some integers into floats. So a seed gives one result with any number of processes.
 """
 
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple, Protocol
+from typing import Protocol
+
+from msgspec import Struct, msgpack
 
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
@@ -15,16 +17,37 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.simulation.worker import Worker
 
+NICENESS = 5
+"""Where cores are short, planners give way to the partitions, since all of those wait for any that is late."""
 
-class Change(NamedTuple):
+
+class Change(Struct, array_like=True):
     site: str
     reservations: Sequence[Reservations] | None
     """None empties the replica."""
 
 
-class Result(NamedTuple):
-    answer: Plan | Refusal
+class Result(Struct, array_like=True):
+    plan: Plan | None
+    refusal: Refusal | None
     cpu_ms: float
+
+    @property
+    def answer(self) -> Plan | Refusal:
+        answer = self.plan or self.refusal
+        assert answer is not None
+        return answer
+
+
+class _Question(Struct, array_like=True):
+    changes: list[Change]
+    site: str
+    request: PlanRequest
+
+
+_encode = msgpack.Encoder().encode
+_decode_question = msgpack.Decoder(_Question).decode
+_decode_result = msgpack.Decoder(Result).decode
 
 
 class Replicas(Protocol):
@@ -48,35 +71,40 @@ class InlineReplicas:
             self._planners[change.site].ledger.apply(change.reservations)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        began = time.thread_time()
-        answer = self._planners[site].plan(request)
-        result = Result(answer, 1000 * (time.thread_time() - began))
-        return lambda: result
+        return partial(_decode_result, self.answer(_encode(_Question([], site, request))))
+
+    def answer(self, encoded: bytes) -> bytes:
+        """Make the question's changes, plan its request, and return the encoded result."""
+        question = _decode_question(encoded)
+        for change in question.changes:
+            self.change(change)
+        began_s = time.thread_time()
+        answer = self._planners[question.site].plan(question.request)
+        cpu_ms = 1000 * (time.thread_time() - began_s)
+        return _encode(
+            Result(answer, None, cpu_ms) if isinstance(answer, Plan) else Result(None, answer, cpu_ms)
+        )
 
 
 class ForkedReplicas:
-    """Replicas in worker processes, which take requests in turn, each with the changes that it has missed."""
+    """Replicas in worker processes. A request goes to the first that is free, with the changes it has missed."""
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan, processes: int) -> None:
-        answer = partial(_catch_up_and_plan, InlineReplicas(fleet, contacts))
-        self._workers = [(Worker(answer), list[Change]()) for _ in range(processes)]
+        answer = InlineReplicas(fleet, contacts).answer
+        self._missed: dict[Worker[bytes, bytes], list[Change]] = {
+            Worker(answer, NICENESS): [] for _ in range(processes)
+        }
 
     def change(self, change: Change) -> None:
-        for _, changes in self._workers:
+        for changes in self._missed.values():
             changes.append(change)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        worker, changes = self._workers.pop(0)
-        self._workers.append((worker, []))
-        return worker.ask((changes, site, request))
+        worker = Worker.first_free(list(self._missed))
+        collect = worker.ask(_encode(_Question(self._missed.pop(worker), site, request)))
+        self._missed[worker] = []
+        return lambda: _decode_result(collect())
 
     def close(self) -> None:
-        for worker, _ in self._workers:
+        for worker in self._missed:
             worker.close()
-
-
-def _catch_up_and_plan(replicas: InlineReplicas, task: tuple[list[Change], str, PlanRequest]) -> Result:
-    changes, site, request = task
-    for change in changes:
-        replicas.change(change)
-    return replicas.start(site, request)()

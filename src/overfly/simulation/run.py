@@ -1,24 +1,31 @@
 """`overfly simulate`, which plays a workload against a whole fleet on virtual time."""
 
 import gc
+import math
 import os
 import resource
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple
+
+import psutil
 
 from overfly.ground.planner_queue import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
+from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
+from overfly.processes.parallel import usable_cores
 from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
+from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
 from overfly.simulation.worker import Worker
 from overfly.simulation.world import World
@@ -27,45 +34,58 @@ from overfly.traffic.faults import read_faults
 from overfly.traffic.record import Record
 from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
-from overfly.traffic.workload import read_workload, run_limit_s
+from overfly.traffic.workload import MAX_TAIL_S, read_workload, run_limit_s
 
 STRIDE_S = 120
-CONTACTS_AHEAD_S = 3 * 3600
-MAX_PLANNING_PROCESSES = 4
-"""These keep up with the one process that runs every node."""
+CONTACTS_AHEAD_S = 4 * 3600
+"""Contacts are planned in advance until this long after the last job's start. Most runs have ended by then."""
+MAX_PARTITIONS = 12
+MAX_PLANNERS = 6
+"""These two are enough to keep up with the process that runs the ground."""
+MIN_SHARDS = 8
+"""A smaller fleet has too little work in a tick to be worth partitioning."""
+SPINS = 20_000
+
+
+class Processes(NamedTuple):
+    """How many processes a simulation forks. With none, all of it runs in the caller's."""
+
+    planners: int = 0
+    partitions: int = 0
+    spins: int = 0
+    """See `SharedExchange`. Polling helps only if every process has a core."""
+
+    @classmethod
+    def fitting(cls, fleet: Fleet, cores: int) -> "Processes":
+        """Return the quickest choice for a fleet on this many cores."""
+        if cores == 1:
+            return cls()
+        if (shards := shard_count(fleet)) < MIN_SHARDS:
+            return cls(min(cores - 1, workers_wanted(fleet)))
+        shards_each = math.ceil(shards / min(MAX_PARTITIONS, cores // 2))
+        planners, partitions = min(cores - 1, MAX_PLANNERS), math.ceil(shards / shards_each)
+        return cls(planners, partitions, SPINS if cores > planners + partitions else 0)
 
 
 def simulate(
-    scenario: Scenario, seed: int, on_status: Callable[[RunStatus], None] = lambda _: None
+    scenario: Scenario,
+    seed: int,
+    on_status: Callable[[RunStatus], None] = lambda _: None,
+    cores: int | None = None,
 ) -> Summary:
+    """Play a scenario to its end. The result is the same on any number of `cores`, by default all."""
     with TemporaryDirectory(prefix="overfly-") as cache, infrequent_gc():
         contacts = ContactPlan(load_fleet(scenario.fleet_path), Path(cache))
         simulation = Simulation(scenario, seed, contacts=contacts)
         timeline = simulation.world.timeline
-        with _on_other_cores(simulation):
-            simulation.start()
+        with closing(simulation):
+            simulation.start(
+                Processes.fitting(simulation.world.fleet, min(cores or sys.maxsize, usable_cores()))
+            )
             while timeline.now_s < simulation.limit_s and not simulation.settled:
-                timeline.run_until(timeline.now_s + STRIDE_S)
+                simulation.run(STRIDE_S)
                 on_status(RunStatus(timeline.now_s, simulation.analysts.tally))
-        return simulation.finish()
-
-
-@contextmanager
-def _on_other_cores(simulation: "Simulation") -> Iterator[None]:
-    """Compute contacts and plans on other cores, if there are any and processes can be forked."""
-    spare_cores = len(os.sched_getaffinity(0)) - 1 if sys.platform == "linux" else 0
-    if not spare_cores:
-        yield
-        return
-    warm_up()
-    world = simulation.world
-    processes = min(spare_cores, workers_wanted(world.fleet), MAX_PLANNING_PROCESSES)
-    with (
-        closing(Worker(partial(_plan_contacts, world.contacts))) as contact_worker,
-        closing(ForkedReplicas(world.fleet, world.contacts, processes)) as world.replicas,
-    ):
-        contact_worker.ask(simulation.last_submission_s + CONTACTS_AHEAD_S)
-        yield
+            return simulation.finish()
 
 
 def _plan_contacts(contacts: ContactPlan, until_s: float) -> None:
@@ -76,7 +96,7 @@ def _plan_contacts(contacts: ContactPlan, until_s: float) -> None:
 
 
 class Simulation:
-    """A run that the caller advances through the world's timeline. Runs of one fleet can share `contacts`."""
+    """A run that the caller advances step by step. Runs of one fleet can share `contacts`."""
 
     def __init__(
         self, scenario: Scenario, seed: int, noise: Noise | None = None, contacts: ContactPlan | None = None
@@ -88,42 +108,78 @@ class Simulation:
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
         self.record = record = Record.create(
-            scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path
+            scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, buffered=True
         )
-        events = record.events("fleet", buffered=True)
+        events = ShardLogs(fleet, record)
         self.world = world = World(fleet, contacts or ContactPlan(fleet), events, seed, noise)
         self.injector = Injector(world, faults)
         self.analysts = Analysts(
             world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products
         )
-        self.last_submission_s = workload[-1].at_s if workload else 0
+        self._partitions: Partitions | None = None
+        self._others_are_empty = True
+        self._forked = ExitStack()
         self.limit_s = run_limit_s(workload, fleet)
 
-    def start(self) -> None:
-        self.world.start()
+    def start(self, processes: Processes = Processes()) -> None:  # noqa: B008
+        """Start the nodes and the clients. If this forks any processes, the caller must `close`."""
+        world, forked = self.world, self._forked
+        if processes.planners:
+            contact_worker = forked.enter_context(closing(Worker(partial(_plan_contacts, world.contacts))))
+            contact_worker.ask(self.limit_s - MAX_TAIL_S + CONTACTS_AHEAD_S)
+            warm_up()
+            replicas = ForkedReplicas(world.fleet, world.contacts, processes.planners)
+            world.replicas = forked.enter_context(closing(replicas))
+        if processes.partitions:
+            partitions = Partitions(world, self.injector, self.record, processes.partitions, processes.spins)
+            self._partitions = forked.enter_context(closing(partitions))
+        world.start()
         self.analysts.start()
+
+    def run(self, seconds: float) -> None:
+        end_s = self.world.timeline.now_s + seconds
+        if self._partitions:
+            self._others_are_empty = self._partitions.run_until(end_s)
+        else:
+            self.world.timeline.run_until(end_s)
+
+    def close(self) -> None:
+        self._forked.close()
 
     @property
     def settled(self) -> bool:
-        return self.analysts.settled and self.injector.stores_are_empty()
+        return self.analysts.settled and self._others_are_empty and self.injector.stores_are_empty()
 
     def finish(self) -> Summary:
         world, timeline = self.world, self.world.timeline
         last_round = self.analysts.last_round()
         while not last_round.done:
-            timeline.run_until(timeline.now_s + 1)
+            self.run(1)
+        if self._partitions:
+            self._partitions.finish()
+        memory_mb = _memory_mb()
+        self.close()
         self.record.write_contacts(world.contacts.rows(0, timeline.now_s), world.radios.control_bytes)
         wall_s = time.monotonic() - self._began_s
         return self.record.finish(
             speed=timeline.now_s / wall_s,
             wall_s=wall_s,
             cpu_s=_cpu_s() - self._began_cpu_s,
-            peak_memory_mb=resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000,
+            peak_memory_mb=memory_mb,
             plan_ms=world.plan_ms,
             simulated=True,
             seed=self._seed,
             stand_ins=not_installed(world.fleet.ops),
         )
+
+
+def _memory_mb() -> float:
+    """Return the memory of this process and its children. They seldom give any back, so the end is about the peak."""
+    total_mb = 0.0
+    for process in (psutil.Process(), *psutil.Process().children()):
+        with suppress(psutil.Error):
+            total_mb += getattr(process.memory_full_info(), "pss", 0) / 1e6
+    return max(total_mb, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000)
 
 
 def _cpu_s() -> float:

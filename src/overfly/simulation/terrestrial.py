@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from functools import partial
+from typing import cast
 
 from overfly.ground.station import StationCore
 from overfly.simulation.machine import Machine
@@ -25,10 +26,10 @@ class Terrestrial:
         if not self.connected(sender, station):
             return
         machine = self._machines[station]
-        assert isinstance(machine.core, StationCore)
+        hear = partial(cast(StationCore, machine.core).hear, message)
         delays_s = self._randomness.delays_s()
         for delay_s in (0.0,) if delays_s is None else delays_s:
             arrival_s = (
                 self._timeline.now_s + self._randomness.rng.uniform(MIN_DELAY_S, MAX_DELAY_S) + delay_s
             )
-            machine.at(arrival_s, partial(machine.core.hear, message))
+            machine.at(arrival_s, hear)

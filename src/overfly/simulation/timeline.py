@@ -37,6 +37,13 @@ class Timeline:
         else:
             self._pages[time_s // _PAGE_S].append((time_s, next(self._serial), callback))
 
+    def first_at(self, time_s: float, callback: Callable[[], None]) -> None:
+        """Call back before all other callbacks of that time, whenever those are set. Only one may do so."""
+        if time_s < self._page_end_s:
+            heapq.heappush(self._events, (time_s, -1, callback))
+        else:
+            self._pages[time_s // _PAGE_S].append((time_s, -1, callback))
+
     def after(self, delay_s: float, callback: Callable[[], None]) -> None:
         self.at(self.now_s + delay_s, callback)
 

@@ -1,6 +1,6 @@
-"""A whole fleet in one process: its machines, and the networks between them."""
+"""A simulated fleet: its machines, and the networks between them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from overfly.ground.service.jobs import JobService
@@ -13,7 +13,7 @@ from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
-from overfly.simulation.machine import Machine
+from overfly.simulation.machine import Events, Machine
 from overfly.simulation.noise import Noise, Randomness
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.simulation.plug_ins import SimulatedPlugIns
@@ -23,20 +23,21 @@ from overfly.simulation.replicas import InlineReplicas, Replicas
 from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 from overfly.simulation.timeline import Timeline
 from overfly.traffic.calls import Call
-from overfly.traffic.events import EventLog
 
 CLIENT_TIMEOUT_S = 600
 
 
 class World:
     def __init__(
-        self, fleet: Fleet, contacts: ContactPlan, events: EventLog, seed: int, noise: Noise | None = None
+        self, fleet: Fleet, contacts: ContactPlan, events: Events, seed: int, noise: Noise | None = None
     ) -> None:
         self.fleet = fleet
         self.contacts = contacts
         self.events = events
         self.timeline = Timeline()
         self.randomness = Randomness(self.timeline, seed, noise)
+        self.nodes: Sequence[str] = fleet.names
+        """The nodes that this process runs. The stations must all be in one process."""
         self.machines: dict[str, Machine] = {}
         self.plan_ms: list[float] = []
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
@@ -46,7 +47,7 @@ class World:
         self.cluster = Cluster(fleet.sites, self.timeline, self.machines, self.terrestrial)
 
     def start(self) -> None:
-        for name in self.fleet.names:
+        for name in self.nodes:
             self._build(name, MemoryDisk())
         for machine in self.machines.values():
             machine.core.start()

@@ -30,13 +30,22 @@ EVENTS_FOLDER = "events"
 
 
 class Record:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, *, buffered: bool = False) -> None:
+        """Open a record. If it is `buffered`, which is quicker, a kill loses the end of the history."""
         self.folder = folder
         self._logs: dict[str, EventLog] = {}
-        self._history = (folder / HISTORY).open("ab", buffering=0)
+        self._history = (folder / HISTORY).open("ab", buffering=-1 if buffered else 0)
 
     @classmethod
-    def create(cls, out: Path, fleet_path: Path, workload_path: Path, faults_path: Path | None) -> "Record":
+    def create(
+        cls,
+        out: Path,
+        fleet_path: Path,
+        workload_path: Path,
+        faults_path: Path | None,
+        *,
+        buffered: bool = False,
+    ) -> "Record":
         """Start a record in an empty folder, or in place of an earlier record."""
         _refuse_foreign(out)
         # The inputs are copied first: they may be those of the record that is about to go.
@@ -52,7 +61,7 @@ class Record:
                 (out / f"{name}.gz").unlink(missing_ok=True)
             for path in inputs.iterdir():
                 shutil.copyfile(path, out / path.name)
-        return cls(out)
+        return cls(out, buffered=buffered)
 
     def events_path(self, name: str) -> Path:
         """Return the path of an event file, for a writer in another process that opens its own log."""

@@ -18,6 +18,7 @@ nav:
       - docs/reference.md
       - docs/console.md
       - docs/explaining.md
+      - docs/studies.md
       - docs/extending.md
   - Running it:
       - docs/operations.md

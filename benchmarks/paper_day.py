@@ -4,13 +4,10 @@ python -m benchmarks paper_day day.jsonl.gz --hours 6
 """
 
 import argparse
-import heapq
 import math
-import time
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
@@ -18,45 +15,16 @@ from benchmarks.harness import add_fleet, add_hours, minutes, print_table
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE, Job
-from overfly.model.job_format import parse_job
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
+from overfly.model.plan import Plan, Refusal
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning.planner import Planner, warm_up
+from overfly.planning.planner import warm_up
 from overfly.planning.refusals import Breakdown, breakdown
-from overfly.traffic.workload import Submission, read_workload
+from overfly.studies.paper import Outcome, plan_workload
+from overfly.traffic.workload import read_workload
 
 
-class Outcome(NamedTuple):
-    job: Job
-    start_s: float
-    answer: Plan | Refusal
-    plan_ms: float
-
-    @property
-    def wait_s(self) -> float:
-        return self.answer.delivery_s - self.start_s if isinstance(self.answer, Plan) else math.inf
-
-    @property
-    def captures(self) -> int:
-        return sum(step.op == CAPTURE for step in self.job.steps)
-
-
-def play(fleet: Fleet, contacts: ContactPlan, workload: Iterable[Submission]) -> list[Outcome]:
-    planner = Planner(fleet, contacts)
-    live: list[tuple[float, str]] = []
-    outcomes = []
-    for submission in workload:
-        now_s, job = submission.at_s, parse_job(submission.job, fleet)
-        while live and live[0][0] <= now_s:
-            planner.ledger.apply([Reservations(heapq.heappop(live)[1])])
-        start_s, began = now_s + job.not_before_s, time.process_time()
-        answer = planner.plan(PlanRequest(job, now_s, start_s, start_s + job.deadline_s))
-        outcomes.append(Outcome(job, start_s, answer, 1000 * (time.process_time() - began)))
-        if isinstance(answer, Plan):
-            assert planner.ledger.fits([answer.reservations])
-            planner.ledger.apply([answer.reservations])
-            heapq.heappush(live, (answer.delivery_s, job.key))
-    return outcomes
+def captures(outcome: Outcome) -> int:
+    return sum(step.op == CAPTURE for step in outcome.job.steps)
 
 
 def percentile(values: Iterable[float], share: float) -> float:
@@ -94,7 +62,7 @@ def report(fleet: Fleet, outcomes: list[Outcome]) -> None:
     for priority in ("routine", "urgent"):
         groups[priority] = [o for o in outcomes if o.job.priority == priority]
     for low, high in ((1, 1), (2, 4), (5, 8), (9, 99)):
-        groups[f"{low}-{high} captures"] = [o for o in outcomes if low <= o.captures <= high]
+        groups[f"{low}-{high} captures"] = [o for o in outcomes if low <= captures(o) <= high]
     rows = [(label, *waits(group)) for label, group in groups.items()]
     print_table(("latency, min", "jobs", "refused", "p50", "p95", "p99"), rows)
     for reason, count in Counter(
@@ -127,5 +95,5 @@ def run(args: argparse.Namespace) -> bool:
     fleet, from_s = load_fleet(args.fleet), args.from_hour * 3600
     workload = [s for s in read_workload(args.workload) if 0 <= s.at_s - from_s < args.hours * 3600]
     warm_up()
-    report(fleet, play(fleet, ContactPlan(fleet, args.cache), workload))
+    report(fleet, list(plan_workload(fleet, ContactPlan(fleet, args.cache), workload)))
     return True

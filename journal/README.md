@@ -46,6 +46,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it |
 | **What people touch** | |
 | [ordering](ordering.md) | areas, dry runs and STAPI |
+| [studies](studies.md) | comparing fleets over seeds, and running them on Dask |
 | [console](console.md) | showing what only the leader knows |
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |

@@ -1,35 +1,54 @@
-"""python -m tests.swarm run --seeds 10000     many seeds, on every core
+"""python -m tests.swarm run --seeds 10000     many seeds, on every core, or on a Dask cluster with --scheduler
 python -m tests.swarm replay 17 --out DIR   one seed, keeping its record
 """
 
-import os
+import math
+import sys
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import typer
 
-from overfly.planning.planner import warm_up
-from tests.swarm.seeds import Result, play
+from overfly.cli.exits import with_exit_codes
+from overfly.studies.child import Failure
+from overfly.studies.pool import Pool, local_cores
+from tests.swarm.seeds import Result, play, play_all
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 TOTALS = ("jobs", "admitted", "delivered", "late", "failed", "cancelled")
+LARGEST_BATCH = 120
+"""Seeds are played in batches, because starting a process takes longer than playing a seed."""
 
 
 @app.command()
-def run(seeds: int = 200, first: int = 0, workers: int = os.cpu_count() or 1) -> None:
+@with_exit_codes
+def run(seeds: int = 200, first: int = 0, workers: int | None = None, scheduler: str | None = None) -> None:
     """Play many seeds, and show those that fail."""
-    began_s, failed, totals = time.monotonic(), [], Counter()
-    warm_up()
-    with ProcessPoolExecutor(workers) as pool:
-        for result in pool.map(play, range(first, first + seeds)):
-            totals.update({name: int(result.figures.get(name) or 0) for name in TOTALS})
-            if result.problems:
-                failed.append(result.seed)
-                _show(result, limit=2)
+    began_s, failed, totals, played = time.monotonic(), [], Counter(), 0
+    pool = Pool(play_all, scheduler, workers)
+    every = range(first, first + seeds)
+    size = max(1, min(LARGEST_BATCH, math.ceil(seeds / (workers or local_cores()))))
+    for start in range(0, seeds, size):
+        pool.add(every[start : start + size], every[start : start + size])
+    with closing(pool.results()) as batches:
+        for batch, results in batches:
+            if isinstance(results, Failure):
+                if len(batch) > 1:  # Play them one by one, to find the seed that is to blame.
+                    for seed in batch:
+                        pool.add(range(seed, seed + 1), range(seed, seed + 1))
+                    continue
+                results = [Result(batch[0], "not finished", [results.reason], {}, "unknown")]
+            for result in results:
+                totals.update({name: int(result.figures.get(name) or 0) for name in TOTALS})
+                if result.problems:
+                    failed.append(result.seed)
+                    _show(result, limit=2)
+            played += len(batch)
+            print(f"{played} of {seeds} seeds played (cores: {pool.cores})", file=sys.stderr)
     print(", ".join(f"{totals[name]} {name}" for name in TOTALS))
-    print(f"{len(failed)} of {seeds} seeds failed in {time.monotonic() - began_s:.0f} s: {failed}")
+    print(f"{len(failed)} of {seeds} seeds failed in {time.monotonic() - began_s:.0f} s: {sorted(failed)}")
     raise typer.Exit(bool(failed))
 
 

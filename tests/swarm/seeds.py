@@ -49,6 +49,10 @@ def play(seed: int, folder: Path | None = None) -> Result:
     return Result(seed, f"{shape} fleet, {conditions}", problems, figures, digest)
 
 
+def play_all(seeds: range) -> list[Result]:
+    return [play(seed) for seed in seeds]
+
+
 def _noise(rng: Random) -> Noise:
     lose, repeat, delay = (rng.choice((0, 0.01, 0.05, 0.2)) for _ in range(3))
     return Noise(lose, repeat, delay, longest_delay_s=rng.choice((2, 15, 50)), until_s=FAULTS_SPAN_S)

@@ -33,3 +33,12 @@ def test_one_seed_gives_one_result_in_any_process() -> None:
         check=True,
     )
     assert elsewhere.stdout.split()[::-1] == [play(seed).digest for seed in seeds]
+
+
+def test_the_command_plays_each_seed_once_on_dask() -> None:
+    command = [sys.executable, "-m", "tests.swarm", "run", "--first", "6", "--seeds", "3", "--workers", "2"]
+    said = subprocess.run(
+        command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=True
+    ).stdout
+    assert said.startswith(f"{sum(play(seed).figures['jobs'] for seed in range(6, 9))} jobs")
+    assert "0 of 3 seeds failed" in said

@@ -16,6 +16,7 @@ from overfly.cli import (
     order,
     outages,
     reports,
+    study,
     tokens,
 )
 from overfly.cli.address import with_address_options
@@ -65,6 +66,7 @@ _SPREADING = "Run a fleet on many hosts"
 _LOOKING = "Inspect jobs, runs and contact plans"
 
 _add(app, demo.demo, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
+_add(app, study.study, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
 _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)

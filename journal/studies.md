@@ -1,0 +1,71 @@
+# Studies
+
+**The problem.** To learn whether a third terminal helps, one edited a fleet file, ran two days, and compared two
+numbers. But maps of demand differ more than most changes do: under churn, Kestrel's p95 was 67, 84 and 91 minutes on
+three of them. One pair of runs says little, and enough pairs need more than one machine.
+
+The figures below are from a busy machine, of which these runs had two cores. Unless they say otherwise, they are of:
+
+    overfly study --fleet examples/small.toml --jobs-per-day 480 --hours 3 [--quick] \
+        --variant 'a third terminal: crosslink.terminals=3' --variant 'faster: op.*.mb_per_s*=2'
+
+## Changing the file, and not the fleet
+
+A variant is a change to the fleet file's TOML, which the usual reader then loads. So a study has no list of the keys
+that it can vary, a key that is added later needs no work here, and a bad value gets the reader's own message. Changing
+the loaded `Fleet` would have missed what the reader derives, such as the satellites of a shell and the size of a piece.
+
+## Intervals
+
+| what a third terminal does to the median latency, five seeds | 95% interval, min |
+|---|---|
+| the two fleets' runs taken as independent | -5.2 to +2.3 |
+| paired by seed | -2.3 to -0.5 |
+
+So every variant meets the same jobs and faults, and changes are taken seed by seed. The intervals are Student's t: five
+seeds are too few for a bootstrap, and a 95% interval on a median needs six. SciPy has the t distribution, but Numba
+imports SciPy wherever it is installed, so every node would have loaded it. The series is ten lines, and is tested against
+the tables.
+
+The first table said "refused: 0.0 to 0.0" from two seeds, which claims a certainty that two seeds cannot give. Seeds
+that agree now get no interval. An infinite percentile is never dropped, since the worst variant would gain most by that.
+
+## On paper against simulated
+
+Of the 15 runs, with 60 jobs each and no faults, the p95 on paper was 0.07% over the simulated one at the median, and
+from 1.3% under to 5.2% over. The p50 was from 5.0% under to 8.5% over. With so few jobs a percentile is one job's
+latency, and one different plan moves it. The means over the seeds were closer: a p95 of 59.1, 56.2 and 43.7 minutes on
+paper, and 58.8, 56.2 and 43.6 simulated.
+
+## Dask, with a process for each run
+
+We took Dask, and did not try Ray. Dask is pure Python, starts from two commands, and has mutual TLS built in.
+
+| where a run could go | |
+|---|---|
+| in a worker's thread | It holds the GIL, so heartbeats stop. It cannot be interrupted, and it may fork among threads. Not tried. |
+| in a worker process for each core | The same for heartbeats. Dask's worker processes are daemons, which may not start `multiprocessing` children. Not tried. |
+| in a fresh process, which a worker's thread waits for | Chosen. A crash costs one run, a cancelled run is killed, and memory comes back. |
+
+A fresh process must load the planner, and plans the contacts again. A swarm's seed takes under a second, so seeds go in
+batches: 60 of them on one core took 46 s, against 45 s with the process pool that the swarm had, with the same totals.
+
+With the runs in processes of their own, a local cluster needs no worker processes at all. Its scheduler and worker talk
+through memory, so there is no port for another user to send code to, and no need for temporary keys.
+
+A run is sent only when a core is free, so that none waits behind a long one. With 48 calls that slept for 2, 4 or 16 s,
+on four workers of three threads, 11.5 of the 12 were busy until the last call started.
+
+A worker that is killed closes its connection, and its runs move at once. One that we froze with SIGSTOP was given up
+after 96 s, with `worker-ttl` at 60 s, and the study then finished on the other. Dask's default is five minutes.
+
+## What went wrong
+
+- With `tls://` and no key, or `tcp://` and a key, Dask's client is left half started. The command then hung for 30 s as it
+  ended, and printed a traceback. The address and the key are now checked first.
+
+## What is left
+
+- The seeds of a variant each work out the same contact plan.
+- A run that never ends is not timed out.
+- Any edit to Overfly's source, even to a comment, makes the kept runs unusable. That errs on the safe side.

@@ -1,0 +1,17 @@
+"""Studies answer "what if?": they run variants of a fleet over many seeds, and compare them. See docs/studies.md."""
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from overfly.studies.api import run_study
+
+__all__ = ["run_study"]
+
+
+def __getattr__(name: str) -> object:
+    """Load pandas and Dask only for a caller of `run_study`, and not in the process of every run."""
+    if name == "run_study":
+        from overfly.studies.api import run_study
+
+        return run_study
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

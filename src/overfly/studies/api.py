@@ -1,0 +1,72 @@
+"""Carries out a study from end to end, for the command and for Python."""
+
+import time
+import warnings
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pandas as pd
+
+from overfly.model.errors import InputError
+from overfly.studies.output import FORMATS, write_results
+from overfly.studies.progress import show_progress
+from overfly.studies.results import Results
+from overfly.studies.runner import Progress, Runner
+from overfly.studies.study import Study, read_study
+from overfly.studies.variants import make_variants, seeds_matter
+
+
+class Finished(NamedTuple):
+    results: Results
+    problems: list[str]
+    """A message for each run that did not finish, or that broke a promise."""
+    progress: Progress
+    wall_s: float
+
+
+def run_study(
+    file: str | Path | None = None,
+    *,
+    out: str | Path = "out/study",
+    scheduler: str | None = None,
+    cores: int | None = None,
+    format: str = "csv",
+    each_run: bool = False,
+    quiet: bool = False,
+    **settings: Any,
+) -> pd.DataFrame:
+    """Do what `overfly study` does, and return the summary: a row for each metric of each variant.
+
+        frame = run_study(fleet="examples/kestrel.toml", vary=["crosslink.terminals = 2, 3"], quick=True)
+
+    `settings` are those of a study file, and replace the file's own. With `each_run`, the frame has a row for each run
+    instead. Its `attrs["notes"]` say how to read it. Bad input raises `InputError` before anything runs. A run that
+    does not finish, or that breaks a promise, gives a warning.
+    """
+    study = read_study(None if file is None else Path(file), settings)
+    results, problems, *_ = carry_out(study, Path(out), scheduler, cores, format, quiet=quiet)
+    for problem in problems:
+        warnings.warn(problem, stacklevel=2)
+    frame = results.runs if each_run else results.summary
+    frame.attrs["notes"] = results.notes
+    return frame
+
+
+def carry_out(
+    study: Study,
+    out: Path,
+    scheduler: str | None,
+    cores: int | None,
+    table_format: str,
+    *,
+    quiet: bool = False,
+) -> Finished:
+    if table_format not in FORMATS:
+        raise InputError(f"`format` is {table_format!r}; make it {' or '.join(FORMATS)}")
+    variants = make_variants(study)
+    seeds = study.seed_range if seeds_matter(study, variants) else study.seed_range[:1]
+    runner, began_s = Runner(study, out, scheduler, cores), time.monotonic()
+    with show_progress(searching=bool(study.target_min), quiet=quiet) as on_progress:
+        series = runner.run(variants, seeds, on_progress)
+    results, wall_s = Results(study, variants, series), time.monotonic() - began_s
+    return Finished(results, write_results(results, out, table_format), runner.progress, wall_s)

@@ -1,0 +1,97 @@
+"""Everything that one run depends on, as a value that can be hashed and sent to another machine."""
+
+import hashlib
+import random
+from functools import cached_property
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import load_fleet
+from overfly.model.job import Job
+from overfly.model.job_format import parse_job
+from overfly.studies.study import Generator
+from overfly.traffic.faults import write_faults
+from overfly.traffic.generate import make_churn, make_workload
+from overfly.traffic.scenario import Scenario
+from overfly.traffic.workload import Submission, read_workload, write_workload
+
+FLEET, WORKLOAD, FAULTS = "fleet.toml", "workload.jsonl", "faults.jsonl"
+_COPY_SPREAD_S = 1800
+"""A copy of a job arrives within this time of its original, so that a heavier workload keeps the daily curve."""
+
+
+class Inputs(Struct, frozen=True, dict=True):
+    files: dict[str, bytes]
+    """The fleet file and the files that it names, and the workload and fault files if the study has them."""
+    generator: Generator | None
+    """None if `files` has the workload."""
+    jobs: int
+    hours: float
+    churn: float
+    seed: int
+    quick: bool
+    check: bool
+
+    @cached_property
+    def digest(self) -> str:
+        return hashlib.sha256(msgspec.msgpack.encode(self, order="sorted")).hexdigest()
+
+    def write(self, folder: Path) -> Scenario:
+        """Write the files that `overfly simulate` takes. The record is to go in `folder/record`."""
+        folder.mkdir(parents=True, exist_ok=True)
+        for name, content in self.files.items():
+            (folder / name).write_bytes(content)
+        fleet = load_fleet(folder / FLEET)
+        if self.generator:
+            shape = msgspec.structs.asdict(self.generator)
+            workload = make_workload(self.seed, self.jobs, self.hours, **shape)
+        else:
+            original = first_hours(read_workload(folder / WORKLOAD), self.hours)
+            workload = resample(original, self.jobs, self.hours, self.seed)
+        write_workload(folder / WORKLOAD, workload)
+        if self.churn:
+            dues_s = (s.at_s + job.not_before_s + job.deadline_s for s, job in valid_jobs(workload, fleet))
+            hours = max(dues_s, default=self.hours * 3600) / 3600
+            write_faults(folder / FAULTS, make_churn(fleet, self.seed, hours, self.churn))
+        faults = folder / FAULTS if self.churn or FAULTS in self.files else None
+        return Scenario(folder / FLEET, folder / WORKLOAD, faults, folder / "record")
+
+
+def first_hours(workload: list[Submission], hours: float) -> list[Submission]:
+    return [submission for submission in workload if submission.at_s <= hours * 3600]
+
+
+def valid_jobs(workload: list[Submission], fleet: Fleet) -> list[tuple[Submission, Job]]:
+    """Return the lines that hold a valid job, each with its job. A fleet answers the others and forgets them."""
+    found = []
+    for submission in workload:
+        try:
+            found.append((submission, parse_job(submission.job, fleet)))
+        except InputError:
+            continue
+    return found
+
+
+def resample(workload: list[Submission], lines: int, hours: float, seed: int) -> list[Submission]:
+    """Return the workload with this many lines: a random share of it, or all of it and copies of its jobs.
+
+    For one seed, a heavier workload has every line of a lighter one, so two loads differ only by the added jobs.
+    """
+    rng = random.Random(f"resample {seed}")
+    order = rng.sample(range(len(workload)), len(workload))
+    chosen = [workload[index] for index in sorted(order[:lines])]
+    for number in range(len(workload), lines):
+        lap, place = divmod(number, len(workload))
+        original = workload[order[place]]
+        earliest_s = max(0, original.at_s - _COPY_SPREAD_S)
+        at_s = round(rng.uniform(earliest_s, min(hours * 3600, original.at_s + _COPY_SPREAD_S)), 1)
+        job, cancel_at_s = original.job, original.cancel_at_s
+        if isinstance(job, dict) and isinstance(job.get("key"), str):
+            job = job | {"key": f"{job['key']}-copy{lap}"}
+        cancel_at_s = None if cancel_at_s is None else at_s + (cancel_at_s - original.at_s)
+        chosen.append(Submission(at_s, job, cancel_at_s))
+    return sorted(chosen, key=lambda submission: submission.at_s)

@@ -1,0 +1,92 @@
+"""What a study asks: the settings of a study file, which are also the command's flags and the Python call's."""
+
+import os
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from overfly.model.errors import InputError
+from overfly.studies.changes import suggest
+
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+
+_FILES = ("fleet", "workload", "faults")
+
+
+class Generator(Struct, frozen=True, forbid_unknown_fields=True):
+    """The shape of generated jobs, as in `overfly generate workload`."""
+
+    max_tiles: Annotated[int, Meta(ge=1, le=100)] = 12
+    max_lat_deg: Annotated[float, Meta(gt=0, le=85)] = 78
+    deadline_s: Positive = 10800
+
+
+class Study(Struct, frozen=True, forbid_unknown_fields=True):
+    fleet: str
+    title: str = ""
+    workload: str | None = None
+    """Without a file, each seed generates a workload with a map of demand of its own."""
+    generate: Generator | None = None
+    jobs_per_day: Positive | None = None
+    """By default the workload file's own rate, or 9,000 for a generated workload."""
+    hours: Annotated[float, Meta(gt=0, le=24 * 366)] | None = None
+    """For how long jobs arrive. By default the whole workload file, or a day."""
+    faults: str | None = None
+    churn: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    seeds: Annotated[int, Meta(ge=1, le=100_000)] = 5
+    first_seed: int = 1
+    base: list[str] = []
+    """Changes that every run has, the baseline's too."""
+    variants: dict[str, str | list[str]] = {}
+    """Named alternatives to the baseline, each with its changes."""
+    vary: list[str] = []
+    """The axes of a grid. Every combination of their values is run, for the baseline and for each named variant."""
+    target_min: Positive | None = None
+    """With a latency target, the study searches for the most jobs a day that meet it."""
+    percentile: Literal[50, 95, 99] = 95
+    quick: bool = False
+    check: bool = False
+
+    @property
+    def seed_range(self) -> range:
+        return range(self.first_seed, self.first_seed + self.seeds)
+
+
+def read_study(path: Path | None, settings: Mapping[str, Any]) -> Study:
+    """Return the study in a file, with `settings` in place of the file's own. Those that are None are ignored."""
+    given = {key: value for key, value in settings.items() if value is not None}
+    given |= {key: os.fspath(given[key]) for key in _FILES if isinstance(given.get(key), Path)}
+    fields, place = (_read_file(path) if path else {}) | given, path or "the study"
+    for key in fields.keys() - set(Study.__struct_fields__):
+        raise InputError(f"{place}: unknown setting `{key}`; {suggest(key, Study.__struct_fields__)}")
+    if "fleet" not in fields:
+        raise InputError(f"{place}: `fleet` is missing; name a fleet file, such as examples/kestrel.toml")
+    try:
+        study = msgspec.convert(fields, Study)
+    except msgspec.ValidationError as error:
+        raise InputError(
+            f"{place}: {str(error).replace('$.', '')}; docs/studies.md lists the settings"
+        ) from None
+    if study.workload and study.generate:
+        raise InputError(f"{place}: `generate` does not apply to a `workload` file; remove one of them")
+    if study.quick and study.check:
+        raise InputError(f"{place}: a `quick` run leaves no record for `check` to read; remove one of them")
+    return study
+
+
+def _read_file(path: Path) -> dict[str, Any]:
+    try:
+        fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise InputError(f"{path}: cannot be read ({error.strerror}); check the path") from None
+    except ValueError as error:
+        raise InputError(f"{path}: not valid TOML: {error}") from None
+    if "epoch" in fields:
+        raise InputError(f"{path}: this is a fleet file and not a study file; give it as `fleet` (--fleet)")
+    return fields | {
+        key: str(path.parent / fields[key]) for key in _FILES if isinstance(fields.get(key), str)
+    }

@@ -1,0 +1,198 @@
+"""Turns a study into its variants, and finds all that is wrong with them before anything runs."""
+
+import copy
+import itertools
+import math
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+
+import tomli_w
+from msgspec import Struct
+from msgspec.structs import asdict, replace
+
+from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import load_fleet, parse_fleet
+from overfly.model.job_format import parse_job
+from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
+from overfly.studies.inputs import FAULTS, FLEET, WORKLOAD, Inputs, first_hours, valid_jobs
+from overfly.studies.study import Generator, Study
+from overfly.traffic.faults import read_faults
+from overfly.traffic.generate import make_workload
+from overfly.traffic.workload import read_workload
+
+BASELINE = "baseline"
+_REFERENCE_JOBS_PER_DAY = 9000
+_MOST_VARIANTS = 10_000
+_MOST_JOBS = 10_000_000
+_SAMPLE_JOBS = 50
+
+
+class Variant(Struct, frozen=True):
+    """One row of a study's table: the baseline or a named variant, at one point of the grid."""
+
+    name: str
+    point: tuple[Change, ...]
+    inputs: Inputs
+    """Those of its runs, but for the seed."""
+    compared_with: str | None = None
+    """The label of the variant that its changes are measured from."""
+
+    @property
+    def label(self) -> str:
+        named = [] if self.point and self.name == BASELINE else [self.name]
+        return ", ".join([*named, *map(str, self.point)])
+
+    @property
+    def columns(self) -> dict[str, object]:
+        """The value of each of the grid's axes."""
+        return {
+            c.key if c.sign == "=" else f"{c.key} {c.sign}": c.value
+            if is_number(c.value)
+            else describe(c.value)
+            for c in self.point
+        }
+
+    def run(self, seed: int, load: float = 1) -> Inputs:
+        return replace(self.inputs, seed=seed, jobs=max(1, round(self.inputs.jobs * load)))
+
+
+def make_variants(study: Study) -> list[Variant]:
+    """Return every variant of the study, with the baseline first.
+
+    A named variant is compared with the baseline at the same point of the grid, and a point of the grid with the
+    baseline. If a point changes nothing, it is the baseline.
+    """
+    if BASELINE in study.variants:
+        raise InputError(f"the name `{BASELINE}` stands for the unchanged fleet; give that variant another")
+    axes = [parse_axis(text) for text in study.vary]
+    for axis in axes:
+        if len(set(map(str, axis))) < len(axis) or sum(other[0][:2] == axis[0][:2] for other in axes) > 1:
+            raise InputError(f"`vary` repeats `{axis[0].key}` or one of its values; give each once")
+    if (count := math.prod(map(len, axes)) * (1 + len(study.variants))) > _MOST_VARIANTS:
+        raise InputError(
+            f"the study has {count:,} variants, and the most is {_MOST_VARIANTS:,}; vary less at once"
+        )
+    named = {
+        name: [parse_change(text) for text in ([texts] if isinstance(texts, str) else texts)]
+        for name, texts in study.variants.items()
+    }
+    source = _Source(study)
+    baseline = source.variant(BASELINE, [], ())
+    grid = [source.variant(BASELINE, [], point) for point in itertools.product(*axes)]
+    baseline = next((variant for variant in grid if variant.inputs == baseline.inputs), baseline)
+    variants = [baseline]
+    for plain in grid:
+        if plain is not baseline:
+            variants.append(replace(plain, compared_with=baseline.label))
+        for name, changes in named.items():
+            variants.append(replace(source.variant(name, changes, plain.point), compared_with=plain.label))
+    return variants
+
+
+def seeds_matter(study: Study, variants: Sequence[Variant]) -> bool:
+    """Return False if every seed would give the same result, as a workload file does when planned as it is."""
+    if not (study.quick and study.workload) or study.target_min:
+        return True
+    lines = len(first_hours(read_workload(Path(study.workload)), variants[0].inputs.hours))
+    return any(variant.inputs.jobs != lines for variant in variants)
+
+
+class _Source:
+    """The study's files, read once, from which each variant's inputs are made."""
+
+    def __init__(self, study: Study) -> None:
+        self._study, self._folder = study, Path(study.fleet).parent
+        load_fleet(Path(study.fleet))
+        self._document = tomllib.loads(Path(study.fleet).read_text(encoding="utf-8-sig"))
+        self._base = [parse_change(text) for text in study.base]
+        self._contents: dict[Path, bytes] = {}
+        self._generator = None if study.workload else study.generate or Generator()
+        if study.workload:
+            workload = read_workload(Path(study.workload))
+            self._hours = study.hours or max(1, math.ceil(workload[-1].at_s / 3600) if workload else 0)
+            workload = first_hours(workload, self._hours)
+            if not workload:
+                raise InputError(
+                    f"{study.workload}: no job arrives within `hours` = {self._hours:g}; add some"
+                )
+            self._sample, jobs_per_day = workload[:_SAMPLE_JOBS], len(workload) * 24 / self._hours
+        else:
+            self._hours, jobs_per_day = study.hours or 24, _REFERENCE_JOBS_PER_DAY
+            self._sample = make_workload(0, _SAMPLE_JOBS, 1, **asdict(study.generate or Generator()))
+        self._conditions = {
+            "load": 1,
+            "churn": study.churn,
+            "jobs_per_day": study.jobs_per_day or jobs_per_day,
+        }
+
+    def variant(self, name: str, changes: Sequence[Change], point: tuple[Change, ...]) -> Variant:
+        document, conditions = copy.deepcopy(self._document), dict(self._conditions)
+        place = "" if name == BASELINE else f"variant `{name}`: "
+        applied = [*self._base, *changes, *point]
+        try:
+            for change in applied:
+                change.apply(conditions if change.key in conditions else document)
+        except InputError as error:
+            raise InputError(f"{place}{error}") from None
+        try:
+            return Variant(name, point, self._inputs(document, conditions))
+        except InputError as error:
+            blame = f"with {', '.join(f'`{change}`' for change in applied)}: " if applied else ""
+            raise InputError(f"{place}{blame}{error}") from None
+
+    def _inputs(self, document: Table, conditions: Table) -> Inputs:
+        study = self._study
+        for key in ("load", "jobs_per_day"):
+            if not (is_number(conditions[key]) and 0 < conditions[key] < math.inf):
+                raise InputError(f"`{key}` must be a number above 0")
+        jobs = round(conditions["load"] * conditions["jobs_per_day"] * self._hours / 24)
+        if not 1 <= jobs <= _MOST_JOBS:
+            raise InputError(
+                f"a run would have {jobs:,} jobs; change the load or `hours`, for 1 to {_MOST_JOBS:,}"
+            )
+        churn = conditions["churn"]
+        if not (is_number(churn) and 0 <= churn <= 1):
+            raise InputError("`churn` must be a number from 0 to 1 (0.05 is 5% of the satellites an hour)")
+        if churn and study.faults:
+            raise InputError(
+                "`churn` and the `faults` file could strike one node at once; use only one of them"
+            )
+        if study.quick and (churn or study.faults):
+            raise InputError(
+                "a `quick` run plans on paper and has no faults; set `churn` to 0 and name no `faults`"
+            )
+        self._check_files(parse_fleet(tomli_w.dumps(document), self._folder))
+        files = self._gather_files(document)
+        return Inputs(
+            files, self._generator, jobs, float(self._hours), float(churn), 0, study.quick, study.check
+        )
+
+    def _check_files(self, fleet: Fleet) -> None:
+        """Raise `InputError` if the faults or the workload do not suit this fleet."""
+        if self._study.faults:
+            read_faults(Path(self._study.faults), fleet)
+        # A workload file may hold some invalid jobs on purpose, but a generated one may not.
+        if self._generator or not valid_jobs(self._sample, fleet):
+            for submission in self._sample:
+                try:
+                    parse_job(submission.job, fleet)
+                except InputError as error:
+                    raise InputError(f"the workload's jobs do not suit this fleet: {error}") from None
+
+    def _gather_files(self, document: Table) -> dict[str, bytes]:
+        """Return all of a run's files by name. The fleet file is made to name those beside it."""
+        paths = {WORKLOAD: self._study.workload, FAULTS: self._study.faults}
+        for table, key in ((document, "elements"), (document.get("overfly", {}), "imagery")):
+            if key in table:
+                path = self._folder / table[key]
+                table[key] = key + path.suffix
+                paths[table[key]] = str(path)
+        files = {name: self._read(Path(path)) for name, path in paths.items() if path}
+        return files | {FLEET: tomli_w.dumps(document).encode()}
+
+    def _read(self, path: Path) -> bytes:
+        if path not in self._contents:
+            self._contents[path] = path.read_bytes()
+        return self._contents[path]

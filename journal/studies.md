@@ -59,8 +59,18 @@ on four workers of three threads, 11.5 of the 12 were busy until the last call s
 A worker that is killed closes its connection, and its runs move at once. One that we froze with SIGSTOP was given up
 after 96 s, with `worker-ttl` at 60 s, and the study then finished on the other. Dask's default is five minutes.
 
+## A hundred days on seven machines
+
+`examples/kestrel-study.toml` ran on seven machines of eight cores, with an eighth as the scheduler, over mutual TLS. We destroyed one
+worker when 54 runs had finished. Its runs started again on the others, and all 100 finished.
+
+The runs took 68,674 s between them and the study 1,892 s, which is a speed-up of 36.3 on 56 and then 48 cores. Most of the rest was lost at
+the end: a run takes 11 minutes, so with only two runs for each core the last few ran almost alone.
+
 ## What went wrong
 
+- The time left was never shown as less than one run's length, so it stood at 11 minutes for the last 17. Once every run has started,
+  the line now says just that.
 - With `tls://` and no key, or `tcp://` and a key, Dask's client is left half started. The command then hung for 30 s as it
   ended, and printed a traceback. The address and the key are now checked first.
 

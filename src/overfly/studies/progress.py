@@ -50,9 +50,8 @@ def _line(progress: Progress, elapsed_s: float, searching: bool) -> str:
         parts.append(f"on {progress.cores} core{plural}" if progress.cores else "waiting for a worker")
     left = progress.series - progress.series_done
     if progress.new and progress.cores and left and not searching:
-        parts.append(
-            f"about {_clock(progress.run_time_s / progress.new * max(1, left / progress.cores))} left"
-        )
+        left_s = progress.run_time_s / progress.new * left / progress.cores
+        parts.append(f"about {_clock(left_s)} left" if left > progress.cores else "the last ones are running")
     return f"{_clock(elapsed_s)}  {', '.join(parts)}"
 
 

@@ -1,4 +1,4 @@
-"""The command that answers "what if?"."""
+"""The `overfly study` command, which compares variants of a fleet over many seeds."""
 
 import math
 import sys
@@ -117,7 +117,10 @@ def study(
 
 
 def _by_name(variants: list[str]) -> dict[str, list[str]]:
-    """Read each `NAME: CHANGE`. A change without a name is called by its own text."""
+    """Parse `--variant` options of the form `NAME: CHANGE`, and return the changes grouped by name.
+
+    An option without a name uses the text of its change as the name.
+    """
     named: dict[str, list[str]] = {}
     for text in variants:
         name, change = text.split(":", 1) if ":" in text.partition("=")[0] else (text, text)
@@ -126,7 +129,10 @@ def _by_name(variants: list[str]) -> dict[str, list[str]]:
 
 
 def _finite(rows: list[dict[str, Any]]) -> list[dict[str, Any]]:
-    """JSON has neither NaN nor infinity, so both become null. A row's `infinite` tells them apart."""
+    """Return the summary `rows` with NaN and infinity replaced by None, since JSON can represent neither.
+
+    A reader can still tell the two apart by a row's `infinite` column, which counts the seeds with an infinite value.
+    """
     return [
         {k: None if isinstance(v, float) and not math.isfinite(v) else v for k, v in row.items()}
         for row in rows

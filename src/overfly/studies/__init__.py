@@ -9,7 +9,11 @@ __all__ = ["run_study"]
 
 
 def __getattr__(name: str) -> object:
-    """Load pandas and Dask only for a caller of `run_study`, and not in the process of every run."""
+    """Import `run_study` on first use.
+
+    It needs pandas and Dask, which are slow to load, and the child process that makes a single run imports this package
+    but needs neither.
+    """
     if name == "run_study":
         from overfly.studies.api import run_study
 

@@ -1,4 +1,4 @@
-"""Carries out a study from end to end, for the command and for Python."""
+"""Carries out a whole study, from its settings to its result files, for `overfly study` and for Python callers."""
 
 import time
 import warnings
@@ -19,7 +19,7 @@ from overfly.studies.variants import make_variants, seeds_matter
 class Finished(NamedTuple):
     results: Results
     problems: list[str]
-    """A message for each run that did not finish, or that broke a promise."""
+    """A message for each run that did not finish, or in which `overfly check` found a violation."""
     progress: Progress
     wall_s: float
 
@@ -39,9 +39,9 @@ def run_study(
 
         frame = run_study(fleet="examples/kestrel.toml", vary=["crosslink.terminals = 2, 3"], quick=True)
 
-    `settings` are those of a study file, and replace the file's own. With `each_run`, the frame has a row for each run
-    instead. Its `attrs["notes"]` say how to read it. Bad input raises `InputError` before anything runs. A run that
-    does not finish, or that breaks a promise, gives a warning.
+    `settings` takes the keys of a study file, and overrides the values in `file`. With `each_run`, the data frame has a
+    row for each run instead. Its `attrs["notes"]` say how to read the figures. Bad input raises `InputError` before
+    anything runs. A run that does not finish, or in which `overfly check` finds a violation, gives a warning.
     """
     study = read_study(None if file is None else Path(file), settings)
     results, problems, *_ = carry_out(study, Path(out), scheduler, cores, format, quiet=quiet)

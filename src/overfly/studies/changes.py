@@ -1,7 +1,7 @@
-"""Changes to a TOML document, written as `crosslink.terminals = 3` or `op.*.mb_per_s *= 2`.
+"""Parses and applies changes to a TOML document, such as `crosslink.terminals = 3` or `op.*.mb_per_s *= 2`.
 
-This module knows nothing of fleets. Whether the changed document is a valid fleet file is for the fleet file's own
-reader to say, so a study can vary any key that it accepts.
+This module knows nothing about fleets. The changed document is validated later by the fleet-file parser, so a study can
+vary any key that the parser accepts.
 """
 
 import copy
@@ -24,16 +24,22 @@ _ARITHMETIC = {"*=": operator.mul, "+=": operator.add, "-=": operator.sub}
 
 class Change(NamedTuple):
     key: str
-    """A dotted path. A part names a key of a table or an entry of a list, and `*` stands for all of them."""
+    """The dotted path of the value to change.
+
+    Each part names a key of a table or an entry of a list, and `*` matches every key or entry.
+    """
     sign: str
-    """`=`, `*=`, `+=` or `-=`."""
+    """The assignment operator: `=`, `*=`, `+=` or `-=`."""
     value: Any
 
     def __str__(self) -> str:
         return f"{self.key} {self.sign} {describe(self.value)}"
 
     def apply(self, document: Table) -> None:
-        """Change the document in place, or raise `InputError`."""
+        """Apply this change to `document` in place.
+
+        Raise `InputError` if its path or value does not suit the document.
+        """
         *path, last = (part.strip('"') for part in re.findall(_PART, self.key))
         parents: list[Any] = [document]
         for part in path:
@@ -42,7 +48,11 @@ class Change(NamedTuple):
             parent[slot] = self._changed(parent[slot])
 
     def _slots(self, parents: list[Any], part: str, missing: Table | None) -> Iterator[tuple[Any, str | int]]:
-        """Yield each place that one part of the path names. Only `=` may add a key, which starts as `missing`."""
+        """Yield a (container, key or index) pair for each item in `parents` that the path component `part` matches.
+
+        If a table lacks the key and the operator is `=`, the key is added with a copy of `missing` as its value. With
+        any other operator, a missing key raises `InputError`.
+        """
         for parent in parents:
             if isinstance(parent, list):
                 yield from ((parent, index) for index in self._entries(parent, part))
@@ -66,7 +76,7 @@ class Change(NamedTuple):
                 )
 
     def _entries(self, entries: list[Any], part: str) -> Iterable[int]:
-        """Return the positions in a list that a name, a number counted from 1, or `*` stands for."""
+        """Return the indices in `entries` that `part` selects: an entry's name, a position counted from 1, or `*`."""
         names = [describe(entry) for entry in entries]
         if part == "*":
             return range(len(entries))
@@ -103,7 +113,7 @@ class Change(NamedTuple):
 
 
 def parse_axis(text: str) -> list[Change]:
-    """Read `KEY = A, B, C` as one change for each of the values."""
+    """Parse one axis of a parameter grid, written `KEY = A, B, C`, into one `Change` for each value."""
     if not (match := _CHANGE.fullmatch(text)):
         raise InputError(
             f"`{text}` is not a change; write a key, one of = *= += -=, and a value, as in `crosslink.terminals = 3`"
@@ -123,7 +133,7 @@ def parse_axis(text: str) -> list[Change]:
 
 
 def parse_change(text: str) -> Change:
-    """Read one change. Several values after `+=` or `-=` are entries to add to a list, or to remove from it."""
+    """Parse `text` as one change. Several values after `+=` or `-=` are entries to add to or remove from a list."""
     first, *others = parse_axis(text)
     if not others:
         return first
@@ -133,7 +143,7 @@ def parse_change(text: str) -> Change:
 
 
 def describe(value: Any) -> str:
-    """Return a value in a few words. A table that has a name, such as a station, is called by it."""
+    """Return `value` as short text for labels and messages. A table with a `name` key is shown as that name."""
     if isinstance(value, list):
         return " + ".join(map(describe, value)) or "[]"
     if isinstance(value, dict):
@@ -144,7 +154,7 @@ def describe(value: Any) -> str:
 
 
 def suggest(word: str, choices: Iterable[str]) -> str:
-    """Return a sentence that offers the closest of the choices, or else all of them."""
+    """Return a hint for a misspelt `word`: the closest of `choices`, or a list of up to 20 if none is close."""
     choices = list(choices)
     close = difflib.get_close_matches(word, choices, n=1)
     return f"did you mean `{close[0]}`?" if close else f"there are: {', '.join(choices[:20]) or 'none'}."

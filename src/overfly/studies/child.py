@@ -1,7 +1,8 @@
-"""Makes one call in a fresh process, on behalf of a Dask worker's thread.
+"""Runs one function call of a study in a fresh child process, on behalf of a Dask worker.
 
-A run holds the GIL for long stretches, which would stop a worker's heartbeats. It may fork, which is unsafe among a
-worker's threads. And it may crash or use up the memory, which should cost that run and not the worker.
+There are three reasons not to run a simulation in the worker's own process. It holds the GIL for long stretches, which
+would stop the worker's heartbeats. It may fork, which is unsafe in a multithreaded process. And it may crash or run out
+of memory, which should not take the worker down with it.
 """
 
 import os
@@ -23,36 +24,39 @@ _POLL_S = 0.5
 
 class Call(NamedTuple):
     packages: tuple[str, ...]
-    """Those besides Overfly whose source the call depends on."""
+    """The packages other than Overfly whose source code must be the same on the worker as on the caller."""
     code: dict[str, str]
-    """The caller's `code_version`."""
+    """The result of `code_version` on the caller's machine, which the child process compares with its own."""
     work: bytes
-    """The function and its argument, pickled, so that the worker itself imports neither."""
+    """The pickled function and argument. Only the child process unpickles them, so the worker need not import them."""
 
 
 class Failure(NamedTuple):
-    """The call gave no result."""
+    """Stands in for the result of a call that raised an exception or whose process died."""
 
     reason: str
     may_pass: bool = False
-    """Whether another try could succeed: its process was killed, or its machine ran out of something."""
+    """Whether a retry could succeed: the process or worker died, or the call raised `MemoryError` or `OSError`."""
 
 
 class OtherCode(NamedTuple):
-    """The call was not made, because this machine's code is not the caller's."""
+    """Stands in for the result of a call that was skipped because the worker's code differs from the caller's."""
 
     difference: str
 
 
 def call_in_child(call: Call, scratch: str, abandoned: Callable[[], bool]) -> bytes:
-    """Return the call's result, a `Failure` or `OtherCode`, pickled. The process is killed once `abandoned` says so."""
+    """Run `call` in a child process, and return its pickled result, or a pickled `Failure` or `OtherCode`.
+
+    The child's temporary files go under the folder `scratch`. The child is killed as soon as `abandoned()` is true.
+    """
     with TemporaryDirectory(dir=scratch, ignore_cleanup_errors=True) as name:
         folder = Path(name)
         (folder / "call").write_bytes(pickle.dumps(call))
         environment = os.environ | {"TMPDIR": name, "OPENBLAS_NUM_THREADS": "1"}
         environment.pop("MALLOC_TRIM_THRESHOLD_", None)  # Dask tunes this for its own workers.
         command = [sys.executable, "-c", f"from {__name__} import main; main({name!r}, {os.getpid()})"]
-        # In a session of its own, Ctrl-C does not reach it, and so cannot be mistaken for a crash.
+        # The child has its own session so that Ctrl-C does not kill it, which would be reported as a crash.
         child = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, start_new_session=True)
         try:
             while child.poll() is None and not abandoned():

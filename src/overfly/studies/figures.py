@@ -1,4 +1,4 @@
-"""What one run measured. It is all that travels back from a worker, and all that is kept."""
+"""The figures measured in one run of a study. A worker sends back only these, and discards the run's record."""
 
 from msgspec import Struct
 
@@ -12,8 +12,11 @@ class Figures(Struct, frozen=True, kw_only=True):
     wait_p50_s: float | None
     wait_p95_s: float | None
     wait_p99_s: float | None
-    """Over all jobs, as in `summary.json`. None is infinite: too many were not delivered."""
+    """The three latency percentiles cover all jobs, as in `summary.json`.
+
+    An undelivered job counts as infinitely late, and None means that the percentile is infinite.
+    """
     violations: list[str] | None = None
-    """The first few that `overfly check` found, or None if the run was not checked."""
+    """The first few violations that `overfly check` found, or None if the run was not checked."""
     wall_s: float = 0
     host: str = ""

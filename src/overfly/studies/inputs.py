@@ -1,4 +1,4 @@
-"""Everything that one run depends on, as a value that can be hashed and sent to another machine."""
+"""Holds all the inputs of one run of a study in a value that can be hashed and sent to another machine."""
 
 import hashlib
 import random
@@ -21,14 +21,17 @@ from overfly.traffic.workload import Submission, read_workload, write_workload
 
 FLEET, WORKLOAD, FAULTS = "fleet.toml", "workload.jsonl", "faults.jsonl"
 _COPY_SPREAD_S = 1800
-"""A copy of a job arrives within this time of its original, so that a heavier workload keeps the daily curve."""
+"""When `resample` copies a job, the copy arrives within this time of the original.
+
+This preserves the daily pattern of arrivals.
+"""
 
 
 class Inputs(Struct, frozen=True, dict=True):
     files: dict[str, bytes]
-    """The fleet file and the files that it names, and the workload and fault files if the study has them."""
+    """The contents, by file name, of the fleet file, the files that it refers to, and any workload or fault file."""
     generator: Generator | None
-    """None if `files` has the workload."""
+    """The settings for generating a workload, or None if `files` contains a workload file."""
     jobs: int
     hours: float
     churn: float
@@ -41,7 +44,10 @@ class Inputs(Struct, frozen=True, dict=True):
         return hashlib.sha256(msgspec.msgpack.encode(self, order="sorted")).hexdigest()
 
     def write(self, folder: Path) -> Scenario:
-        """Write the files that `overfly simulate` takes. The record is to go in `folder/record`."""
+        """Write this run's fleet, workload and fault files into `folder`, and return a scenario that refers to them.
+
+        The scenario's output folder is `folder/record`.
+        """
         folder.mkdir(parents=True, exist_ok=True)
         for name, content in self.files.items():
             (folder / name).write_bytes(content)
@@ -66,7 +72,7 @@ def first_hours(workload: list[Submission], hours: float) -> list[Submission]:
 
 
 def valid_jobs(workload: list[Submission], fleet: Fleet) -> list[tuple[Submission, Job]]:
-    """Return the lines that hold a valid job, each with its job. A fleet answers the others and forgets them."""
+    """Return each submission in `workload` whose job is valid for `fleet`, paired with the parsed job."""
     found = []
     for submission in workload:
         try:
@@ -77,9 +83,10 @@ def valid_jobs(workload: list[Submission], fleet: Fleet) -> list[tuple[Submissio
 
 
 def resample(workload: list[Submission], lines: int, hours: float, seed: int) -> list[Submission]:
-    """Return the workload with this many lines: a random share of it, or all of it and copies of its jobs.
+    """Shrink or grow `workload` to `lines` submissions, by sampling it or by adding copies of its jobs.
 
-    For one seed, a heavier workload has every line of a lighter one, so two loads differ only by the added jobs.
+    With the same seed, a larger result contains every submission of a smaller one, so runs at two loads differ only by
+    the added jobs.
     """
     rng = random.Random(f"resample {seed}")
     order = rng.sample(range(len(workload)), len(workload))

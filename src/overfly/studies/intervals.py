@@ -1,8 +1,9 @@
-"""Means over seeds, with 95% confidence intervals from Student's t distribution.
+"""Computes means over seeds, with 95% confidence intervals from Student's t distribution.
 
-A latency percentile is infinite when too many jobs were not delivered. Such a seed is never left out, since that
-would flatter the worst variants: the mean is then infinite, and there is no interval. Nor is there one if all seeds
-agree: five days without a failed job do not show that none ever fails.
+A latency percentile is infinite when too many jobs were not delivered. A seed with an infinite value is never left out,
+since that would flatter the worst variants: the mean is then infinite, and has no interval. There is also no interval
+if all seeds give the same value, because an interval of zero width would claim certainty: five days without a failed
+job do not show that no job ever fails.
 """
 
 import math
@@ -15,7 +16,7 @@ CONFIDENCE = 0.95
 
 
 class Estimate(NamedTuple):
-    """What cannot be known is NaN."""
+    """A mean and the bounds of its confidence interval. A field is NaN if the data are not enough to compute it."""
 
     mean: float = math.nan
     low: float = math.nan
@@ -33,24 +34,32 @@ def estimate(values: Sequence[float]) -> Estimate:
 
 
 def estimate_change(before: Sequence[float], after: Sequence[float]) -> Estimate:
-    """Estimate the mean difference within pairs. What a seed does to both of a pair cancels out."""
+    """Return the mean of the paired differences `after[i] - before[i]`, with its confidence interval.
+
+    Both values of a pair come from the same seed, so much of the variation between seeds cancels out. If any value is
+    infinite, every field of the result is NaN.
+    """
     if not all(map(math.isfinite, (*before, *after))):
         return Estimate()
     return estimate([new - old for old, new in zip(before, after, strict=True)])
 
 
 def median(values: Iterable[float]) -> float:
-    """Return the median, which a few infinite values leave finite. A NaN (infinity less infinity) is left out."""
+    """Return the median of `values`, ignoring NaNs, or NaN if no value is left.
+
+    Unlike the mean, the median stays finite when a few values are infinite. A NaN arises as the difference of two
+    infinite latencies.
+    """
     known = [value for value in values if not math.isnan(value)]
     return statistics.median(known) if known else math.nan
 
 
 @cache
 def t_critical(degrees: int) -> float:
-    """Return the t within which `CONFIDENCE` of Student's distribution lies, either side of zero.
+    """Return the two-sided critical value of Student's t at the `CONFIDENCE` level, for `degrees` of freedom.
 
-    It bisects the series of Abramowitz and Stegun, 26.7.3 and 26.7.4. SciPy has this, but Numba loads SciPy wherever it
-    is installed, and so would every node.
+    The value is found by bisection on the series in Abramowitz and Stegun, 26.7.3 and 26.7.4. SciPy could compute it,
+    but we avoid depending on SciPy: Numba imports it whenever it is installed, so every node's process would load it.
     """
     low, high, odd = 0.0, math.pi / 2, degrees % 2
     for _ in range(50):

@@ -1,4 +1,4 @@
-"""One run, from its inputs to its figures. This is what a worker is asked to do."""
+"""Performs one run of a study and measures it. `measure` is the function that the study's workers call."""
 
 import gc
 import socket
@@ -13,7 +13,11 @@ from overfly.studies.inputs import Inputs
 
 
 def measure(inputs: Inputs) -> Figures:
-    """The planner, the simulator and the audit are imported here, so the process that leads a study needs none."""
+    """Plan or simulate the run that `inputs` describes, audit it if `inputs.check` is set, and return its figures.
+
+    The planner, the simulator and the audit are imported inside this function, so that the process that only
+    coordinates the study does not load them.
+    """
     began_s = time.monotonic()
     with TemporaryDirectory(prefix="overfly-") as folder:
         scenario = inputs.write(Path(folder))

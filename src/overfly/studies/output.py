@@ -1,4 +1,4 @@
-"""Writes what a study leaves in its folder: the two tables, the plots, the page, and the inputs of bad runs."""
+"""Writes a study's output folder: the summary and run tables, plots, an HTML report, and inputs of failed runs."""
 
 import shlex
 from collections.abc import Iterator, Mapping, Sequence
@@ -31,7 +31,10 @@ _KEY = (
 
 
 def write_results(results: Results, out: Path, table_format: str) -> list[str]:
-    """Write everything, and return a message for each run that did not finish or that broke a promise."""
+    """Write the tables, plots and HTML report for `results` into the folder `out`.
+
+    Return a message for each run that did not finish, or in which `overfly check` found a violation.
+    """
     for name, frame in (("summary", results.summary), ("runs", results.runs)):
         for suffix in FORMATS:
             (out / f"{name}.{suffix}").unlink(missing_ok=True)
@@ -48,7 +51,10 @@ def write_results(results: Results, out: Path, table_format: str) -> list[str]:
 
 
 def _problems(results: Results, out: Path) -> Iterator[str]:
-    """A run's record stays on its worker and is deleted, so its inputs are written out to make it again."""
+    """Yield a message for each run that did not finish or had a violation, with a command that reproduces the run.
+
+    Workers delete each run's record, so the input files for that command are written under `out/problems`.
+    """
     for series in results.series:
         for key, inputs, outcome in series.runs.values():
             if isinstance(outcome, Failure):
@@ -75,7 +81,7 @@ def _problems(results: Results, out: Path) -> Iterator[str]:
 
 
 def _page(results: Results, drawn: Mapping[str, str], problems: Sequence[str]) -> str:
-    """Return one HTML page, which has no script and loads nothing from anywhere."""
+    """Return the study's report as a self-contained HTML page, with no scripts and no external resources."""
     title = escape(results.study.title or "Overfly study") + (
         " (on paper only)" if results.study.quick else ""
     )

@@ -1,6 +1,6 @@
-"""Plans a workload on paper: each job in turn, with no nodes, messages or faults. This is a study's quick mode.
+"""A study's quick mode, which plans each job of a workload in turn without simulating nodes, messages or faults.
 
-It is the only part of a study that calls the planner.
+This is called planning "on paper". No other module of a study calls the planner directly.
 """
 
 import heapq
@@ -31,14 +31,18 @@ class Outcome(NamedTuple):
 
     @property
     def wait_s(self) -> float:
-        """The latency, which is infinite for a job that is refused or cancelled."""
+        """The job's planned latency, which is infinite if the job is refused, or cancelled before its delivery."""
         if isinstance(self.answer, Plan) and self.answer.delivery_s <= self.cancel_at_s:
             return self.answer.delivery_s - self.start_s
         return math.inf
 
 
 def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission]) -> Iterator[Outcome]:
-    """Yield the planner's answer to each valid job. A plan keeps its reservations until its job ends."""
+    """Plan each valid job of `workload` in turn, and yield an outcome with its plan or refusal.
+
+    A plan's reservations stay in the ledger until its job is delivered or cancelled. A submission that repeats the key
+    of an admitted job is skipped.
+    """
     planner = Planner(fleet, contacts)
     admitted: set[str] = set()
     under_way: list[tuple[float, str]] = []
@@ -63,7 +67,7 @@ def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission
 def plan_on_paper(scenario: Scenario) -> Figures:
     fleet = load_fleet(scenario.fleet_path)
     outcomes = plan_workload(fleet, ContactPlan(fleet), read_workload(scenario.workload_path))
-    # A refusal leaves the key free, so the last answer for each key is the one that counts.
+    # A refused job may be submitted again under the same key, so only the last outcome for each key counts.
     jobs = {outcome.job.key: (outcome.wait_s, isinstance(outcome.answer, Refusal)) for outcome in outcomes}
     waits_s = sorted(wait_s for wait_s, _ in jobs.values())
     return Figures(

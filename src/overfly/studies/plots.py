@@ -1,4 +1,4 @@
-"""A study's plots, as SVG. Every plot shows the single seeds or the intervals, and marks what is infinite."""
+"""Draws a study's plots as SVG. Each shows per-seed values or confidence intervals, and marks infinite values."""
 
 import io
 import math
@@ -16,7 +16,7 @@ from overfly.studies.changes import is_number
 from overfly.studies.results import Metric, Results
 
 _COLOURS = ("#555555", "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9")
-"""Okabe and Ito's, which the colour-blind can tell apart."""
+"""Grey and the Okabe-Ito palette, whose colours people with colour blindness can tell apart."""
 _STYLE = {
     "svg.fonttype": "none",
     "font.size": 9,
@@ -31,14 +31,14 @@ _STYLE = {
 
 
 def plots(results: Results) -> dict[str, str]:
-    """Return each plot by a name for its file. The name starts with that of its metric."""
+    """Return the SVG text of every plot, keyed by a file name that starts with the name of the plotted metric."""
     drawn = {}
     with matplotlib.style.context(_STYLE):
         for name, figure in _figures(results):
             if results.study.quick:
                 figure.suptitle("Planned on paper only", x=0.99, ha="right", fontsize=8, color="#777777")
             text = io.StringIO()
-            # The salt makes ids differ between the plots of a page, and not between two makings of it.
+            # A fixed salt for each plot makes the SVG element ids reproducible, and unique within the HTML report.
             with matplotlib.rc_context({"svg.hashsalt": name}):
                 figure.savefig(
                     text, format="svg", metadata=dict.fromkeys(("Date", "Creator", "Format", "Type"))
@@ -60,7 +60,7 @@ def _figures(results: Results) -> Iterator[tuple[str, Figure]]:
 
 
 def _comparison(results: Results, metric: Metric, summary: Sequence[dict[str, Any]]) -> Figure:
-    """Draw a row for each variant: its own values on the left, and its paired changes on the right."""
+    """Plot `metric` with a row for each variant: its values on the left, and its change from baseline on the right."""
     variants = results.variants
     figure = Figure(figsize=(9, 1 + 0.4 * len(variants)), layout="constrained")
     panels = figure.subplots(1, min(2, len(variants)), sharey=True, squeeze=False)[0]
@@ -91,7 +91,7 @@ def _interval(axes: Axes, y: int, values: Sequence[float], estimate: Sequence[fl
 
 
 def _trend(results: Results, metric: Metric, summary: Sequence[dict[str, Any]], axis: str) -> Figure:
-    """Draw the metric against one axis of the grid, with a line for each combination of all else."""
+    """Plot `metric` against the varied parameter `axis`, with a line for each combination of the other settings."""
     lines = defaultdict(list)
     for variant, row in zip(results.variants, summary, strict=True):
         if variant.point:
@@ -110,7 +110,7 @@ def _trend(results: Results, metric: Metric, summary: Sequence[dict[str, Any]], 
 
 
 def _search(results: Results) -> Figure:
-    """Draw every run that the search made."""
+    """Plot latency against load for every run of the capacity search, with a line at the latency target."""
     study = results.study
     figure = Figure(figsize=(9, 3.2), layout="constrained")
     axes = figure.add_subplot(xlabel="Jobs a day", ylabel=f"Latency p{study.percentile}, min")

@@ -1,7 +1,8 @@
-"""Runs many independent calls on Dask: on this machine's cores, or on a cluster by its scheduler's address.
+"""Runs many independent function calls on Dask, either on this machine's cores or on a remote cluster.
 
-Arguments and results travel through Dask, so the machines share no files. Dask gives the calls of a lost worker to
-the others, and each result is handed over as soon as it is there, so a lost worker costs only what it was running.
+Arguments and results travel through Dask, so the machines need no shared file system. Dask moves the calls of a lost
+worker to other workers, and each result is collected as soon as it is ready, so losing a worker wastes only the calls
+that it was running.
 """
 
 import logging
@@ -39,7 +40,7 @@ _NO_WEB_PAGES: dict[str, object] = {
 
 
 class Pool(Generic[Name, Argument, Result]):
-    """Calls one function with many arguments. Every worker must be able to import it, from the same source."""
+    """Calls one function on many arguments in parallel. Every worker must have the same source code as the caller."""
 
     def __init__(
         self,
@@ -59,16 +60,23 @@ class Pool(Generic[Name, Argument, Result]):
         self._waiting: deque[tuple[Name, Argument]] = deque()
         self.code = code_version(*self._packages)
         self.cores = 0
-        """How many calls the workers that are there now can run at once."""
+        """The number of calls that the currently connected workers can run at once."""
 
     def add(self, name: Name, argument: Argument) -> None:
-        """Ask for a call. This may be done while `results` is being read."""
+        """Queue a call with `argument`, whose result `results` will yield under `name`.
+
+        Calls may be added while the caller is iterating over `results`.
+        """
         self._waiting.append((name, argument))
 
     def results(
         self, on_tick: Callable[[], None] = lambda: None
     ) -> Generator[tuple[Name, Result | Failure], None, None]:
-        """Make the calls, and yield each result as it comes. Closing the iterator ends the calls that are left."""
+        """Run the queued calls, and yield each one's name with its result or `Failure` as it finishes.
+
+        `on_tick` is called at least about once a second, for showing progress. Closing the generator cancels the
+        remaining calls.
+        """
         if not self._waiting:
             return
         with _connect(self._scheduler) if self._scheduler else _start_locally(self._local_cores) as client:
@@ -87,7 +95,8 @@ class Pool(Generic[Name, Argument, Result]):
             if client.status != "running":
                 raise ConnectionError("the connection closed")
             self.cores = sum(client.nthreads().values())
-            # Calls are long and uneven, so none is sent until a core is free for it, and none waits behind another.
+            # Submit a call only when a core is free. Calls vary greatly in length, so one that was queued on a busy
+            # worker could wait there while other workers sit idle.
             while self._waiting and len(running) < self.cores:
                 name, argument = self._waiting.popleft()
                 call = Call(self._packages, self.code, pickle.dumps((self._function, argument)))
@@ -141,7 +150,10 @@ def _on_worker(call: bytes) -> tuple[str, bytes]:
     task = worker.state.tasks[worker.get_current_task()]
 
     def abandoned() -> bool:
-        """Dask cannot interrupt a thread. It only marks a task that nobody wants any more."""
+        """Return whether this task was cancelled or its worker is closing.
+
+        Dask cannot interrupt a running thread, so the task has to poll for this itself.
+        """
         return task.state == "cancelled" or worker.status.name in ("closing", "closed")
 
     return worker.address, call_in_child(pickle.loads(call), worker.local_directory, abandoned)
@@ -163,7 +175,10 @@ def _connect(address: str) -> Iterator[Any]:
 
 
 def _check_address(address: str) -> None:
-    """Find the mistakes that would leave Dask's client half started, and this process unable to end promptly."""
+    """Raise `InputError` if the scheduler's `address` is malformed or does not match Dask's TLS settings.
+
+    Dask would notice these mistakes only with its client half started, which delays this process's exit.
+    """
     if not re.fullmatch(r"(tls|tcp)://[^/]+:\d{1,5}/?", address):
         raise InputError(f"`{address}` is not a scheduler's address; give it as tls://HOST:PORT")
     try:
@@ -179,10 +194,11 @@ def _check_address(address: str) -> None:
 
 @contextmanager
 def _start_locally(cores: int | None) -> Iterator[Any]:
-    """Start a scheduler and a worker inside this process.
+    """Start a Dask scheduler and worker inside this process, and yield a client for them.
 
-    A Dask port runs any code that is sent to it, even by another user of this machine. These talk through memory and
-    have no such port. Dask always opens web servers too, so they are kept on loopback with no pages.
+    A Dask port runs any code that is sent to it, even by another user of this machine, so the scheduler and worker
+    communicate in memory and open no such port. Dask always starts HTTP servers too; those listen only on loopback and
+    serve no pages.
     """
     with ExitStack() as stack:
         stack.enter_context(dask.config.set({**_NO_WEB_PAGES, "distributed.comm.require-encryption": False}))

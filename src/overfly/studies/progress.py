@@ -1,4 +1,4 @@
-"""Shows how far a study is, on stderr: a bar on a terminal, and a plain line now and then anywhere else."""
+"""Shows a study's progress on stderr: as a bar on a terminal or in a notebook, and otherwise as log lines."""
 
 import time
 from collections.abc import Callable, Iterator

@@ -1,4 +1,4 @@
-"""What a study found: its two data frames, and what a reader should know before trusting them."""
+"""Turns a study's runs into a summary table, a table of individual runs, and notes on how to read them."""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -46,11 +46,14 @@ class Results:
                 self._by_seed[one.variant.label][one.seed] = self._measured(one)
 
     def values(self, label: str, metric: Metric) -> dict[int, float]:
-        """Return a variant's value for each seed whose runs finished."""
+        """Return `metric` by seed for the variant called `label`. Seeds with an unfinished run are left out."""
         return {seed: measured[metric.name] for seed, measured in self._by_seed[label].items()}
 
     def pairs(self, variant: Variant, metric: Metric) -> list[tuple[float, float]]:
-        """Return the values of what the variant is compared with, and its own, for each seed that both have."""
+        """Return a (reference value, variant's value) pair of `metric` for each seed that both variants finished.
+
+        The reference is the variant that `variant.compared_with` names. If there is none, the list is empty.
+        """
         before = self.values(variant.compared_with, metric) if variant.compared_with else {}
         return [
             (before[seed], new) for seed, new in self.values(variant.label, metric).items() if seed in before
@@ -58,12 +61,12 @@ class Results:
 
     @cached_property
     def summary(self) -> pd.DataFrame:
-        """A row for each metric of each variant."""
+        """The summary table, with a row of statistics over the seeds for each metric of each variant."""
         return pd.DataFrame([self._summary_row(v, metric) for v in self.variants for metric in self.metrics])
 
     @cached_property
     def runs(self) -> pd.DataFrame:
-        """A row for each run that finished."""
+        """The table of individual runs, with a row of figures for each run that finished."""
         return pd.DataFrame(
             {**self._heading(one.variant), "seed": one.seed, **_run_row(run, run.outcome)}
             for one in self.series

@@ -1,4 +1,4 @@
-"""Does the runs of a study: it takes those that are kept, and has a pool do the others."""
+"""Carries out the runs of a study, reusing stored results and sending the other runs to a pool of workers."""
 
 import math
 from collections import defaultdict
@@ -27,19 +27,19 @@ class Run(NamedTuple):
 
 @dataclass
 class Series:
-    """The runs of one variant with one seed: a single run, or one at each load that a search tries."""
+    """The runs of one variant with one seed: a single run, or one run for each load that a capacity search tries."""
 
     variant: Variant
     seed: int
     runs: dict[int, Run] = field(default_factory=dict)
-    """By their rungs on the search's ladder of loads."""
+    """The runs so far, keyed by load level (a "rung": see `search.load_at`). Without a search, the only key is 0."""
 
     @property
     def failed(self) -> bool:
         return any(isinstance(run.outcome, Failure) for run in self.runs.values())
 
     def met(self, study: Study) -> dict[int, bool]:
-        """Return whether each finished run met the study's latency target."""
+        """Return, for the load level of each finished run, whether that run met the study's latency target."""
         waits_s = {
             rung: getattr(run.outcome, f"wait_p{study.percentile}_s")
             for rung, run in self.runs.items()
@@ -59,13 +59,13 @@ class Progress:
     series: int
     series_done: int = 0
     kept: int = 0
-    """Runs that an earlier study had finished."""
+    """The number of runs whose results were reused from an earlier study in the same output folder."""
     new: int = 0
     failed: int = 0
     run_time_s: float = 0
     """The wall times of the new runs, added up."""
     cores: int | None = None
-    """None until the pool has started."""
+    """The number of runs that the workers can do at once, or None until the worker pool has started."""
 
 
 class Runner:
@@ -80,7 +80,11 @@ class Runner:
     def run(
         self, variants: Sequence[Variant], seeds: Sequence[int], on_progress: Callable[[Progress], None]
     ) -> list[Series]:
-        """Return every series, finished. They start seed by seed, so an interrupted study has whole pairs."""
+        """Run every variant with every seed, and return a finished `Series` for each combination.
+
+        All variants of one seed are queued before those of the next, so an interrupted study has results that can be
+        compared seed by seed.
+        """
         every = [Series(variant, seed) for seed in seeds for variant in variants]
         progress = self.progress = Progress(len(every))
 
@@ -106,7 +110,10 @@ class Runner:
         return every
 
     def _advance(self, series: Series) -> None:
-        """Add the runs that have finished to the series, and ask for the first that has not."""
+        """Add to `series` each run that it needs next and whose result is known, and queue the first that is unknown.
+
+        If the series needs no more runs, count it as done.
+        """
         while (rung := series.next_rung(self._study)) is not None:
             inputs = series.variant.run(series.seed, search.load_at(rung))
             key = self._store.key(inputs)

@@ -6,7 +6,10 @@ from overfly.traffic.scenario import Scenario
 
 
 def simulate_on_one_core(scenario: Scenario, seed: int) -> Figures:
-    """Give what `overfly simulate` gives, without its extra processes: a study has a run on every core already."""
+    """Simulate `scenario` in this process, and return the same figures as `overfly simulate` would.
+
+    No helper processes are forked, because a study already keeps every core busy with a run of its own.
+    """
     with infrequent_gc():
         simulation = Simulation(scenario, seed)
         timeline = simulation.world.timeline

@@ -1,4 +1,4 @@
-"""The finished runs of a study, a small file each. A study that is started again does only those that are missing."""
+"""Stores the figures of each finished run in a small file, so that a restarted study does only the missing runs."""
 
 import hashlib
 import os
@@ -16,11 +16,14 @@ class RunStore:
         folder.mkdir(parents=True, exist_ok=True)
 
     def key(self, inputs: Inputs) -> str:
-        """Return a name for the run that follows from its inputs and the code, and from no path or variant's name."""
+        """Return the key under which a run is stored: a hash of `inputs` and the code version.
+
+        The output folder and the variant's name do not affect the key, so renaming a variant does not repeat its runs.
+        """
         return hashlib.sha256(msgspec.json.encode((self._code, inputs.digest))).hexdigest()[:24]
 
     def get(self, key: str) -> Figures | None:
-        """Return None if the run has not finished, or if its file is damaged. Either way it is run again."""
+        """Return the figures stored under `key`, or None if their file is missing or damaged."""
         try:
             return msgspec.json.decode((self._folder / f"{key}.json").read_bytes(), type=Figures)
         except (FileNotFoundError, ValueError, msgspec.DecodeError):

@@ -1,4 +1,4 @@
-"""What a study asks: the settings of a study file, which are also the command's flags and the Python call's."""
+"""Reads and validates a study's settings, which come from a study file, command-line flags or Python arguments."""
 
 import os
 import tomllib
@@ -18,7 +18,7 @@ _FILES = ("fleet", "workload", "faults")
 
 
 class Generator(Struct, frozen=True, forbid_unknown_fields=True):
-    """The shape of generated jobs, as in `overfly generate workload`."""
+    """The settings for generating a workload's jobs, which match the options of `overfly generate workload`."""
 
     max_tiles: Annotated[int, Meta(ge=1, le=100)] = 12
     max_lat_deg: Annotated[float, Meta(gt=0, le=85)] = 78
@@ -29,24 +29,24 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     fleet: str
     title: str = ""
     workload: str | None = None
-    """Without a file, each seed generates a workload with a map of demand of its own."""
+    """The path of a workload file. Without one, each seed generates a workload with its own geography of demand."""
     generate: Generator | None = None
     jobs_per_day: Positive | None = None
-    """By default the workload file's own rate, or 9,000 for a generated workload."""
+    """The rate at which jobs arrive. The default is the workload file's own rate, or 9,000 for a generated workload."""
     hours: Annotated[float, Meta(gt=0, le=24 * 366)] | None = None
-    """For how long jobs arrive. By default the whole workload file, or a day."""
+    """The length of the period in which jobs arrive. The default covers the whole workload file, or else is 24."""
     faults: str | None = None
     churn: Annotated[float, Meta(ge=0, le=1)] = 0.0
     seeds: Annotated[int, Meta(ge=1, le=100_000)] = 5
     first_seed: int = 1
     base: list[str] = []
-    """Changes that every run has, the baseline's too."""
+    """Changes, such as `crosslink.terminals = 3`, that are applied to the baseline and to every variant."""
     variants: dict[str, str | list[str]] = {}
-    """Named alternatives to the baseline, each with its changes."""
+    """Alternatives to the baseline, as a map from each one's name to the changes that define it."""
     vary: list[str] = []
     """The axes of a grid. Every combination of their values is run, for the baseline and for each named variant."""
     target_min: Positive | None = None
-    """With a latency target, the study searches for the most jobs a day that meet it."""
+    """A latency target in minutes. If it is set, the study searches for the most jobs a day that still meet it."""
     percentile: Literal[50, 95, 99] = 95
     quick: bool = False
     check: bool = False
@@ -57,7 +57,10 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def read_study(path: Path | None, settings: Mapping[str, Any]) -> Study:
-    """Return the study in a file, with `settings` in place of the file's own. Those that are None are ignored."""
+    """Read the study file at `path`, if given, override its values with `settings`, and return the validated study.
+
+    Entries of `settings` whose value is None are ignored.
+    """
     given = {key: value for key, value in settings.items() if value is not None}
     given |= {key: os.fspath(given[key]) for key in _FILES if isinstance(given.get(key), Path)}
     fields, place = (_read_file(path) if path else {}) | given, path or "the study"

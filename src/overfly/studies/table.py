@@ -1,4 +1,4 @@
-"""A study's summary as rows of text, for the terminal and for the page."""
+"""Formats a study's summary as tables of text, for the terminal and for the HTML report."""
 
 import math
 from typing import Any
@@ -7,7 +7,7 @@ from overfly.studies.results import Metric, Results
 
 
 def rows(results: Results, metric: Metric) -> list[list[str]]:
-    """Return a heading, and then a row for each variant."""
+    """Return the table for `metric` as rows of text cells: a header row, and then a row for each variant."""
     summary = results.summary[results.summary["metric"] == metric.name]
     table = [
         [metric.title, "seeds", "mean", "95% interval", "change", "95% interval", "seeds lower / higher"]

@@ -1,4 +1,4 @@
-"""Turns a study into its variants, and finds all that is wrong with them before anything runs."""
+"""Expands a study into the variants to be run, and validates each of them before any run starts."""
 
 import copy
 import itertools
@@ -30,14 +30,14 @@ _SAMPLE_JOBS = 50
 
 
 class Variant(Struct, frozen=True):
-    """One row of a study's table: the baseline or a named variant, at one point of the grid."""
+    """One configuration that a study runs: the baseline or a named variant, at one point of the parameter grid."""
 
     name: str
     point: tuple[Change, ...]
     inputs: Inputs
-    """Those of its runs, but for the seed."""
+    """The inputs that this variant's runs share. `run` sets the seed and scales the number of jobs."""
     compared_with: str | None = None
-    """The label of the variant that its changes are measured from."""
+    """The label of the variant that this one's results are compared with, or None for the baseline."""
 
     @property
     def label(self) -> str:
@@ -46,7 +46,7 @@ class Variant(Struct, frozen=True):
 
     @property
     def columns(self) -> dict[str, object]:
-        """The value of each of the grid's axes."""
+        """This variant's value on each axis of the parameter grid, keyed by the axis's column name in the tables."""
         return {
             c.key if c.sign == "=" else f"{c.key} {c.sign}": c.value
             if is_number(c.value)
@@ -61,8 +61,9 @@ class Variant(Struct, frozen=True):
 def make_variants(study: Study) -> list[Variant]:
     """Return every variant of the study, with the baseline first.
 
-    A named variant is compared with the baseline at the same point of the grid, and a point of the grid with the
-    baseline. If a point changes nothing, it is the baseline.
+    The grid is every combination of the values in `study.vary`. Each grid point gives one plain variant, which is
+    compared with the baseline, and one for each named variant, which is compared with that plain variant. A grid point
+    whose inputs equal the baseline's serves as the baseline.
     """
     if BASELINE in study.variants:
         raise InputError(f"the name `{BASELINE}` stands for the unchanged fleet; give that variant another")
@@ -92,7 +93,11 @@ def make_variants(study: Study) -> list[Variant]:
 
 
 def seeds_matter(study: Study, variants: Sequence[Variant]) -> bool:
-    """Return False if every seed would give the same result, as a workload file does when planned as it is."""
+    """Return whether different seeds can give different results.
+
+    They cannot in quick mode with a workload file that is not resampled to another load, because nothing in such a run
+    is random.
+    """
     if not (study.quick and study.workload) or study.target_min:
         return True
     lines = len(first_hours(read_workload(Path(study.workload)), variants[0].inputs.hours))
@@ -100,7 +105,7 @@ def seeds_matter(study: Study, variants: Sequence[Variant]) -> bool:
 
 
 class _Source:
-    """The study's files, read once, from which each variant's inputs are made."""
+    """Reads a study's input files once, and builds each variant from them."""
 
     def __init__(self, study: Study) -> None:
         self._study, self._folder = study, Path(study.fleet).parent
@@ -170,10 +175,11 @@ class _Source:
         )
 
     def _check_files(self, fleet: Fleet) -> None:
-        """Raise `InputError` if the faults or the workload do not suit this fleet."""
+        """Raise `InputError` if the study's fault file, or a sample of its workload, is not valid for `fleet`."""
         if self._study.faults:
             read_faults(Path(self._study.faults), fleet)
-        # A workload file may hold some invalid jobs on purpose, but a generated one may not.
+        # A workload file may hold invalid jobs on purpose, so it is rejected only if the whole sample is invalid. Every
+        # generated job must be valid.
         if self._generator or not valid_jobs(self._sample, fleet):
             for submission in self._sample:
                 try:
@@ -182,7 +188,11 @@ class _Source:
                     raise InputError(f"the workload's jobs do not suit this fleet: {error}") from None
 
     def _gather_files(self, document: Table) -> dict[str, bytes]:
-        """Return all of a run's files by name. The fleet file is made to name those beside it."""
+        """Return the contents of a run's input files by file name, with `document` as the fleet file.
+
+        The paths of the orbital elements and imagery in `document` are changed in place to those names, so that the
+        files work together in any folder.
+        """
         paths = {WORKLOAD: self._study.workload, FAULTS: self._study.faults}
         for table, key in ((document, "elements"), (document.get("overfly", {}), "imagery")):
             if key in table:

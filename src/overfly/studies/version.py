@@ -1,4 +1,4 @@
-"""Says exactly which code a result comes from, so that results of different code are never mixed."""
+"""Identifies the code that produced a result, so that results from different versions are never mixed."""
 
 import hashlib
 import sys
@@ -6,12 +6,16 @@ from importlib import import_module, metadata
 from pathlib import Path
 
 _LIBRARIES = ("numba", "numpy", "sgp4")
-"""Those whose arithmetic a plan depends on."""
+"""The libraries whose numerical results affect plans, so that another version could change a study's figures."""
 _PLUG_INS = "overfly.operations"
 
 
 def code_version(*other_packages: str) -> dict[str, str]:
-    """Return a digest of Overfly's source and the other packages', and the versions of what they run on."""
+    """Return a description of the installed code, for comparing between machines and between studies.
+
+    It has the versions of Python, the numerical libraries and any plug-ins, and a hash of the source of Overfly and of
+    each of `other_packages`.
+    """
     plug_ins = {entry.dist.name for entry in metadata.entry_points(group=_PLUG_INS) if entry.dist}
     return {
         "Python": "{}.{}".format(*sys.version_info),

@@ -1,1 +1,1 @@
-"""The inputs and outputs of a run: workloads, faults, the clients that play them, and the record."""
+"""The inputs and outputs of a run: workloads, faults, the clients that submit the jobs, and the run's record."""

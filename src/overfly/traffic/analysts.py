@@ -1,8 +1,9 @@
-"""The clients that play a workload, under either driver.
+"""Simulated analysts: the clients that submit a workload's jobs, to real processes or to a simulation.
 
-Each line is submitted at its time and repeated until it is answered. An admitted job is polled at changing
-sites until it ends, and its product is fetched. At the end every key is asked for once more, refused ones
-included. Given the same answers at the same times, one seed makes the same calls.
+Each line of the workload is submitted at its scheduled time, and retried until it is answered. An admitted job is
+polled, at a different site each time, until it ends, and then its product is fetched. In a last round at the end of the
+run, the status of every job is requested once more, even if the job was refused. The clients are deterministic: given
+the same seed, and the same answers at the same times, they make the same calls.
 """
 
 import bisect
@@ -24,7 +25,7 @@ MIN_POLL_S = 90
 MAX_OVERDUE_POLL_S = 600
 LAST_ROUND_CLIENTS = 16
 LAST_ROUND_TIMEOUT_WALL_S = 30
-"""If no client gets a final answer for this long, the last round gives up on ground control."""
+"""The last round of status requests stops retrying if no client has had a final answer for this long."""
 
 
 class Analysts:
@@ -56,7 +57,7 @@ class Analysts:
 
     @property
     def settled(self) -> bool:
-        """Tell whether every line is answered, every admitted job has ended, and every product is fetched."""
+        """Whether all submissions are answered, all admitted jobs have ended, and all products are fetched."""
         return self._tasks == 0 and self._counts["answered"] == len(self._workload)
 
     @property
@@ -70,7 +71,10 @@ class Analysts:
         )
 
     def last_round(self) -> Future[None]:
-        """Stop whatever is still going on, and ask once more for every job."""
+        """Stop submitting and polling, and request every job's status once more, fetching any product still missing.
+
+        The returned future resolves when those requests are over.
+        """
         self._closing = True
         return spawn(self._ask_for_all())
 
@@ -142,7 +146,8 @@ class Analysts:
             (self._products / product_file(key)).write_bytes(product)
 
     async def _ask_for_all(self) -> None:
-        # A call that never returned would be missing from the history, though it may have had its effect.
+        # Wait for the calls in flight. A call is logged in the history only when it returns, and one that is left out
+        # might still have taken effect.
         while self._caller.in_flight:
             await sleep(self._clock, 0.05 * self._clock.speed)
         self._last_answer_s = self._clock.now()
@@ -167,9 +172,10 @@ class Analysts:
 
 
 def _poll_gap_s(remaining_s: float) -> float:
-    """Return the time until the next poll, which is shortest around the job's expected delivery.
+    """Return the seconds until the next poll of a job whose delivery is expected in `remaining_s` seconds.
 
-    A job that takes an hour is polled about ten times.
+    Polls are most frequent around the expected delivery, and back off once it is overdue (`remaining_s` is negative). A
+    job that takes an hour is polled about ten times.
     """
     if remaining_s > 0:
         return max(remaining_s / 3, MIN_POLL_S)

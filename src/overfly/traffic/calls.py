@@ -1,4 +1,4 @@
-"""An analyst's calls to the control sites: the choice of a site, retries, and the lines of the history."""
+"""Makes an analyst's API calls: chooses a control site, retries, and logs each call in the run's history."""
 
 import hashlib
 import random
@@ -16,20 +16,20 @@ from overfly.traffic.record import Record
 FIRST_BACKOFF_WALL_S = 0.03
 MAX_BACKOFF_WALL_S = 0.8
 AVOID_WALL_S = 5.0
-"""A site that did not answer is avoided for this long, because each call to a frozen one costs a timeout."""
+"""A site that did not answer is avoided for this long, because every call to a hung site waits for a timeout."""
 
 
 class Call(Struct, frozen=True):
     kind: Literal["submit", "status", "product", "cancel"]
     key: str
-    """The job's key, which is empty for a submission that has no usable one."""
+    """The job's key, or the empty string for a submission whose job has no valid key."""
     job: object = None
     line: int | None = None
-    """A submission's position in the workload, from 0."""
+    """For a submission, its index in the workload, counted from 0. For other calls, None."""
 
 
 Transport = Callable[[str, Call], Future[Answer | None]]
-"""A function that makes a call at a site. None stands for a timeout or a refused connection."""
+"""A function that sends a call to the named site. Its future gives None after a timeout or a refused connection."""
 
 
 class Caller:
@@ -44,7 +44,11 @@ class Caller:
         self.in_flight = 0
 
     async def ask(self, client: str, call: Call, *, not_at: str | None = None) -> tuple[str, Answer | None]:
-        """Make the call once, at a site other than `not_at` if there is one. Return the site and its answer."""
+        """Send `call` once to a random site, and log it in the history.
+
+        Return the site and its answer, or None in place of the answer if none came. The site `not_at` is used only if
+        it is the only site.
+        """
         site = self._pick_site(not_at)
         sent_s = self._clock.now()
         self.in_flight += 1
@@ -57,7 +61,10 @@ class Caller:
         return site, answer
 
     async def ask_until_final(self, client: str, call: Call, give_up: Callable[[], bool]) -> Answer | None:
-        """Repeat the call at changing sites until its answer is final. Return None once `give_up()` is true."""
+        """Retry `call` with backoff, at a different site each time, and return the first answer that needs no retry.
+
+        Return None instead if `give_up()` is true before a retry.
+        """
         site = None
         backoff_wall_s = FIRST_BACKOFF_WALL_S
         while True:
@@ -76,7 +83,11 @@ class Caller:
 
 
 def _is_final(call: Call, answer: Answer) -> bool:
-    """Tell whether the answer ends the retries. A product is delivered when it is asked for, so it must come."""
+    """Return whether `answer` is final, so that `call` need not be retried.
+
+    Any status below 500 is final, except for a product download. Clients ask only for the products of delivered jobs,
+    so a download is retried until it succeeds.
+    """
     return answer.code == 200 if call.kind == "product" else answer.code < 500
 
 

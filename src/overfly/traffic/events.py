@@ -1,4 +1,4 @@
-"""Writes and reads event files, which have one writer each and one JSON line for each event."""
+"""Writes and reads event logs: JSON Lines files with one line for each event. Each file has a single writer."""
 
 import os
 import re
@@ -25,8 +25,9 @@ encode_event = msgspec.json.Encoder(enc_hook=_plain_number).encode
 class EventLog:
     """Appends events to one file.
 
-    Unless the log is `buffered`, an event has reached the kernel when `write` returns, and so survives a kill. If
-    it is `synced`, the event survives a power cut too. A full file is moved into `archive`, if that is given.
+    Unless the log is `buffered`, an event has reached the kernel when `write` returns, and so survives a kill. If it is
+    `synced`, the event survives a power cut too. If the folder `archive` is given, the file is moved there whenever it
+    exceeds `ROLL_BYTES`, and a new file is started.
     """
 
     def __init__(
@@ -56,13 +57,16 @@ class EventLog:
 
 
 def read_events(folder: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
-    """Yield the events of the given kinds from all files in a folder."""
+    """Yield the events whose kind is listed in `events`, from every `.jsonl` file in `folder`."""
     for path in sorted(folder.glob("*.jsonl")):
         yield from read_event_file(path, events)
 
 
 def read_event_file(path: Path, events: Collection[str]) -> Iterator[dict[str, Any]]:
-    """Yield the events of the given kinds. A day has millions of others, so lines are matched before parsing."""
+    """Yield the events in the file at `path` whose kind is listed in `events`.
+
+    A day's run logs millions of events, so lines are filtered with a regular expression before they are parsed.
+    """
     wanted = re.compile(f'"event":"(?:{"|".join(events)})"'.encode())
     with path.open("rb") as file:
         while block := file.read(_BLOCK_BYTES) + file.readline():
@@ -73,7 +77,10 @@ def read_event_file(path: Path, events: Collection[str]) -> Iterator[dict[str, A
 
 
 def _drop_torn_line(path: Path) -> None:
-    """Cut off an incomplete last line. Readers ignore a torn line only at the end of a file."""
+    """Truncate the file after its last complete line, removing any partial line that a crash left.
+
+    Readers tolerate a partial line only at the end of a file, so it must be removed before more lines are appended.
+    """
     with path.open("a+b") as file:
         end = file.seek(0, os.SEEK_END)
         while end > 0:

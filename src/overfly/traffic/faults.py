@@ -1,4 +1,4 @@
-"""Fault files: what the injector does to which node, when, and for how long."""
+"""Reads and writes fault files, which list the faults to inject into a run: their kind, node, time and duration."""
 
 import math
 from collections.abc import Iterable
@@ -14,7 +14,7 @@ from overfly.traffic.lines import Seconds, read_timed, write_timed
 
 Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt", "damage"]
 STRIKES: tuple[Kind, ...] = ("miss", "corrupt")
-"""The kinds of fault that have no duration, and strike once when they can."""
+"""The kinds of fault that have no duration. Each takes effect once, at the first opportunity after its start time."""
 
 
 class Fault(Struct, frozen=True):
@@ -23,10 +23,10 @@ class Fault(Struct, frozen=True):
     at: Seconds
     kind: Kind
     node: str | None = None
-    """The node that is hit. An `isolate` fault has `nodes` instead."""
+    """The node that suffers the fault. An `isolate` fault lists its stations in `nodes` instead."""
     nodes: tuple[str, ...] = ()
     for_s: Seconds | None = None
-    """How long the fault lasts, or None if it lasts for good."""
+    """How long the fault lasts. None means that it is permanent, or that its kind has no duration (see `STRIKES`)."""
     age_s: Seconds | None = None
 
     def line(self) -> dict[str, object]:
@@ -43,7 +43,7 @@ class Fault(Struct, frozen=True):
 
 
 def read_faults(path: Path | None, fleet: Fleet) -> list[Fault]:
-    """Read a fault file and check it against the fleet. No file means no faults."""
+    """Return the faults in the file at `path`, validated against `fleet`. If `path` is None, return an empty list."""
     faults = []
     down_until_s: dict[str, float] = {}
     for raw, place in read_timed(path, Fault.__struct_fields__) if path else ():
@@ -64,10 +64,13 @@ def write_faults(path: Path, faults: Iterable[Fault]) -> None:
 
 
 def _parse_fault(raw: dict[str, object], place: str, fleet: Fleet) -> Fault:
-    """Convert a line. The fields that its kind does not use are ignored."""
+    """Validate one decoded line of a fault file, and return it as a `Fault`.
+
+    Fields that do not apply to the fault's kind are ignored. `place` names the file and line in error messages.
+    """
     isolate, rollback = raw.get("kind") == "isolate", raw.get("kind") == "rollback"
     unused: dict[str, object] = {"node" if isolate else "nodes": None} | ({} if rollback else {"age_s": None})
-    # A catalogue number is a name, with or without its quotes.
+    # A satellite may be named by its catalogue number, so accept a JSON number as well as a string.
     fault = convert(raw | ({"node": str(raw["node"])} if "node" in raw else {}) | unused, Fault, place)
     if fault.kind in STRIKES and fault.for_s is not None:
         raise InputError(f"{place}: a {fault.kind} strikes once and has no `for_s`; remove it")

@@ -1,8 +1,8 @@
-"""Generates seeded workloads and churn like those of the reference day.
+"""Generates random workloads and satellite churn from a seed, modelled on the reference day's workload.
 
-Jobs arrive on a daily curve that peaks at 14:00. Half go to 300 popular places by Zipf's law, and the rest go
-anywhere on a few continents that each seed draws afresh. A job is a grid of 1 to 12 tiles, which are masked,
-rectified, and then merged in one of three ways.
+The arrival rate follows a daily cycle that peaks at 14:00. Half of the jobs target 300 popular places, chosen by Zipf's
+law. The rest target random points on a few synthetic continents, whose positions depend on the seed. A job captures a
+grid of 1 to 12 tiles, cloud-masks and orthorectifies each tile, and then merges the tiles in one of three patterns.
 """
 
 import itertools
@@ -25,7 +25,7 @@ PEAK_HOUR = 14
 DAILY_SWING = 0.4
 URGENT_SHARE = 0.05
 TILE_DEG = 0.18
-"""The step between tiles: 20 km."""
+"""The distance between the centres of neighbouring tiles, in degrees of latitude. It is about 20 km."""
 MOSAIC_ONLY_SHARE = 0.25
 DIAMOND_SHARE = 0.15
 
@@ -74,7 +74,11 @@ def make_workload(
     max_lat_deg: float = 78,
     deadline_s: float = DEFAULT_DEADLINE_S,
 ) -> list[Submission]:
-    """Return a random workload. `max_lat_deg` bounds each job's first tile; the others lie within a degree."""
+    """Return a random workload of `jobs` jobs that arrive over `hours` hours.
+
+    `max_lat_deg` limits the latitude of each job's first tile. The job's other tiles extend north and east of that one,
+    so they can lie slightly beyond the limit.
+    """
     if not (hours > 0 and 1 <= max_tiles <= 100 and 0 < max_lat_deg <= 85):
         raise InputError("a workload needs hours above 0, 1 to 100 tiles, and a latitude limit of up to 85")
     rng = random.Random(f"workload {seed}")
@@ -95,7 +99,10 @@ def make_workload(
 
 
 def make_churn(fleet: Fleet, seed: int, hours: float, rate: float = 0.05) -> list[Fault]:
-    """Return faults that take down `rate` of the satellites each hour: three in four reboot, one drops out."""
+    """Return random faults that take down the fraction `rate` of the satellites each hour, for `hours` hours.
+
+    On average three faults in four are reboots, and the rest are dropouts, which last longer and erase the disk.
+    """
     if not (0 < hours < math.inf and 0 < rate <= 1):
         raise InputError("churn needs hours above 0, and a rate above 0 and at most 1 (0.05 is 5% an hour)")
     rng = random.Random(f"churn {seed}")

@@ -1,4 +1,4 @@
-"""The format of history.jsonl, which has a line for each call as its client saw it."""
+"""The format of `history.jsonl`, which has a line for each API call of a run, as the calling client saw it."""
 
 from msgspec import Struct
 
@@ -7,14 +7,14 @@ class HistoryEntry(Struct, omit_defaults=True):
     client: str
     call: str
     key: str | None
-    """The job's key, or None for a submission that has no usable one."""
+    """The job's key, or None for a submission whose job has no valid key."""
     site: str
     sent: float
     returned: float
     code: int | None
-    """The HTTP status, or None after a timeout."""
+    """The HTTP status, or None after a timeout or a refused connection."""
     status: str | None = None
     reason: str | None = None
     sha256: str | None = None
     line: int | None = None
-    """A submission's position in the workload, from 0: it tells apart the lines that share a key."""
+    """For a submission, its index in the workload, counted from 0. This distinguishes submissions with the same key."""

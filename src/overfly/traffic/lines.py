@@ -1,4 +1,4 @@
-"""JSON Lines files that are sorted by `at`, plain or gzipped: the common form of workloads and faults."""
+"""Reads and writes the format of workload and fault files: JSON Lines sorted by the time `at`, optionally gzipped."""
 
 import gzip
 import json
@@ -22,7 +22,7 @@ class _Timed(Struct):
 
 
 def read_plain(path: Path) -> bytes:
-    """Return the file's bytes, unpacked if its first bytes say so, whatever it is called."""
+    """Return the file's contents, decompressed if it is gzipped. Gzip is detected by magic number, not by file name."""
     try:
         data = path.read_bytes()
         return gzip.decompress(data) if data.startswith(_GZIP_MAGIC) else data
@@ -33,19 +33,23 @@ def read_plain(path: Path) -> bytes:
 
 
 def write_plain(path: Path, data: bytes) -> None:
-    """Write a file, gzipped if its name ends in .gz. It has no timestamp, so that one seed gives one file."""
+    """Write `data` to `path`, gzipped if the name ends in `.gz`.
+
+    The gzip header has no timestamp, so the same data always gives an identical file.
+    """
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(gzip.compress(data, compresslevel=5, mtime=0) if path.suffix == ".gz" else data)
 
 
 def read_json_lines(path: Path) -> Iterator[tuple[Any, str]]:
-    """Yield each line's decoded JSON, and its place for error messages. Blank lines are skipped."""
+    """Yield the decoded JSON of each non-blank line, with a "file, line N" string for use in error messages."""
     for number, line in enumerate(read_plain(path).splitlines(), start=1):
         if not line.strip():
             continue
         place = f"{path}, line {number}"
         try:
-            # The standard parser lets NaN through, which makes a job invalid but not its line.
+            # Use the standard library's parser because it accepts NaN. A job that contains NaN should be rejected when
+            # it is submitted, and not make the whole file unreadable.
             raw = json.loads(line)
         except (ValueError, RecursionError) as error:
             why = f"{error.msg} at column {error.colno}" if isinstance(error, json.JSONDecodeError) else error
@@ -54,7 +58,10 @@ def read_json_lines(path: Path) -> Iterator[tuple[Any, str]]:
 
 
 def read_timed(path: Path, keys: Collection[str]) -> Iterator[tuple[dict[str, object], str]]:
-    """Yield each line's JSON and place. A line may have keys besides `keys`, unless they look like typos."""
+    """Yield each line's JSON object and a "file, line N" string, checking that the lines are sorted by `at`.
+
+    `keys` lists the known keys. An unknown key is allowed, unless it looks like a misspelling of a known one.
+    """
     previous_s = 0.0
     for raw, place in read_json_lines(path):
         at_s = convert(raw, _Timed, place).at

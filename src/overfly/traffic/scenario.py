@@ -1,4 +1,4 @@
-"""The inputs that a driver plays, and the progress that it reports."""
+"""The input files of a run, real or simulated, and the progress reports that the run gives while it executes."""
 
 from pathlib import Path
 
@@ -11,11 +11,14 @@ class Scenario(Struct, frozen=True):
     faults_path: Path | None
     out: Path
     products: Path | None = None
-    """A folder where the analysts keep the products that they fetch."""
+    """The folder in which the clients save the products that they download, or None to discard the products."""
 
 
 class Tally(Struct, frozen=True):
-    """The counts that the analysts have seen so far. They poll, so these lag behind the summary's."""
+    """The numbers of jobs in each state, as the clients have seen them so far.
+
+    The clients learn of changes by polling, so these counts lag behind the true ones.
+    """
 
     lines: int = 0
     answered: int = 0
@@ -27,7 +30,7 @@ class Tally(Struct, frozen=True):
     cancelled: int = 0
     wait_p50_s: float | None = None
     wait_p95_s: float | None = None
-    """Both percentiles are over the jobs delivered so far."""
+    """Both latency percentiles cover only the jobs delivered so far."""
 
     @property
     def under_way(self) -> int:
@@ -38,4 +41,4 @@ class RunStatus(Struct, frozen=True):
     now_s: float
     tally: Tally
     note: str = ""
-    """What the driver is busy with, if not just playing the workload: "starting the fleet", say."""
+    """The current phase of the run, such as "starting the fleet". It is empty while the workload is simply running."""

@@ -1,8 +1,9 @@
-"""Computes the figures of a run from what the clients and nodes logged.
+"""Computes the summary figures of a run from what the clients and nodes logged.
 
-A job is a distinct valid key. Its start is its first submission plus `not_before_s`, and its latency runs from
-there to the first `delivered` event. A job that was not delivered has infinite latency, which is written as None.
-Where several lines share a key, the job is the first of them to be admitted, since a refusal leaves the key free.
+Valid submissions with the same key count as one job. A job starts `not_before_s` after it is first submitted, and its
+latency is the time from that start to its first `delivered` event. A job that was not delivered has infinite latency,
+which is written as None. A refused key may be submitted again, so if several workload lines share a key, the first line
+that was admitted defines the job.
 """
 
 import math
@@ -37,13 +38,13 @@ class Summary(Struct, frozen=True, kw_only=True):
     wait_p99_s: float | None
     plan_ms_p50: float | None
     plan_ms_p99: float | None
-    """Both percentiles cover first plans and refusals, but not repairs."""
+    """Both percentiles of planning time cover the first planning of a job, even if it is refused, but not repairs."""
     speed: float
     wall_s: float
     cpu_s: float
     peak_memory_mb: float
     more: dict[str, object] = {}
-    """Whatever else the driver measured."""
+    """Extra fields that only some runs report, such as a simulation's seed. `to_json` puts them at the top level."""
 
     def to_json(self) -> dict[str, object]:
         fields = msgspec.structs.asdict(self)
@@ -67,7 +68,10 @@ class _Line(Struct):
 
 
 def nearest_rank(ordered: Sequence[float], percent: int) -> float | None:
-    """Return a percentile by nearest rank, or None if there are no values or it is infinite."""
+    """Return the `percent`th percentile of the sorted values `ordered`, by the nearest-rank method.
+
+    Return None if there are no values, or if that percentile is infinite.
+    """
     if not ordered:
         return None
     value = ordered[-(-len(ordered) * percent // 100) - 1]
@@ -130,7 +134,7 @@ def summarize(
 def _valid_lines(
     fleet: Fleet, workload: Sequence[Submission], history: Sequence[HistoryEntry]
 ) -> list[_Line]:
-    """Return each line that holds a valid job, with the time of its first submission and its last answer."""
+    """Return each valid job in `workload`, with the time when it was first sent and the last HTTP status it got."""
     first_sent_s: dict[int | None, float] = {}
     last_code: dict[int | None, int | None] = {}
     for call in history:

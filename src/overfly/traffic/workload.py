@@ -1,4 +1,8 @@
-"""Reads and writes workload files. A broken line is an error, but an invalid job is submitted as it is."""
+"""Reads and writes workload files, which list the jobs to submit in a run and the time of each submission.
+
+A malformed line is an error. A well-formed line with an invalid job is accepted, so that a workload can test how the
+service rejects such jobs.
+"""
 
 from collections.abc import Iterable
 from contextlib import suppress
@@ -21,7 +25,7 @@ class Submission(Struct, frozen=True):
 
     at_s: Seconds = field(name="at")
     job: Any
-    """Decoded JSON, valid or not."""
+    """The job to submit, as decoded JSON. It has not been validated."""
     cancel_at_s: Seconds | None = field(name="cancel_at", default=None)
 
     def line(self) -> dict[str, object]:
@@ -44,12 +48,12 @@ def write_workload(path: Path, workload: Iterable[Submission]) -> None:
 
 
 def run_limit_s(workload: Iterable[Submission], fleet: Fleet) -> float:
-    """Return the time at which a run stops whatever is left: 12 hours after the last job's start."""
+    """Return the mission time at which a run is stopped even if jobs remain: 12 hours after the last job's start."""
     return max((line.at_s + _not_before_s(line.job, fleet) for line in workload), default=0) + MAX_TAIL_S
 
 
 def _not_before_s(job: object, fleet: Fleet) -> float:
-    """Return the job's `not_before_s`. An invalid job never starts, so its own is ignored."""
+    """Return the job's `not_before_s`, or 0 if it has none or the job is invalid and so will never start."""
     if isinstance(job, dict) and job.get("not_before_s"):
         with suppress(InputError):
             return parse_job(job, fleet).not_before_s

@@ -10,16 +10,20 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 _tasks: list[Callable[[], Any]] = []
-"""In a worker: the tasks of its pool."""
+"""The tasks of the pool, which a worker process inherits when it is forked. The list is empty in the parent."""
 
 
 def usable_cores() -> int:
-    """Return the number of cores that forked processes can use. Only on Linux is it safe to fork."""
+    """Return the number of cores available to forked workers. This is 1 except on Linux, where forking is safe."""
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else 1
 
 
 def side_by_side(tasks: Sequence[Callable[[], T]]) -> list[T]:
-    """Return the tasks' results, in order. The workers are forked, so only the results are copied between processes."""
+    """Run `tasks` in parallel in forked processes, and return their results in the same order.
+
+    Only the results need to be picklable. With one core or one task, or in a daemon process, which may not have
+    children, the tasks run one after another in this process.
+    """
     workers = min(len(tasks), usable_cores())
     if workers <= 1 or multiprocessing.current_process().daemon:
         return [task() for task in tasks]

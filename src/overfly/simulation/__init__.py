@@ -1,1 +1,1 @@
-"""The simulated driver, which runs the nodes' own code on virtual time and from a seed."""
+"""The simulator, which runs the real node logic on virtual time, reproducibly from a seed."""

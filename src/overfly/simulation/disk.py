@@ -48,7 +48,7 @@ class MemoryDisk:
         return bool(self._buckets[PIECES])
 
     def after_crash(self) -> "MemoryDisk":
-        """Return a copy that holds only the synced writes."""
+        """Return a copy of this disk as it would be after a crash, without the writes made since the last `sync`."""
         disk = MemoryDisk()
         disk._buckets.update((bucket, dict(blobs)) for bucket, blobs in self._buckets.items())
         for bucket, key, blob in reversed(self._undo):
@@ -59,9 +59,10 @@ class MemoryDisk:
         return disk
 
     def after_damage(self, rng: Random) -> "MemoryDisk":
-        """Return the disk as its node would find it after random rows were flipped, cut short or lost.
+        """Return a copy of this disk in which a few random entries have been corrupted, truncated or deleted.
 
-        The rows pass through the checksums of a real disk, and are salvaged by the same rule.
+        The copy is what a node would find at start-up. As on a real disk, the entries' checksums are verified, and if
+        they reveal the damage, the bad entries are dropped and a marker that records the damage is added.
         """
         stored = [
             (Row.of(bucket, key, label), data)
@@ -83,7 +84,10 @@ class MemoryDisk:
         return disk
 
     def corrupt(self, rng: Random) -> bool:
-        """Flip a byte in one piece of job data. Return False if the disk holds none."""
+        """Flip a byte in a random stored piece, product or product part.
+
+        Return False if the disk holds no such data.
+        """
         places = [
             (s, key) for s in (PIECES, PRODUCTS, PARTS) for key, (_, data) in self._buckets[s].items() if data
         ]
@@ -96,7 +100,10 @@ class MemoryDisk:
 
 
 def _damage_row(stored: list[tuple[Row, bytes]], rng: Random) -> None:
-    """Damage a random row. Every bucket is equally likely to be hit, however few rows it has."""
+    """Corrupt, truncate or delete a random row of `stored` in place, or delete several consecutive rows.
+
+    A bucket is chosen first and then a row in it, so that small buckets are damaged as often as large ones.
+    """
     bucket = rng.choice(sorted({row.bucket for row, _ in stored}))
     place = rng.choice([place for place, (row, _) in enumerate(stored) if row.bucket == bucket])
     row, data = stored[place]

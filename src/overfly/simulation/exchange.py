@@ -1,11 +1,12 @@
-"""Carries what the radios send, once a tick, within one process or between several.
+"""Delivers the simulated radios' frames at fixed intervals (ticks), within one process or between several.
 
 This is conservative parallel discrete-event simulation with a fixed time window (Fujimoto, "Parallel and Distributed
-Simulation Systems", chapter 3). Satellites affect other nodes only through frames, and frames arrive only on ticks.
-So each partition can run from one tick to the next without hearing from the others.
+Simulation Systems", chapter 3). A partition is the set of nodes that one process simulates. Satellites affect other
+nodes only through frames, and frames arrive only on ticks, so each partition can run from one tick to the next without
+hearing from the others.
 
-Frames are always encoded, and always handed over in order of sender and receiver. A node therefore sees the same
-values in the same order, however the fleet is partitioned.
+Frames are serialized even within one process, and are always delivered sorted by sender and receiver. A node therefore
+sees the same values in the same order, however the fleet is partitioned.
 """
 
 import mmap
@@ -22,13 +23,13 @@ from msgspec import Struct, msgpack
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 
 _OUTBOX_BYTES = 1 << 32
-"""This is address space only. An outbox takes as much memory as its fullest tick."""
+"""The size of each outbox's memory mapping. Only the pages that have been written use physical memory."""
 _CHECK_WALL_S = 1.0
-"""A waiting partition checks this often that the others are still running."""
+"""A process that is waiting at the barrier checks this often that the other processes are still alive."""
 
 
 class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
-    """One bundle or one notice, from one end of a contact to the other."""
+    """One message sent over a simulated contact: either a bundle, or a notice that helps to simulate a `miss` fault."""
 
     sender: str
     receiver: str
@@ -36,7 +37,11 @@ class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
     signal: CustodySignal | None = None
     data: DataBundle | None = None
     notice: Literal["offer", "cut"] | None = None
-    """For a `miss` fault: the sender has offered job data, or the fault has struck the sender."""
+    """Set instead of a bundle, to simulate a `miss` fault.
+
+    "offer" means that the sender has queued job data, which triggers any such fault pending at the receiver. "cut"
+    means that such a fault at the sender has cut the contact.
+    """
 
     @classmethod
     def of(cls, sender: str, receiver: str, bundle: Bundle) -> "Frame":
@@ -53,7 +58,7 @@ _by_ends = attrgetter("sender", "receiver")
 
 
 class Exchange:
-    """The exchange of a world that runs in one process."""
+    """Delivers frames between nodes when the whole simulation runs in one process."""
 
     in_lockstep = False
     """Whether `swap` must be called on every tick, even with nothing to send."""
@@ -64,16 +69,24 @@ class Exchange:
 
 
 class SharedExchange(Exchange):
-    """An exchange between forked processes. Make it before forking, and then call `join` in each of them.
+    """Delivers frames between the forked processes of a simulation.
 
-    On a tick, each partition writes its frames to its outbox in shared memory, waits at a barrier, and then reads its
-    share of every outbox. Even and odd ticks have separate outboxes, so one barrier a tick is enough.
+    Each process runs one partition of the nodes. Create the exchange before forking, and then call `join` in each
+    process.
+
+    On each tick, every partition writes its frames to its outbox in shared memory, waits at a barrier, and then reads
+    the frames addressed to it from all outboxes. Even and odd ticks use separate outboxes, so a fast partition cannot
+    overwrite frames that a slow one is still reading, and one barrier a tick is enough.
     """
 
     in_lockstep = True
 
     def __init__(self, partition_of: Mapping[str, int], spins: int) -> None:
-        """A partition that waits polls `spins` times before it sleeps, because waking takes longer than most ticks."""
+        """Set up the shared memory and the barrier.
+
+        `partition_of` maps each node's name to its partition number. At the barrier, a process polls `spins` times
+        before it sleeps, because waking from sleep takes longer than simulating most ticks.
+        """
         self._partition_of, self._spins = partition_of, spins
         count, context = max(partition_of.values()) + 1, multiprocessing.get_context("fork")
         self._outboxes = [[_Outbox(count) for _ in range(count)] for _ in range(2)]
@@ -83,7 +96,11 @@ class SharedExchange(Exchange):
         self._check_others: Callable[[], None] = lambda: None
 
     def join(self, partition: int, check_others: Callable[[], None]) -> None:
-        """Take part as this partition. `check_others` must raise if a process that it waits for has died."""
+        """Make the calling process act as `partition` in the exchange.
+
+        `check_others` is called periodically during a long wait, and must raise an exception if another process has
+        died.
+        """
         self._partition, self._check_others = partition, check_others
 
     def swap(self, frames: list[Frame]) -> list[Frame]:
@@ -100,9 +117,11 @@ class SharedExchange(Exchange):
         return sorted(arrived, key=_by_ends)
 
     def _meet(self) -> None:
-        """Wait until every partition has sent its frames.
+        """Wait at the barrier until every partition has written its frames for this tick.
 
-        Partition 0 is the ground, which is the busiest. Partition 1 gathers the others for it, so that it seldom waits.
+        Partition 0 runs the ground stations and is the busiest. To spare it work, partition 1 collects the arrival
+        signals of the remaining partitions and releases them afterwards, so partition 0 synchronizes only with
+        partition 1.
         """
         ground, gatherer, *others = self._ready
         if self._partition == 0:
@@ -129,7 +148,10 @@ class SharedExchange(Exchange):
 
 
 class _Outbox:
-    """A batch of frames for each partition, after a table of where each batch starts and ends."""
+    """Shared memory that holds the frames that one partition sends on a tick, in a batch for each receiving partition.
+
+    The memory starts with a table of each batch's start and end offsets.
+    """
 
     def __init__(self, partitions: int) -> None:
         file = os.memfd_create("outbox")

@@ -1,7 +1,7 @@
-"""Injects the contract's eight kinds of fault, and disk damage, on virtual time.
+"""Injects the faults of a fault file into a simulation, each at its scheduled virtual time.
 
-Every partition follows every fault, since its radios must know who is off the air. Only the partition that has the
-node touches its machine and logs the fault.
+When a simulation is split over several processes, each process handles every fault, because its radios must know which
+nodes are unreachable. Only the process that runs the affected node changes that node's machine and logs the fault.
 """
 
 from collections.abc import Callable, Iterable
@@ -26,11 +26,11 @@ class Injector:
     def add(self, fault: Fault) -> None:
         if fault.age_s is not None:
             self._timeline.at(fault.at - fault.age_s, partial(self._snapshot, fault))
-        # The extra step lets an earlier fault on the node end first, if it ends at this very time.
+        # Begin through a second, zero-delay timer, so that an earlier fault that ends at the same instant ends first.
         self._timeline.at(fault.at, partial(self._timeline.after, 0, partial(self._begin, fault)))
 
     def stores_are_empty(self) -> bool:
-        """Tell whether this partition's satellites hold no pieces, apart from those that are gone for good."""
+        """Return whether this process's satellites hold no job data, ignoring any satellite with a permanent fault."""
         return not any(
             machine.disk.holds_pieces()
             for name, machine in self._world.machines.items()
@@ -57,7 +57,7 @@ class Injector:
                 self._timeline.at(fault.at + fault.for_s, partial(self._end, fault, lift))
 
     def _impose(self, fault: Fault, node: str) -> Callable[[], None]:
-        """Apply the fault, and return a function that lifts it."""
+        """Put `fault` into effect, and return a function to call when it ends, which for example restarts the node."""
         world = self._world
         if fault.kind == "isolate":
             world.terrestrial.isolated.append(frozenset(fault.nodes))

@@ -1,4 +1,4 @@
-"""The simulated host that a node's core runs on, from one start until it is killed."""
+"""The simulated computer that a node's logic runs on. Each restart of the node gets a new `Machine`."""
 
 import math
 from collections.abc import Callable, Mapping
@@ -59,7 +59,10 @@ class Machine:
         self.log("rejected", service=service, caller=caller, why=why)
 
     def store_deadline_s(self, closes_s: float) -> float:
-        """Return infinity, since a write takes no virtual time."""
+        """Return the deadline for writing a just-received piece to disk, which in a simulation is always infinity.
+
+        A simulated disk write takes no virtual time, so it can never be late.
+        """
         return math.inf
 
     def call(self, callback: Callable[[], None]) -> None:

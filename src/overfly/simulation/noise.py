@@ -1,4 +1,4 @@
-"""Network noise: messages that are lost, repeated or delayed, in addition to the contract's faults."""
+"""Simulated network noise, which randomly loses, duplicates or delays messages on top of the scheduled faults."""
 
 from random import Random
 
@@ -7,11 +7,14 @@ from msgspec import Struct
 from overfly.simulation.timeline import Timeline
 
 _RECORDS_SHARE = 0.1
-"""Any lost write costs the leader its term, so the records get only this share of the noise."""
+"""The fraction of calls to the replicated job records that are exposed to noise.
+
+It is small because a single lost write makes the leader step down.
+"""
 
 
 class Noise(Struct, frozen=True):
-    """Each message is lost, repeated or delayed with these probabilities, until `until_s`."""
+    """The probabilities that a message is lost, duplicated or delayed. They apply until mission time `until_s`."""
 
     lose: float
     repeat: float
@@ -28,14 +31,25 @@ class Randomness:
         self._noise = noise
         self._seed = seed
         self.rng = Random(seed)
-        """The ground's stream. The radios draw on it only for noise, which a partitioned world does not have."""
+        """The random generator that the ground stations and their network share.
+
+        The radios use it only when there is noise, and a simulation with noise runs in one process, so the draws do not
+        depend on the number of processes.
+        """
 
     def stream(self, purpose: str) -> Random:
-        """Return a stream that depends only on the seed and its purpose, and so is the same in any partition."""
+        """Return a new random generator that depends only on the run's seed and `purpose`.
+
+        It gives the same numbers whichever process asks for it.
+        """
         return Random(f"{self._seed} {purpose}")
 
     def delays_s(self) -> list[float] | None:
-        """Return the extra delay of each copy of a message, or None if there is no noise now."""
+        """Draw the noise for one message, and return the extra delay of each copy of it that arrives.
+
+        An empty list means that the message is lost, and two delays mean that it is duplicated. None means that noise
+        is off.
+        """
         noise, rng = self._noise, self.rng
         if noise is None or self._timeline.now_s > noise.until_s:
             return None

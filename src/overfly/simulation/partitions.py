@@ -1,7 +1,8 @@
-"""Spreads a world over processes: the stations stay in this one, and the satellites are dealt out among others.
+"""Splits a simulation over processes: the stations run in the main process, and the satellites in forked ones.
 
-A node's events do not depend on the partition (see `exchange.py`). Each event file has the nodes of one shard, and a
-shard is never split, so the record is the same byte for byte on any number of cores.
+The nodes of one process form a partition. A node's events do not depend on which partition it is in (see
+`exchange.py`). Nodes are also grouped into shards, which depend only on the fleet, and each shard has its own event
+file. A partition consists of whole shards, so the event files are identical byte for byte on any number of cores.
 """
 
 import os
@@ -21,12 +22,15 @@ MAX_SHARDS = 48
 
 
 def shard_count(fleet: Fleet) -> int:
-    """Return the number of shards of satellites, which is the most processes that can share them."""
+    """Return how many groups (shards) the satellites are divided into.
+
+    A shard is never split between processes, so this is also the most processes that can run the satellites.
+    """
     return min(MAX_SHARDS, len(fleet.satellites) // SATELLITES_PER_SHARD or 1)
 
 
 def shards(fleet: Fleet) -> dict[str, int]:
-    """Return each node's shard. The stations have shard 0, and neighbouring satellites have different ones."""
+    """Return each node's shard number. Stations are in shard 0, and satellites go round-robin into the others."""
     count = shard_count(fleet)
     return {name: 0 if fleet.is_station(name) else 1 + i % count for i, name in enumerate(fleet.names)}
 
@@ -45,7 +49,7 @@ class ShardLogs:
 
 
 class Partitions:
-    """The processes that run the satellites. They are forked from a world that has not been started."""
+    """The worker processes that simulate the satellites. Create this before `world.start()`, since it forks them."""
 
     def __init__(self, world: World, injector: Injector, record: Record, count: int, spins: int) -> None:
         self._world, self._injector, self._record, self._parent = world, injector, record, os.getpid()
@@ -57,13 +61,13 @@ class Partitions:
         self._join(0)
 
     def run_until(self, end_s: float) -> bool:
-        """Advance all partitions together, and return whether the satellites' stores are then empty."""
+        """Advance every process to mission time `end_s`, and return whether the satellites then hold no job data."""
         answers = [worker.ask(end_s) for worker in self._workers]
         self._world.timeline.run_until(end_s)
         return all([answer() for answer in answers])  # noqa: C419 (each answer must be collected)
 
     def finish(self) -> None:
-        """Close the satellites' event logs, and add their counts of control bytes to this world's."""
+        """Close the workers' event logs, and add their counts of control bytes to those of the main process."""
         for answer in [worker.ask(None) for worker in self._workers]:
             counts = answer()
             assert not isinstance(counts, bool)

@@ -1,8 +1,10 @@
-"""Planner workers that take a modelled time, so that one seed gives one result on any computer.
+"""Simulates a site's planner workers. A plan takes a modelled time, so a seed gives one result on any computer.
 
-The simulation carries on while a plan is worked out, and stands still if it reaches the end of the modelled time
-first. It runs about ten times as fast as a real fleet, so on a large fleet that time is generous. The leader then
-plans further ahead, which adds some seconds to every job's latency: see `journal/simulation-speed.md`.
+The real planner computes each plan while the simulation continues. If virtual time reaches the end of the modelled
+duration before the plan is ready, the simulation has to wait. A simulation runs about ten times as fast as a real
+fleet, so on a large fleet the modelled duration is deliberately long, to make such waits rare. The leader allows for
+slow planning by starting its plans later, which adds some seconds to every job's latency: see
+`journal/simulation-speed.md`.
 """
 
 from collections.abc import Sequence
@@ -17,11 +19,17 @@ from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 
 PLANNING_S = 4.2
-"""The least mission time that a plan takes. The leader always plans this far ahead."""
+"""The minimum modelled duration of planning one job, in mission seconds. The leader always allows this long."""
 PLANNING_PER_CAPTURE_S = 2.5
-"""On a fleet of the reference size. It is about twice what a slow real plan takes at the nominal speed."""
+"""The modelled planning time for each capture in a job, on a fleet of the reference size or larger.
+
+It is about twice what a slow plan takes in a real run at the nominal speed.
+"""
 WORKERS_FACTOR = 3
-"""Since their plans take longer, that fleet has this many times the real number of workers."""
+"""A fleet of the reference size gets this many times its real number of planner workers.
+
+This makes up for modelled planning times that are longer than real ones.
+"""
 
 
 class SimulatedPlanners:
@@ -55,16 +63,21 @@ class SimulatedPlanners:
         return future
 
     def duration_s(self, request: PlanRequest) -> float:
-        """Return the mission time that a plan takes, which grows with the job and the fleet.
+        """Return the modelled mission time for planning `request`, which grows with its captures and the fleet's size.
 
-        It falls to the least as the workers fill up, so that this generous estimate does not make jobs queue.
+        The time falls towards `PLANNING_S` as more workers become busy, so that the deliberately long estimate does not
+        make jobs queue for a worker.
         """
         captures = sum(step.op == CAPTURE for step in request.job.steps)
         idle_share = 1 - (self._under_way / max(1, self.workers - 1)) ** 2
         return max(PLANNING_S, PLANNING_PER_CAPTURE_S * captures * self._fleet_share * idle_share)
 
     def pace(self) -> float:
-        """Return the factor by which planning time shrinks, as a real run slows its clock for busy planners."""
+        """Return a factor of at most 1 that shortens the modelled planning time when the planning backlog is long.
+
+        A real run slows its mission clock when the planners fall behind, so that each plan takes less mission time.
+        This factor imitates that.
+        """
         site = self._machine.core
         assert isinstance(site, SiteCore)
         tolerated_s = site.fleet.policy.queue.slow_clock_backlog_s

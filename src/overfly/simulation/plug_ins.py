@@ -1,7 +1,8 @@
-"""The `PlugIns` port on virtual time.
+"""Runs plug-in operations for simulated satellites, by implementing the `PlugIns` interface on virtual time.
 
-A plug-in runs in a child process while the simulation goes on. When its step's time is up, virtual time stands
-still until that process has ended. So a plug-in is never late here, and a run does not depend on the host's speed.
+A plug-in runs in a child process while the simulation continues. When virtual time reaches the planned end of the step,
+the simulation waits until that process has ended. A simulated plug-in is therefore never late, and the result of a run
+does not depend on the host's speed.
 """
 
 import os
@@ -14,7 +15,7 @@ from overfly.model.ports import PlugInCall
 from overfly.simulation.timeline import Timeline
 
 MAX_AT_ONCE = 8
-"""The most plug-in processes that run together, since each may use all of its memory limit."""
+"""The maximum number of plug-in processes at once. It bounds memory use, since each may reach its own limit."""
 
 
 class SimulatedPlugIns:

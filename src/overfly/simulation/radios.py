@@ -1,8 +1,10 @@
-"""The radios of a world's nodes, which open, pace and cut contacts as the real ones do.
+"""Simulated radios, which open contacts, limit their data rate and break them, as the real radios do.
 
-Each end of a contact belongs to its own node, and learns of the other only through frames and the fault schedule,
-which every partition knows. A bundle is handed over on the first tick after its last byte has left. A tick is no
-longer than the guard time that plans leave after each hop, so this never makes a reserved transfer miss its next slot.
+The two ends of a contact may be simulated in different processes. Each end therefore learns about the other only from
+the frames that it receives and from the fault schedule, which every process knows. Frames are delivered at fixed
+intervals called ticks: a bundle arrives on the first tick after its last byte was sent. A tick is no longer than the
+guard time that plans leave after each hop, so this delay never makes a planned transfer miss the slot reserved for its
+next hop.
 """
 
 import math
@@ -22,7 +24,7 @@ from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness
 from overfly.simulation.timeline import Timeline
 
-# These delays are about what real processes show at the nominal speed.
+# The four delays below approximate those measured on real processes at the nominal speed.
 HANDSHAKE_S = 0.5
 HANDLING_S = 0.2
 NEVER_UP_S = 15
@@ -31,15 +33,19 @@ SESSION_BYTES = 130
 TRANSFER_BYTES = 40
 AHEAD_S = 600
 TICKS_S = (1.0, 0.5, 0.25, 0.125)
-"""These are exact in floating point, and divide every contact's times."""
+"""The tick lengths to choose from. Each is exact in floating point, and divides every contact's start and end time."""
 
 ContactKey = tuple[str, str, float]
 Row = tuple[str, str, float, float, float]
-"""A contact as the contact plan gives it: its two nodes, start, end and rate."""
+"""A contact as the contact plan lists it: its two nodes, its start and end times, and its rate in Mbit/s."""
 
 
 def tick_s(fleet: Fleet) -> float:
-    """Return the longest tick that fits a hop's guard, and lets a custody signal return within the closing guard."""
+    """Return the interval at which frames are delivered: the longest in `TICKS_S` that the fleet's guard times allow.
+
+    A tick must fit in the guard after each hop. Three ticks must fit in the guard at the end of a contact, so that the
+    custody signal for the last bundle can return in time. If no tick length fits, the shortest is used.
+    """
     longest_s = min(fleet.settings.hop_guard_s, fleet.settings.close_guard_s / 3)
     return next((seconds for seconds in TICKS_S if seconds <= longest_s), TICKS_S[-1])
 
@@ -66,7 +72,7 @@ class Radios:
         machines: Mapping[str, Machine],
         randomness: Randomness,
     ) -> None:
-        """`machines` has the nodes of this partition only."""
+        """Create the radios for the nodes in `machines`, which holds only the nodes that this process simulates."""
         self._fleet = fleet
         self._contacts = contacts
         self._timeline = timeline
@@ -75,15 +81,18 @@ class Radios:
         self._tick_s = tick_s(fleet)
         self._ends: defaultdict[str, dict[str, End]] = defaultdict(dict)
         self._due: dict[float, list[End]] = {}
-        """The ends that may have something to hand over, for each tick that is on the timeline."""
+        """For the time of each scheduled tick, the contact ends that may have finished sending a bundle by then."""
         self._notices: list[Frame] = []
         self.exchange = Exchange()
         self.off_air: set[str] = set()
-        """The nodes of any partition that are down, paused or blacked out."""
+        """The nodes that are down, paused or blacked out, including those that other processes simulate."""
         self.misses: dict[str, list[Callable[[], None]]] = {}
-        """For each node that has ever had a `miss` fault, a callback for each that has yet to strike."""
+        """For each node that has had a `miss` fault, one callback for each such fault that is still pending.
+
+        The callback is called when the fault cuts a contact.
+        """
         self.control_bytes: defaultdict[ContactKey, int] = defaultdict(int)
-        """The bytes besides job data that this partition's nodes have sent."""
+        """For each contact, the bytes of control traffic and protocol overhead that this process's nodes have sent."""
 
     def start(self) -> None:
         self._schedule_contacts(0.0)
@@ -106,17 +115,26 @@ class Radios:
         self._wake(end, end.pacer)
 
     def cut(self, node: str, *, frozen: bool = False) -> None:
-        """Take a node off the air, and stop its open contacts. The peers of a frozen node notice after a timeout."""
+        """Make `node` unreachable by radio, and break its open contacts.
+
+        If the node is `frozen` (paused), the break is noticed only after a timeout. Otherwise it is noticed almost at
+        once.
+        """
         self.off_air.add(node)
         peers_ends = [ends[node] for ends in self._ends.values() if node in ends]
-        # Stations share a source of random numbers, so their order must not depend on the partition.
+        # Sort the peers by name. Stations share one random generator, so they must be notified in the same order
+        # however the nodes are split between processes.
         for end in (*self._ends[node].values(), *sorted(peers_ends, key=lambda end: end.machine.name)):
             self._sever(end, FROZEN_PEER_S if frozen else HANDLING_S)
 
     # Contacts
 
     def _schedule_contacts(self, from_s: float) -> None:
-        """Put the next contacts on the timeline, with one event for all that open or close together."""
+        """Schedule the opening and closing of the contacts that start in the `AHEAD_S` seconds after `from_s`.
+
+        Contacts that open or close at the same time share one timer. A further timer calls this again for the next
+        period.
+        """
         opening: defaultdict[float, list[Row]] = defaultdict(list)
         closing: defaultdict[float, list[Row]] = defaultdict(list)
         for row in self._contacts.rows(from_s, from_s + AHEAD_S):
@@ -130,7 +148,10 @@ class Radios:
         self._timeline.at(from_s + AHEAD_S, partial(self._schedule_contacts, from_s + AHEAD_S))
 
     def _open(self, rows: list[Row], *, first: bool = True) -> None:
-        """Bring each contact up if both nodes are on the air, or else report it as broken and try again later."""
+        """Open each contact in `rows` whose two nodes are both reachable, and schedule a retry for each of the others.
+
+        If the `first` try fails, the contact is reported as broken to each of its nodes that is running.
+        """
         for row in rows:
             a, b, start_s, end_s, mbps = row
             is_up = a not in self.off_air and b not in self.off_air
@@ -171,7 +192,7 @@ class Radios:
         end.machine.core.link_down(end.contact, end.pacer.unsent() if end.pacer else (), broken=broken)
 
     def _apply_miss(self, end: End) -> None:
-        """Cut the contact if its node has a `miss` fault pending."""
+        """If the node at `end` has a `miss` fault pending, use up that fault: break the contact and notify the peer."""
         if pending := self.misses.get(end.machine.name):
             pending.pop(0)()
             self._sever(end, HANDLING_S)
@@ -183,7 +204,7 @@ class Radios:
         return (self._timeline.now_s // self._tick_s + 1) * self._tick_s
 
     def _due_on(self, tick_s: float) -> list[End]:
-        """Return the ends that are due on a tick, after putting that tick on the timeline if it is not there."""
+        """Return the mutable list of contact ends to serve at time `tick_s`, and schedule that tick if it is new."""
         if (due := self._due.get(tick_s)) is None:
             due = self._due[tick_s] = []
             self._timeline.first_at(tick_s, self._tick)
@@ -201,7 +222,7 @@ class Radios:
                 self._due_on(wake_s).append(end)
 
     def _tick(self) -> None:
-        """Send all that has left since the last tick, and hand over all that arrives."""
+        """Send the bundles whose transmission has finished since the last tick, and deliver the frames that arrive."""
         now_s, frames, self._notices = self._timeline.now_s, self._notices, []
         for end in self._due.pop(now_s):
             if end.carrying and end.wake_s == now_s and end.pacer is not None:
@@ -225,7 +246,8 @@ class Radios:
         elif (delays_s := self._randomness.delays_s()) is None:
             end.machine.core.receive(frame.sender, bundle)
         elif isinstance(bundle, DataBundle):
-            # A data bundle that came twice or late would not fit its contact, so it is only ever lost.
+            # Noise can lose a data bundle but never duplicates or delays one, because that would exceed the contact's
+            # capacity.
             if delays_s:
                 end.machine.core.receive(frame.sender, bundle)
         else:

@@ -1,8 +1,9 @@
-"""A model of etcd: one linearizable store that answers only on the side of a majority.
+"""A model of the etcd cluster that holds the job records: one linearizable store, available to a majority of sites.
 
-The real members are tested on real processes. This model keeps what the cores must cope with: calls take time, a
-failed write may have happened, and a site that was away cannot answer until it has caught up. If the majority is
-lost altogether, no site answers until every site is back.
+Real etcd members are tested in runs on real processes. This model keeps only the behaviour that ground control must
+cope with: calls take time, a write that reports failure may still have been applied, and a restarted site cannot serve
+calls until it has caught up. If a majority of the sites have restarted before any could catch up, no site serves calls
+until all sites are back.
 """
 
 from bisect import bisect_right
@@ -42,7 +43,10 @@ class Cluster:
         self._restarted.add(site)
 
     def settle(self) -> None:
-        """Let each restarted site begin to catch up, if it can reach a majority. Call this after every fault."""
+        """Let each restarted site begin to catch up, if it can reach either a majority of intact sites or all sites.
+
+        Call this whenever a fault begins or ends.
+        """
         sites = self._sites
         for site in sorted(self._restarted):
             peers = self._peers(site)
@@ -52,7 +56,7 @@ class Cluster:
                 self._caught_up_s[site] = self._timeline.now_s + CATCH_UP_S
 
     def answers(self, site: str) -> bool:
-        """Tell whether the site has caught up, and can reach a majority that has."""
+        """Return whether `site` can serve calls: it belongs to a connected majority of sites that have caught up."""
         now_s = self._timeline.now_s
         voters = [s for s in self._peers(site) if s not in self._restarted and self._caught_up_s[s] <= now_s]
         return site in voters and 2 * len(voters) > len(self._sites)

@@ -1,7 +1,8 @@
-"""The planners of a simulation, which run in its own process or in others while it carries on.
+"""Runs the real planner for a simulation, either in the simulation's process or in parallel worker processes.
 
-A plan depends only on its request and on the reservations made before it. Requests and results are encoded even
-within one process, since that turns some integers into floats. So a seed gives one result with any number of processes.
+Each planner keeps a replica of a control site's ledger. A plan depends only on its request and on the reservations made
+before it. Serialization turns some integers into floats, so requests and results are serialized even within one
+process. A seed therefore gives the same result with any number of processes.
 """
 
 import time
@@ -18,13 +19,17 @@ from overfly.planning.planner import Planner
 from overfly.simulation.worker import Worker
 
 NICENESS = 5
-"""Where cores are short, planners give way to the partitions, since all of those wait for any that is late."""
+"""The `nice` increment of planner processes.
+
+When cores are scarce, the processes that simulate nodes get priority, because they run in lockstep and one that is late
+delays them all.
+"""
 
 
 class Change(Struct, array_like=True):
     site: str
     reservations: Sequence[Reservations] | None
-    """None empties the replica."""
+    """The reservations to apply to the planners' replica of the site's ledger, or None to reset it to empty."""
 
 
 class Result(Struct, array_like=True):
@@ -51,12 +56,12 @@ _decode_result = msgpack.Decoder(Result).decode
 
 
 class Replicas(Protocol):
-    """The planners' replicas of each control site's ledger."""
+    """A set of planners that keep a replica of each control site's ledger, and plan jobs against it."""
 
     def change(self, change: Change) -> None: ...
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        """Start planning, and return a function that waits for the result."""
+        """Start planning `request` against the ledger of `site`, and return a function that waits for the result."""
 
 
 class InlineReplicas:
@@ -74,7 +79,7 @@ class InlineReplicas:
         return partial(_decode_result, self.answer(_encode(_Question([], site, request))))
 
     def answer(self, encoded: bytes) -> bytes:
-        """Make the question's changes, plan its request, and return the encoded result."""
+        """Decode a `_Question`, apply its ledger changes, plan its request, and return the encoded `Result`."""
         question = _decode_question(encoded)
         for change in question.changes:
             self.change(change)
@@ -87,7 +92,10 @@ class InlineReplicas:
 
 
 class ForkedReplicas:
-    """Replicas in worker processes. A request goes to the first that is free, with the changes it has missed."""
+    """Planners in forked worker processes, each with its own replicas of the ledgers.
+
+    A request goes to the first free worker, together with the ledger changes made since that worker's last request.
+    """
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan, processes: int) -> None:
         answer = InlineReplicas(fleet, contacts).answer

@@ -1,4 +1,4 @@
-"""`overfly simulate`, which plays a workload against a whole fleet on virtual time."""
+"""Implements `overfly simulate`, which runs a workload against a whole fleet on virtual time."""
 
 import gc
 import math
@@ -38,26 +38,32 @@ from overfly.traffic.workload import MAX_TAIL_S, read_workload, run_limit_s
 
 STRIDE_S = 120
 CONTACTS_AHEAD_S = 4 * 3600
-"""Contacts are planned in advance until this long after the last job's start. Most runs have ended by then."""
+"""A background process precomputes contacts up to this long after the last job's start. Most runs end before then."""
 MAX_PARTITIONS = 12
 MAX_PLANNERS = 6
-"""These two are enough to keep up with the process that runs the ground."""
+"""With `MAX_PARTITIONS` satellite processes and this many planners, more of either would not speed up a run.
+
+The one process that simulates the ground stations is then the bottleneck.
+"""
 MIN_SHARDS = 8
-"""A smaller fleet has too little work in a tick to be worth partitioning."""
+"""The satellites get processes of their own only if they form at least this many shards (see `partitions.py`).
+
+A smaller fleet has too little work in each tick to repay the cost of synchronizing processes.
+"""
 SPINS = 20_000
 
 
 class Processes(NamedTuple):
-    """How many processes a simulation forks. With none, all of it runs in the caller's."""
+    """How many processes a simulation forks for planning and for satellites. By default it forks none."""
 
     planners: int = 0
     partitions: int = 0
     spins: int = 0
-    """See `SharedExchange`. Polling helps only if every process has a core."""
+    """How often a process polls the barrier before it sleeps. Polling helps only if every process has its own core."""
 
     @classmethod
     def fitting(cls, fleet: Fleet, cores: int) -> "Processes":
-        """Return the quickest choice for a fleet on this many cores."""
+        """Return the numbers of processes that are expected to simulate `fleet` fastest on `cores` cores."""
         if cores == 1:
             return cls()
         if (shards := shard_count(fleet)) < MIN_SHARDS:
@@ -73,7 +79,11 @@ def simulate(
     on_status: Callable[[RunStatus], None] = lambda _: None,
     cores: int | None = None,
 ) -> Summary:
-    """Play a scenario to its end. The result is the same on any number of `cores`, by default all."""
+    """Simulate `scenario` to its end, write its record, and return its summary.
+
+    `on_status` is called periodically with the progress. `cores` limits the cores used, and defaults to all of them. It
+    affects only how long the simulation takes, not what happens in it.
+    """
     with TemporaryDirectory(prefix="overfly-") as cache, infrequent_gc():
         contacts = ContactPlan(load_fleet(scenario.fleet_path), Path(cache))
         simulation = Simulation(scenario, seed, contacts=contacts)
@@ -89,14 +99,17 @@ def simulate(
 
 
 def _plan_contacts(contacts: ContactPlan, until_s: float) -> None:
-    """Fill the contact-plan cache, which the other processes then read."""
+    """Compute the contacts up to `until_s` into the on-disk cache, from which the other processes then read them."""
     at_s = 0.0
     while at_s < until_s:
         at_s = contacts.near(at_s).renew_s
 
 
 class Simulation:
-    """A run that the caller advances step by step. Runs of one fleet can share `contacts`."""
+    """One simulated run, which the caller advances step by step.
+
+    Simulations of the same fleet can share one `contacts` plan, to avoid computing it again.
+    """
 
     def __init__(
         self, scenario: Scenario, seed: int, noise: Noise | None = None, contacts: ContactPlan | None = None
@@ -122,7 +135,10 @@ class Simulation:
         self.limit_s = run_limit_s(workload, fleet)
 
     def start(self, processes: Processes = Processes()) -> None:  # noqa: B008
-        """Start the nodes and the clients. If this forks any processes, the caller must `close`."""
+        """Start the nodes and the clients.
+
+        If `processes` asks for any forked processes, the caller must call `close`.
+        """
         world, forked = self.world, self._forked
         if processes.planners:
             contact_worker = forked.enter_context(closing(Worker(partial(_plan_contacts, world.contacts))))
@@ -174,7 +190,10 @@ class Simulation:
 
 
 def _memory_mb() -> float:
-    """Return the memory of this process and its children. They seldom give any back, so the end is about the peak."""
+    """Return an estimate, in MB, of the peak memory use of this process and its children.
+
+    It uses their current memory, which is close to the peak at the end of a run because they seldom release any.
+    """
     total_mb = 0.0
     for process in (psutil.Process(), *psutil.Process().children()):
         with suppress(psutil.Error):
@@ -189,7 +208,10 @@ def _cpu_s() -> float:
 
 @contextmanager
 def infrequent_gc() -> Iterator[None]:
-    """Collect garbage less often. A simulation makes millions of short-lived objects over a large heap."""
+    """Run the garbage collector less often inside this context.
+
+    A simulation allocates millions of short-lived objects and has a large heap, so the default thresholds make it slow.
+    """
     thresholds = gc.get_threshold()
     gc.set_threshold(200_000, 20, 100)
     try:

@@ -6,17 +6,20 @@ from collections.abc import Callable
 from itertools import count
 
 NOMINAL_SPEED = 120
-"""Timeouts that the cores give in wall time are scaled as in a real run at this speed."""
+"""The speed that a simulation reports to its nodes, in mission seconds per wall second.
+
+Nodes use it to convert their wall-time timeouts to mission time, just as in a real run at this speed.
+"""
 
 _PAGE_S = 8.0
 _Event = tuple[float, int, Callable[[], None]]
 
 
 class Timeline:
-    """Runs callbacks in order of time, and those of one time in the order in which they were set.
+    """Runs scheduled callbacks in order of virtual time. Callbacks due at the same time run in the order of scheduling.
 
-    This is a calendar queue: only the next few seconds are kept as a heap, because a large fleet has so many timers
-    that one heap would be slow.
+    This is a calendar queue: only the next few seconds are kept in a heap, and later callbacks wait in unsorted lists.
+    A large fleet has so many timers that a single heap would be slow.
     """
 
     speed = NOMINAL_SPEED
@@ -38,7 +41,10 @@ class Timeline:
             self._pages[time_s // _PAGE_S].append((time_s, next(self._serial), callback))
 
     def first_at(self, time_s: float, callback: Callable[[], None]) -> None:
-        """Call back before all other callbacks of that time, whenever those are set. Only one may do so."""
+        """Schedule `callback` at `time_s`, ahead of all other callbacks for that time, even those scheduled earlier.
+
+        At most one callback may be scheduled in this way for any given time.
+        """
         if time_s < self._page_end_s:
             heapq.heappush(self._events, (time_s, -1, callback))
         else:

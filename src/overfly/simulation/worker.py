@@ -1,7 +1,8 @@
-"""A forked process that computes answers while the simulation carries on.
+"""A forked process that evaluates a function on request, while the simulation continues.
 
-The worker is sent nothing while it computes, so its pipe cannot fill in both directions. It exits when that pipe
-closes, however the simulation ends. A later worker inherits the pipes of the earlier ones, so they exit in turn.
+A worker is sent a new request only after its last answer has been read, so the two processes cannot deadlock on a full
+pipe. A worker exits when its pipe closes, which happens however the simulation ends. Each worker inherits the pipes of
+the workers forked before it, so the newest exits first and the others follow in turn.
 """
 
 import gc
@@ -29,10 +30,13 @@ class Worker(Generic[Q, A]):
         theirs.close()
         self._collect: Callable[[], object] = lambda: None
         self._is_busy = False
-        """Whether the answer to the last question has yet to be collected."""
+        """Whether the worker has been sent a question whose answer has not yet been read from the pipe."""
 
     def ask(self, question: Q) -> Callable[[], A]:
-        """Send a question, and return a function that waits for its answer."""
+        """Send `question` to the worker, and return a function that waits for the answer and returns it.
+
+        If an earlier question is still outstanding, this first waits for its answer.
+        """
         self._collect()
         self._pipe.send(question)
         self._is_busy = True
@@ -56,7 +60,7 @@ class Worker(Generic[Q, A]):
         return next(worker for worker in workers if worker._pipe in done)
 
     def check(self) -> None:
-        """Raise an error if the process has died."""
+        """Raise `OverflyError` if the worker's process has exited."""
         if (code := self._process.exitcode) is not None:
             how = f"was killed by {signal.Signals(-code).name}" if code < 0 else "has failed"
             raise OverflyError(f"process {self._process.pid} of the simulation {how}")

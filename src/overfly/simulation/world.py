@@ -60,7 +60,11 @@ class World:
         machine.core.start()
 
     def call(self, site: str, call: Call) -> Future[Answer | None]:
-        """Make a client's request at a site. Clients reach both sides of a partition."""
+        """Send a client's API `call` to `site`.
+
+        Return a future for the answer, which gives None if the site never replies. Clients can reach every site, even
+        when the network between the stations is partitioned.
+        """
         machine = self.machines[site]
         answer: Future[Answer | None] = Future()
 
@@ -102,7 +106,11 @@ class World:
 
 
 def _whole_product(service: JobService, key: str, who: Principal) -> Future[Answer]:
-    """Return the product in one piece, where the API would stream it."""
+    """Return a future for the answer to a download of job `key`'s product, with the whole product as its body.
+
+    The HTTP API streams a large product part by part. Here the parts are joined, and the answer is 503 if any of them
+    is unavailable.
+    """
 
     async def gather() -> Answer:
         answer = await service.product(key, who)

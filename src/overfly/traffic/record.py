@@ -1,6 +1,7 @@
-"""The record of a run: a folder that observers write and no node reads.
+"""Writes the record of a run: the folder with its event logs, client history, contacts and summary.
 
-It holds a copy of its inputs, so it can be checked, or played again, with nothing else at hand.
+No node ever reads the record. It includes a copy of the run's input files, so the run can be checked or repeated from
+this folder alone.
 """
 
 import json
@@ -31,7 +32,10 @@ EVENTS_FOLDER = "events"
 
 class Record:
     def __init__(self, folder: Path, *, buffered: bool = False) -> None:
-        """Open a record. If it is `buffered`, which is quicker, a kill loses the end of the history."""
+        """Open the existing record in `folder` for writing.
+
+        With `buffered`, writes to the client history are faster, but the last ones are lost if the process is killed.
+        """
         self.folder = folder
         self._logs: dict[str, EventLog] = {}
         self._history = (folder / HISTORY).open("ab", buffering=-1 if buffered else 0)
@@ -46,9 +50,12 @@ class Record:
         *,
         buffered: bool = False,
     ) -> "Record":
-        """Start a record in an empty folder, or in place of an earlier record."""
+        """Create a record in the folder `out`, copy the run's input files into it, and return it.
+
+        An earlier record in `out` is replaced. A folder that holds other files and no record raises `InputError`.
+        """
         _refuse_foreign(out)
-        # The inputs are copied first: they may be those of the record that is about to go.
+        # Copy the input files to a temporary folder first, because they may be inside the record being replaced.
         with tempfile.TemporaryDirectory() as temporary:
             inputs = Path(temporary)
             copy_fleet(fleet_path, inputs)
@@ -64,7 +71,7 @@ class Record:
         return cls(out, buffered=buffered)
 
     def events_path(self, name: str) -> Path:
-        """Return the path of an event file, for a writer in another process that opens its own log."""
+        """Return the path of the event log called `name`, so that another process can open and write it directly."""
         return self.folder / EVENTS_FOLDER / f"{name}.jsonl"
 
     def events(self, name: str, *, buffered: bool = False) -> EventLog:
@@ -102,9 +109,10 @@ class Record:
         plan_ms: Iterable[float] = (),
         **more: object,
     ) -> Summary:
-        """Close the record and write its summary. Nothing may be logged after this.
+        """Close the record, compute the run's summary, write it to `summary.json` and return it.
 
-        `plan_ms` is for a driver that keeps planning times out of its events, so that those can be the same every time.
+        Nothing may be logged after this call. `plan_ms` gives planning times that are not in the event logs: the
+        simulator leaves them out so that a seed always gives identical logs. `more` gives extra fields for the summary.
         """
         self.close()
         summary = summarize(

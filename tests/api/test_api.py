@@ -6,8 +6,10 @@ from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from unittest.mock import AsyncMock
 
 import aiohttp
+import pytest
 import uvloop
 
 from overfly.aio.bridge import awaited
@@ -15,6 +17,7 @@ from overfly.api import answer_relayed, make_api, make_front, relay_to, serve
 from overfly.api.replies import BODY_BYTES
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
+from overfly.model.principal import FIRST_OPERATOR
 from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
 from overfly.security.rejections import Rejections
@@ -117,3 +120,30 @@ def test_a_bad_request_is_explained_and_never_reaches_the_service() -> None:
         assert service.asked == []
 
     with_api(scenario)
+
+
+def test_a_client_that_hangs_up_in_the_middle_of_a_body_makes_no_token() -> None:
+    async def scenario(_: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        reader, writer = await asyncio.open_connection(LOOPBACK, int(url.rpartition(":")[2]))
+        writer.write(b"POST /v1/tokens HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: 99\r\n\r\n")
+        writer.write(b'{"name": "ada", "role": "analyst"}')
+        writer.write_eof()
+        await reader.read()
+        writer.close()
+        async with session.get(f"{url}/v1/tokens") as response:
+            assert response.status == 200 and "ada" not in await response.text()
+
+    with_api(scenario)
+
+
+@pytest.mark.parametrize(
+    ("method", "path"), [("POST", "/v1/jobs"), ("POST", "/v1/tokens"), ("PATCH", "/v1/tokens/ada/quota")]
+)
+def test_a_body_that_is_cut_short_on_its_way_to_the_site_does_not_crash_it(method: str, path: str) -> None:
+    """Any exception that leaves the site's application ends the site's process."""
+    app = make_api(EchoService(), Tokens(MemoryRecords(), "secret"))
+    scope = {"type": "http", "method": method, "path": path, "query_string": b"", "headers": []}
+    messages = [{"type": "http.request", "body": b"{", "more_body": True}, {"type": "http.disconnect"}]
+    send = AsyncMock()
+    asyncio.run(app(scope | {"holder": FIRST_OPERATOR}, AsyncMock(side_effect=messages), send))
+    assert send.call_args_list[0].args[0]["status"] == 400

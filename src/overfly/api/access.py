@@ -93,7 +93,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
     async def add(request: Request) -> dict[str, str]:
         """Make a token. It is shown only this once."""
         with as_http_errors(_UNSURE):
-            holder = msgspec.json.decode(await request.body(), type=Principal)
+            holder = msgspec.convert(await json_body(request), Principal)
             return {"name": holder.name, "role": holder.role, "token": await tokens.add(holder)}
 
     @routes.get("")

@@ -6,6 +6,8 @@ from matplotlib.figure import Figure
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
+from overfly.model.errors import InputError
+from overfly.reports.from_record import explain_record
 from overfly.reports.measures import measure
 from overfly.reports.plots import PLOTS
 from tests.audit.records import CAMERA, WORKER, Draft
@@ -62,3 +64,12 @@ def test_a_page_compares_runs_escapes_their_words_and_loads_nothing(tmp_path):
     assert page.count("<svg") == len(PLOTS)
     assert "<rough>" not in page
     assert not re.search(r'src=|href="[^#]|url\([^#]|<script', page)
+
+
+@pytest.mark.parametrize("command", ["report", "explain"])
+def test_a_record_that_names_an_unknown_step_is_refused_with_a_reason(tmp_path, command):
+    draft = Draft(tmp_path)
+    draft.output(240, WORKER, "computed", "ghost", start=236, inputs={"cap": 1})
+    draft.stored(240, WORKER, "ghost")
+    with pytest.raises(InputError, match=r"job j: .* step 'ghost'.*overfly check"):
+        measure(draft.write(), "ring") if command == "report" else explain_record(draft.write(), "j")

@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple, TypeVar
 
-from overfly.audit.events import Call, Captured, Computed, Delivered, Failed, JobEvent, Output
+from overfly.audit.events import Call, Captured, Computed, Delivered, Failed, JobEvent, Output, OutputEvent
 from overfly.audit.record import Record
 from overfly.audit.tolerance import SKEW_S
 from overfly.model.errors import InputError
-from overfly.model.job import Job
+from overfly.model.job import DOWNLINK, Job
 from overfly.model.job_format import parse_job
 
 E = TypeVar("E", bound=JobEvent)
@@ -143,6 +143,16 @@ class JobLog:
 
     def late(self, by_s: float = 0.0) -> bool:
         return self.ending == "delivered" and self.ended_s > self.due_s + by_s
+
+    def require_known_steps(self) -> None:
+        """Raise `InputError` if an event names an output that no step of the job makes."""
+        steps = {step.id for step in self.job.steps if step.op != DOWNLINK} if self.job else set()
+        for event in self.events:
+            if isinstance(event, OutputEvent) and event.step not in steps:
+                raise InputError(
+                    f"job {self.key}: an event of {event.node} names an output of step {event.step!r}, but the job in "
+                    "the workload makes none; run `overfly check` on this record to see all that is wrong with it"
+                )
 
 
 def gather_job_logs(record: Record) -> list[JobLog]:

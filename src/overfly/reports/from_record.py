@@ -52,6 +52,7 @@ def explain_record(folder: Path, key: str) -> Explanation:
     log = next(log for log in gather_job_logs(record) if log.key == key)
     if log.job is None or not (log.admission or log.events):
         return _explain_not_admitted(log)
+    log.require_known_steps()
     shown = [status for status in UNDER_WAY if any(status_shown(call) == status for call in log.calls)]
     reasons = [event.reason for event in log.all(Failed)] + [call.reason for call in log.calls[::-1]]
     legs = critical_path(log, record.fleet)

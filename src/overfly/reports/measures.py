@@ -69,6 +69,8 @@ class Measures(NamedTuple):
 def measure(folder: Path, name: str) -> Measures:
     audit = Audit(record := read_record(folder))
     logs, outages = [log for log in gather_job_logs(record) if log.job], audit.outages
+    for log in logs:
+        log.require_known_steps()
     step_s = next((s for s in _STEPS_S if record.end_s <= s * _MAX_STEPS), _STEPS_S[-1])
     edges_s = np.arange(0, max(1, record.end_s) + step_s, step_s, dtype=np.float64)
     down = [(o.begin_s, o.end_s, len(o.nodes)) for o in outages.all if o.kind not in ONE_SHOT]

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import ssl
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -271,3 +272,12 @@ def test_off_loopback_a_fleet_needs_tls(tmp_path: Path, host: str) -> None:
     with pytest.raises(InputError, match="needs TLS"):
         Deployment(*given, loopback_key=b"key")
     Deployment(*given)
+
+
+def test_a_key_file_with_the_label_of_an_earlier_version_still_loads(tmp_path: Path) -> None:
+    path = issued(tmp_path) / f"{A}.key"
+    key, text = read_control_bundle_key(path), path.read_text()
+    assert key and text.count("CONTROL BUNDLE KEY") == 2
+    path.write_text(text.replace("CONTROL BUNDLE KEY", "LETTER KEY"))
+    assert read_control_bundle_key(path) == key
+    ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(tmp_path / f"{A}.pem", path)

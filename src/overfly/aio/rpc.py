@@ -68,7 +68,8 @@ class Channel(Generic[T]):
     async def receive(self) -> T | None:
         """Return the next message, or None once the connection has ended or a message is over the size limit.
 
-        Raises `msgspec.DecodeError` for a message of the wrong type.
+        Raises `msgspec.DecodeError` for a message of the wrong type. A call that is cancelled, or that meets a message
+        over the limit, may leave half a frame unread, so the caller must then close the channel.
         """
         data = await read_frame(self._reader, self._limit_bytes)
         return None if data is None else self._decode(data)

@@ -80,6 +80,10 @@ The last column is one run each of `python -m benchmarks main_job --simulate`, s
 left was caused by a delivered job whose end the satellite had not heard of. To rule that out, no job could reserve room that another
 has held until the satellite has confirmed that it is free. We did not try that, since every calm day would pay for it in refusals.
 
+A review found that an announced outage made the same untouched job 137 s late. The plan that avoided the outage overbooked the
+store, and its job could not be given up, since nothing had set it back. Such a plan is now refused, and the outage is
+handled as a fault when it comes.
+
 ## What it costs
 
 The p95 wait on the slice above was 72.3 min before, 71.8 min with the new log and the eviction, and 72.9 min once repairs also kept the

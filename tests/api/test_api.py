@@ -125,7 +125,9 @@ def test_a_bad_request_is_explained_and_never_reaches_the_service() -> None:
 def test_a_client_that_hangs_up_in_the_middle_of_a_body_makes_no_token() -> None:
     async def scenario(_: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         reader, writer = await asyncio.open_connection(LOOPBACK, int(url.rpartition(":")[2]))
-        writer.write(b"POST /v1/tokens HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: 99\r\n\r\n")
+        writer.write(
+            b"POST /v1/tokens HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: 99\r\n\r\n"
+        )
         writer.write(b'{"name": "ada", "role": "analyst"}')
         writer.write_eof()
         await reader.read()

@@ -4,11 +4,12 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.plan import Refusal
+from overfly.model.plan import Refusal, Task
 from overfly.model.policy import RepairPolicy
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_outages import take_out
 
 
 def booked_mb(stage: Stage, node: str) -> float:
@@ -83,8 +84,8 @@ def test_data_that_overstays_after_a_fault_does_not_make_an_untouched_job_late(t
     assert not stage.all("replanned", job="b")
 
 
-def beside_saved_data_that_overstays(folder: Path, size_mb: float) -> Stage:
-    """Job a loses a capture, so its other one waits on the satellite on which b later captures this much."""
+def before_a_second_capture(folder: Path, size_mb: float) -> tuple[Stage, Task]:
+    """If job a loses the returned capture, its other one waits where job b later captures this much."""
     waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), lon=20)
     waits["steps"][1] |= {"lat": 20, "lon": 80, "size_mb": 300}
     untouched = job("b", ("cap", "capture"), size_mb=size_mb, lon=170, not_before_s=2500, deadline_s=700)
@@ -92,6 +93,11 @@ def beside_saved_data_that_overstays(folder: Path, size_mb: float) -> Stage:
     stage.run(260)
     far = next(task for task in stage.plan("a").tasks if task.output.step == "far")
     assert far.node not in stage.plan("b").nodes()
+    return stage, far
+
+
+def beside_saved_data_that_overstays(folder: Path, size_mb: float) -> Stage:
+    stage, far = before_a_second_capture(folder, size_mb)
     stage.run(far.start_s - stage.now_s - 1)
     stage.strike("dropout", far.node)
     stage.until("replanned", job="a")
@@ -120,6 +126,13 @@ def test_a_job_that_was_set_back_carries_on_if_an_untouched_job_fits_beside_it(t
     stage = beside_saved_data_that_overstays(tmp_path, size_mb=2300)
     figures = stage.keeps_every_promise().figures
     assert (figures["delivered"], figures["late"]) == (2, 0)
+
+
+def test_a_job_does_not_avoid_an_announced_outage_by_taking_an_untouched_jobs_storage(tmp_path: Path) -> None:
+    stage, far = before_a_second_capture(tmp_path, size_mb=3000)
+    take_out(stage, far.node, far.start_s - 1, for_s=6000)
+    assert stage.keeps_every_promise().figures["late"] == 0
+    assert stage.record("b").status == "delivered" and not stage.all("replanned", job="b")
 
 
 def test_the_room_of_data_that_a_repair_gave_up_for_lost_stays_reserved_until_its_holder_reports(

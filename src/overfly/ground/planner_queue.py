@@ -67,17 +67,25 @@ class PlannerQueue:
         return max((self._host.now() - waiting.came_s for waiting in self._waiting), default=0.0)
 
     async def plan(
-        self, priority: Priority, make_request: MakeRequest, by_s: float = math.inf
+        self,
+        priority: Priority,
+        make_request: MakeRequest,
+        by_s: float = math.inf,
+        *,
+        may_overbook: bool = True,
     ) -> Plan | Refusal:
         """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
 
-        The plan is already committed to the ledger, unless this is a dry run.
+        The plan is already committed to the ledger, unless this is a dry run. A repair reserves storage for its job's
+        data even where there is no room. Unless `may_overbook`, such a plan is refused.
         """
         if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
             return Refusal("ground control has more jobs than it can plan; submit it again in a few minutes")
         await self._take_turn(priority)
         try:
-            return await self._plan_until_committed(make_request, by_s, commit=priority != Priority.DRY_RUN)
+            return await self._plan_until_committed(
+                make_request, by_s, commit=priority != Priority.DRY_RUN, may_overbook=may_overbook
+            )
         finally:
             self._end_turn()
 
@@ -90,7 +98,7 @@ class PlannerQueue:
             self._took(self._host.now() - self._asked_s.pop(job))
 
     async def _plan_until_committed(
-        self, make_request: MakeRequest, by_s: float, *, commit: bool
+        self, make_request: MakeRequest, by_s: float, *, commit: bool, may_overbook: bool
     ) -> Plan | Refusal:
         outages, stale_s = self._state.outages, self._state.fleet.settings.command_guard_s / 2
         will_be_out: set[str] = set()
@@ -113,6 +121,8 @@ class PlannerQueue:
                 return plan
             elif self._host.now() > request.now_s + stale_s:  # Its commands would miss their contacts.
                 self._took(1.5 * (self._host.now() - asked_s))
+            elif not may_overbook and self._committer.ledger.would_overbook(plan.reservations, request.now_s):
+                return Refusal("its data would take storage that other jobs have reserved")
             elif self._committer.commit(PlanChange((plan,))):
                 self._asked_s[plan.job] = asked_s
                 return plan

@@ -136,6 +136,14 @@ class Ledger:
         }
         return sorted(overbooked)
 
+    def would_overbook(self, reservations: Reservations, from_s: float) -> bool:
+        """Return whether `reservations` would overbook a store after `from_s`, in place of their job's current ones."""
+        current = self.held.get(reservations.owner, Reservations(reservations.owner))
+        self.apply([reservations])
+        stores = self.overbooked_stores(reservations, from_s)
+        self.apply([current])
+        return bool(stores)
+
     def processor_load(self, start_s: float, end_s: float) -> float:
         """Return the share of the fleet's processor time that is reserved in this span."""
         bins = np.arange(int(start_s) // BIN_S, int(end_s) // BIN_S + 1) % BINS

@@ -7,6 +7,9 @@ it may (`satellite/eviction.py`). What it may not free is data that is saved and
 While a repaired job overbooks a store, ground control therefore forecasts what that store cannot free. If that leaves
 no room for an output or a piece of a job that has had no setback, the repaired job is given up, which makes its data
 unneeded. Giving up is put off until the last chance to command the satellite, since the job may yet finish.
+
+A job that has had no setback is never given up. So a new plan for it, such as one that avoids an announced outage, is
+refused if it would overbook a store.
 """
 
 import math

@@ -114,7 +114,10 @@ class JobRunner:
     async def _plan(self, controller: JobController, asked: act.RequestPlan) -> None:
         try:
             outcome = await self._planners.plan(
-                Priority.REPAIR, partial(controller.plan_request, asked), asked.by_s
+                Priority.REPAIR,
+                partial(controller.plan_request, asked),
+                asked.by_s,
+                may_overbook=controller.is_set_back,
             )
         except Unavailable:
             outcome = None

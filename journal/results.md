@@ -1,3 +1,27 @@
+# Results, 5 January 2027
+
+The reference day with its churn, on real processes at speed 120. It is one run of `61180ed`, on 32 cores that were shared with
+light work. `overfly check` passed.
+
+| | `34b49e4` | `61180ed` |
+|---|---|---|
+| latency p50 / p95 / p99, min | 37.7 / 67.4 / 92.6 | 37.6 / **67.8** / 91.6 |
+| refused, failed, late | 13, 0, 1 | 12, 0, 0 |
+| planning p50 / p99, ms | 13.0 / 183 | 16.5 / 199 |
+| speed, start-up, memory | 120.0, 23 s, 8.0 GB | 120.0, 43 s, 10.7 GB |
+
+Two single runs on a shared machine say little about cost. So here are two busy hours on real processes, old and new in turn, on a
+machine that ran nothing else (`python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --lead-in-hours 0.5`):
+
+| | p95, min | refused | planning p99, ms | CPU, s | memory, GB |
+|---|---|---|---|---|---|
+| `1170729` | 71.7, 70.7, 73.0 | 0, 0, 0 | 195, 188, 196 | 1,083, 1,016, 990 | 8.4, 7.1, 7.1 |
+| `d6f87d5` | 71.2, 70.7, 70.9 | 1, 1, 1 | 202, 167, 207 | 1,252, 1,148, 1,196 | 9.3, 7.6, 7.6 |
+
+The latency is the same, for 18% more processor time and 7% more memory. Part of that time was the sites asking etcd for its status
+through TLS, which has since been cut (`rpc.md`); we did not repeat these runs. We did not find why one job was refused, since the
+records were not kept. Over the whole day no more are refused than before.
+
 # Results, 4 January 2027
 
 One run each, unless it says otherwise, and all of `34b49e4`. `overfly check` passed on every run that finished. The commands

@@ -41,7 +41,7 @@ def study(
     ] = None,
     faults: Annotated[Path | None, _what("A fault file, in place of churn.")] = None,
     seeds: Annotated[int | None, _what("How many seeds each variant is run with: 5 by default.")] = None,
-    first_seed: Annotated[int | None, _what("The first of them: 1 by default.")] = None,
+    first_seed: Annotated[int | None, _what("The number of the first seed: 1 by default.")] = None,
     target_min: Annotated[
         float | None, _what("Search for the most jobs a day whose latency is at most this many minutes.")
     ] = None,
@@ -51,7 +51,9 @@ def study(
     out: Annotated[
         Path, typer.Option(help="The folder for the results. Runs that it has are not done again.")
     ] = Path("out/study"),
-    table_format: Annotated[str, typer.Option("--format", help="Of the tables: csv or parquet.")] = "csv",
+    table_format: Annotated[
+        str, typer.Option("--format", help="The format of the tables: csv or parquet.")
+    ] = "csv",
     cores: Annotated[
         int | None, typer.Option(help="How many runs at once on this machine: by default one for each core.")
     ] = None,

@@ -35,7 +35,7 @@ class Failure(NamedTuple):
     """Stands in for the result of a call that raised an exception or whose process died."""
 
     reason: str
-    may_pass: bool = False
+    is_retryable: bool = False
     """Whether a retry could succeed: the process or worker died, or the call raised `MemoryError` or `OSError`."""
 
 
@@ -91,4 +91,6 @@ def _answer(call: Call) -> Any:
         function, argument = pickle.loads(call.work)
         return function(argument)
     except Exception as error:
-        return Failure(traceback.format_exc(-3).rstrip(), may_pass=isinstance(error, MemoryError | OSError))
+        return Failure(
+            traceback.format_exc(-3).rstrip(), is_retryable=isinstance(error, MemoryError | OSError)
+        )

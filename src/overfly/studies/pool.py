@@ -111,7 +111,7 @@ class Pool(Generic[Name, Argument, Result]):
                 continue
             name, argument = running.pop(future)
             answer = _answer_of(future)
-            if isinstance(answer, Failure) and answer.may_pass and tries[name] < TRIES:
+            if isinstance(answer, Failure) and answer.is_retryable and tries[name] < TRIES:
                 self._waiting.append((name, argument))
             else:
                 yield name, answer
@@ -126,7 +126,7 @@ def _answer_of(future: Any) -> Any:
     try:
         worker, pickled = future.result()
     except KilledWorker:
-        return Failure("several workers were lost while they ran it", may_pass=True)
+        return Failure("several workers were lost while they ran it", is_retryable=True)
     except Exception as error:
         if future.status != "error":
             raise

@@ -1,6 +1,6 @@
 """Simulates one run of a study. This is the only part of a study that calls the simulator."""
 
-from overfly.simulation.run import STRIDE_S, Simulation, infrequent_gc
+from overfly.simulation.run import simulate
 from overfly.studies.figures import Figures
 from overfly.traffic.scenario import Scenario
 
@@ -8,15 +8,9 @@ from overfly.traffic.scenario import Scenario
 def simulate_on_one_core(scenario: Scenario, seed: int) -> Figures:
     """Simulate `scenario` in this process, and return the same figures as `overfly simulate` would.
 
-    No helper processes are forked, because a study already keeps every core busy with a run of its own.
+    No other processes are forked, because a study already keeps every core busy with a run of its own.
     """
-    with infrequent_gc():
-        simulation = Simulation(scenario, seed)
-        timeline = simulation.world.timeline
-        simulation.start()
-        while timeline.now_s < simulation.limit_s and not simulation.settled:
-            timeline.run_until(timeline.now_s + STRIDE_S)
-        summary = simulation.finish()
+    summary = simulate(scenario, seed, cores=1)
     return Figures(
         jobs=summary.jobs,
         delivered=summary.delivered,

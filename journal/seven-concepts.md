@@ -63,3 +63,25 @@ passed `overfly check`.
 | rebuilt, by purpose and step | 67.6, 68.2, 67.9, 66.8, 67.6, 67.8 | 67.7 |
 
 After three seeds the new rule looked 0.3 minutes worse. Three more showed that this was noise.
+
+## Reading it cold
+
+A reader who had not seen the code was given the tree and `docs/architecture.md`, and said rightly where a job is admitted, what
+makes it be planned again, and who makes a second copy. The same reader then drew 20 docstrings at random, and understood only 13
+with just the signature in view. That was after we had reworded them all once. The coined words were gone, but pronouns with nothing
+to refer to and dropped nouns were not. We went through every docstring again for just those faults. Another new reader, with a new
+draw, understood 18 of 20.
+
+## Size
+
+These are lines of code in `src/`, without docstrings, comments and blank lines. We aimed for no growth, and missed by 2.4%.
+
+| commit | | lines |
+|---|---|---|
+| `1170729` | the first version | 23,512 |
+| `7708da8` | with checked disks, backups, limits and quotas | 27,160 |
+| `3c4c150` | rebuilt | 27,906 |
+| `228fa99` | with merged product stores and shared options; also with later fixes, such as `ground/jobs/overbooking.py` | 27,814 |
+
+We had hoped that one way to call between processes and one way to check input would each save hundreds of lines. Typed messages
+cost what the old schemes had, and so did the declarations of the input formats.

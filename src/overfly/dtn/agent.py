@@ -47,7 +47,7 @@ class Agent(CustodyOwner):
         self.corrupted(held)
 
     def jobs(self) -> list[str]:
-        """Return the jobs that this node is working on."""
+        """Return the keys of the jobs whose data this node stores. Subclasses add those that they run or control."""
         return list(self.store.jobs)
 
     def link_up(self, contact: Contact) -> None:

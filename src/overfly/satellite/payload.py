@@ -1,7 +1,7 @@
 """The satellite's camera and processor: when a capture or a processing step can start, and what it produces.
 
-The real bytes are computed when a task starts, so that the wall time this takes passes within the task's own slot.
-Computing them at its end would make every step of a chain later than the one before.
+A task's output is computed when the task starts, so that the computation overlaps the task's planned duration. If it
+were computed at the end, each task would finish late, and the delays would add up along a chain of steps.
 """
 
 from collections.abc import Callable, Iterable

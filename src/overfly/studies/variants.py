@@ -96,7 +96,7 @@ def seeds_matter(study: Study, variants: Sequence[Variant]) -> bool:
     """Return whether different seeds can give different results.
 
     They cannot in quick mode with a workload file that is not resampled to another load, because nothing in such a run
-    is random.
+    is random. A search for the most jobs a day always resamples.
     """
     if not (study.quick and study.workload) or study.target_min:
         return True

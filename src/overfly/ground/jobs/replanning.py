@@ -180,7 +180,10 @@ class Replanner:
     def plan_request(
         self, asked: RequestPlan, record: JobRecord, live: LiveJob, from_s: float
     ) -> PlanRequest:
-        """Build the `PlanRequest` for the repair `asked`, starting at `from_s`, from the job's latest estimate."""
+        """Build the planner's input for planning the rest of the job from `from_s`.
+
+        It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
+        """
         leaving = self._state.outages.crossing(asked.basis, self._state.now_s)
         progress = JobEstimate(self._state, asked.basis, self._telemetry, leaving).progress()
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.

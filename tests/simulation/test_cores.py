@@ -11,7 +11,9 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.model.errors import OverflyError
+from overfly.processes import parallel
 from overfly.simulation import partitions
+from overfly.simulation.replicas import InlineReplicas
 from overfly.simulation.run import STRIDE_S, Processes, Simulation
 from overfly.traffic.faults import STRIKES, Fault, write_faults
 from overfly.traffic.scenario import Scenario
@@ -56,6 +58,10 @@ def new_simulation(folder: Path, seed: int) -> Simulation:
     return Simulation(scenario, seed, contacts=contacts_of(SHAPE))
 
 
+def die(*_: object) -> None:
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
 def record_of(folder: Path, seed: int, processes: Processes) -> dict[str, bytes]:
     with closing(new_simulation(folder, seed)) as simulation:
         simulation.start(processes)
@@ -87,6 +93,32 @@ def test_a_partition_that_is_killed_ends_the_run_with_an_error(tmp_path: Path) -
     assert set(psutil.Process().children()) <= others
 
 
+@pytest.mark.parametrize("processes", [Processes(planners=1), Processes(partitions=2)])
+def test_a_worker_that_is_killed_while_idle_ends_the_run_with_an_error(
+    tmp_path: Path, processes: Processes
+) -> None:
+    others = set(psutil.Process().children())
+    with closing(new_simulation(tmp_path / "run", 0)) as simulation:
+        simulation.start(processes)
+        simulation.run(1)
+        for victim in set(psutil.Process().children()) - others:
+            victim.kill()
+            os.waitid(os.P_PID, victim.pid, os.WEXITED | os.WNOWAIT)
+        with pytest.raises(OverflyError, match="of the simulation was killed by SIGKILL"):
+            simulation.run(STRIDE_S)
+    assert set(psutil.Process().children()) <= others
+
+
+def test_a_planner_that_dies_while_planning_ends_the_run_with_an_error(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(InlineReplicas, "answer", die)
+    with closing(new_simulation(tmp_path / "run", 0)) as simulation:
+        simulation.start(Processes(planners=1))
+        with pytest.raises(OverflyError, match="of the simulation was killed by SIGKILL"):
+            simulation.run(STRIDE_S)
+
+
 def test_only_a_large_fleet_on_several_cores_is_partitioned(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.undo()
     assert Processes.fitting(kestrel(), 1) == Processes()
@@ -103,4 +135,9 @@ def test_a_check_in_several_processes_gives_the_same_verdict(
     alone = check(record)
     assert len(alone.counts) > 3 and alone.counts.total() > len(alone.violations)
     monkeypatch.setattr("overfly.audit.check.FORK_FROM_CONTACTS", 0)
+    monkeypatch.setattr(parallel, "usable_cores", lambda: 3)
     assert check(record) == alone
+
+    monkeypatch.setattr("overfly.audit.check.check_injection", die)
+    with pytest.raises(OverflyError, match="a worker process was killed"):
+        check(record)

@@ -5,7 +5,11 @@ import os
 import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from typing import Any, TypeVar
+
+from overfly.model.errors import OverflyError
+from overfly.processes.forks import die_with
 
 T = TypeVar("T")
 
@@ -27,11 +31,17 @@ def side_by_side(tasks: Sequence[Callable[[], T]]) -> list[T]:
     workers = min(len(tasks), usable_cores())
     if workers <= 1 or multiprocessing.current_process().daemon:
         return [task() for task in tasks]
-    with ProcessPoolExecutor(workers, multiprocessing.get_context("fork"), _inherit, (tasks,)) as pool:
-        return list(pool.map(_run, range(len(tasks))))
+    context = multiprocessing.get_context("fork")
+    try:
+        with ProcessPoolExecutor(workers, context, _start_worker, (tasks, os.getpid())) as pool:
+            return list(pool.map(_run, range(len(tasks))))
+    except BrokenProcessPool:
+        raise OverflyError("a worker process was killed, perhaps for lack of memory; try again") from None
 
 
-def _inherit(tasks: Sequence[Callable[[], Any]]) -> None:
+def _start_worker(tasks: Sequence[Callable[[], Any]], parent: int) -> None:
+    # A worker that outlived its parent would hold that parent's pipes open, and so hide its death from an outer pool.
+    die_with(parent)
     _tasks[:] = tasks
 
 

@@ -9,8 +9,8 @@ import gc
 import multiprocessing
 import os
 import signal
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection, wait
 from typing import Generic, TypeVar
 
@@ -18,6 +18,9 @@ from overfly.model.errors import OverflyError
 
 Q = TypeVar("Q")
 A = TypeVar("A")
+
+_EXIT_WALL_S = 10
+"""How long a process whose pipe has closed is given to exit."""
 
 
 class Worker(Generic[Q, A]):
@@ -38,13 +41,15 @@ class Worker(Generic[Q, A]):
         If an earlier question is still outstanding, this first waits for its answer.
         """
         self._collect()
-        self._pipe.send(question)
+        with self._reporting_death():
+            self._pipe.send(question)
         self._is_busy = True
         answers: list[A] = []
 
         def collect() -> A:
             if not answers:
-                answers.append(self._pipe.recv())
+                with self._reporting_death():
+                    answers.append(self._pipe.recv())
                 self._is_busy = False
             return answers[0]
 
@@ -69,6 +74,16 @@ class Worker(Generic[Q, A]):
         self._process.kill()
         self._process.join()
         self._pipe.close()
+
+    @contextmanager
+    def _reporting_death(self) -> Iterator[None]:
+        """Turn an error of the pipe into one that says how the worker's process ended."""
+        try:
+            yield
+        except (EOFError, OSError):
+            self._process.join(_EXIT_WALL_S)
+            self.check()
+            raise
 
     def _serve(self, answer: Callable[[Q], A], pipe: Connection) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)

@@ -54,7 +54,8 @@ class Injector:
             if fault.for_s is None:
                 self._gone_for_good.add(node)
             else:
-                self._timeline.at(fault.at + fault.for_s, partial(self._end, fault, lift))
+                # Round the sum, or the fault could end a hair after the node's next fault begins, and lift that too.
+                self._timeline.at(round(fault.at + fault.for_s, 9), partial(self._end, fault, lift))
 
     def _impose(self, fault: Fault, node: str) -> Callable[[], None]:
         """Put `fault` into effect, and return a function to call when it ends, which for example restarts the node."""

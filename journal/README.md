@@ -57,4 +57,4 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [input formats](input-formats.md) | one way to check input, and how it was compared with the old one |
 | [RPC](rpc.md) | one typed way for processes to call each other, and why it is not gRPC |
 | [benchmarks](benchmarks.md) | which are kept, and the commit that has the rest |
-| [simulation speed](simulation-speed.md) | where a simulated day's time goes, and what did not help |
+| [simulation speed](simulation-speed.md) | how a simulation is spread over cores, what limits it, and what did not help |

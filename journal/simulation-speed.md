@@ -1,23 +1,123 @@
 # The speed of a simulated day
 
-**The problem.** The reference day should simulate in 5 minutes, and took 510 s. One process runs all 494 nodes.
+**The problem.** Every experiment waits for the simulator, and at `1170729` one process ran all 494 nodes. Tuning had left a
+flat profile (see the first round, below). The aim was four times the speed on 32 cores and twice on 4, with the same
+node code, and one result for a seed on any number of cores.
 
-**Where it stands.** The target has not been shown. At `f5e99ca`, on 32 cores that had more work than they could do:
+**Where it stands.** The aim for 32 cores is missed: the ground, which is one process, is now the limit. The reference day
+with churn gives a p95 of 68.6 min, against 67.4 on real processes, and `overfly check` passes on it. With 8 processes for satellites and 6 for
+planners it took 3.1 GB in all.
 
-| reference day | wall time | main process, CPU | waiting for plans | planners, CPU | check |
+## Where the time was
+
+The 1,054 jobs from 12:00 to 14:00, with churn, on a host that was busy with other work. These are CPU seconds, and each
+part was measured once it had a process of its own.
+
+| | CPU, s | |
+|---|---|---|
+| satellites | 51 | spread evenly over 480 nodes; the exchange is not counted |
+| planners | 54 | 1,835 plans; 6 ms for one or two captures, and 60 ms for nine or more |
+| the ground | 27 | most of it is the leader, which is one node |
+
+So satellites could be spread out, planners had to be hidden, and the ground would be left as the limit. To compare designs on
+a busy host, we noted every process's CPU time at every tick and replayed those traces as if each had a core. Such figures are
+marked *replayed*.
+
+## Satellites in other processes
+
+Satellites affect other nodes only through contacts, so this is conservative parallel simulation, and the question is
+the look-ahead.
+
+| look-ahead | |
+|---|---|
+| 0.2 s, the delay that a bundle had in the radio | Not built. It makes 500,000 meetings a day, with about 1 ms of work between two to share among all processes. |
+| the contact plan | Not built. A satellite nearly always has two crosslinks open, and half of them change every 65 s, so no partition is ever cut off from another. |
+| **1 s, the guard time after a hop** | Chosen. Plans already leave this time, so handing bundles over on whole seconds makes nothing miss its slot. The slice's p95 was 66.3 min, against 65.9 at `1170729`. |
+| 3 s from orbit to the ground, so that the two can drift apart | Replayed: 346 to 331 s for a day. Not worth making custody signals late, and losing bundles in flight. |
+
+What makes the result independent of the partition:
+
+- Each end of a contact is its own node's. It learns of the other end from frames, and from the fault schedule, which every
+  process follows. A `miss` fault depends on what is offered, so it takes two notices across the contact.
+- A tick runs before all other events of its time, and its frames are sorted by sender and receiver.
+- Frames and plans are encoded even within one process, since encoding turns some integers into floats.
+- Each fault has its own random stream. Each event file has a fixed set of nodes, which is never split between processes.
+
+A world in one process uses the same ticks, so the swarm tests the code that a large run uses.
+
+Frames first went through files in memory, with an append for each receiver. That took 20% of the satellites' CPU time, and shared
+memory took it to 15%. Both include encoding and the barrier.
+
+The jobs from 12:00 to 13:30 on a quiet host, one run each, in seconds of wall time:
+
+| cores | processes for satellites | waiting at the barrier | |
+|---|---|---|---|
+| 32 | 8 | polls, then sleeps | 36 |
+| 32 | **12** | **polls, then sleeps** | 33, with 8 planners; 54 with 6 in the first run after installing |
+| 32 | 12 | sleeps | 41, for about 60% of the CPU time |
+| 32 | 24 | polls, then sleeps | 34 |
+| 4 | **2**, 3 or 4 | sleeps | 48 to 51, with planners at any priority |
+
+## Hiding the planners
+
+We had not expected this to be the larger problem. A plan took 4.2 mission seconds, and the faster the rest ran, the less wall time
+that was: with the satellites gone, the ground waited for plans as long as it worked (26 s and 27 s on the slice, replayed). A plan
+depends on the ledger at its request, so it cannot be started sooner. It can only be given more mission time.
+
+| modelled time of a plan | workers | day, replayed | of which waiting | plans for 9,000 jobs | p50 / p95, min |
 |---|---|---|---|---|---|
-| no faults | 552 s | 401 s | 71 s | 185 s | passed |
-| `churn.jsonl`, with a profiler on | 743 s | 547 s | 87 s | 333 s | passed |
+| 1.5 s a capture | 4 | 427 s | 152 s | 9,365 | 37.6 / 68.0 |
+| **2.5 s a capture** | **12** | 346 s | 79 s | 9,685 | 37.7 / 68.6 |
+| 3.5 s a capture | 12 | 338 s | 61 s | 10,071 | 37.9 / 68.4 |
+| no waiting at all | | 268 s | | | |
 
-The rest of the wall time went to other programs. Replaying the run's own trace with free cores for the planners leaves
-47 s of waiting. A fixed loop, timed all through the run, took 1.7 times its best, since cores were shared. That would put
-a day without faults at about 270 s on a quiet host. It is an estimate, and we had no such host to try it on.
+Real processes gave a p95 of 67.4 min. **This is a change to the model, and it has a price.** A real plan takes about 0.7 mission
+seconds a capture at the nominal speed, so simulated planners are slower and more numerous than real ones. The leader plans up to
+30 s ahead, and more plans conflict. Do not use a large simulation to judge the planner queue itself. The time falls back to 4.2 s as the
+workers fill up, so that it cannot cause a backlog, and it shrinks with the fleet, so that small fleets keep 4.2 s.
+
+## Jobs that only wait
+
+In `daylight.jsonl.gz`, thousands of jobs wait for hours with their commands on board. Their future tasks made stores count as
+crowded, so satellites reported each such job every 200 s. They also looked through every waiting task at each sweep, and whenever a piece
+came. Now a job with no slot in the next two hours is skipped, and is reported only each time that half its wait has passed, in case its
+cancellation was lost.
+
+For the first 3,000 jobs of that file, without faults, the leader's work on telemetry fell from 31 to 12 s of CPU, and control traffic from
+598 to 457 MB. That is 4 ms a job, against 6 ms on the reference day with churn. A sweep still compares one number for each waiting job. Under
+churn, a waiting job is still repaired whenever one of its satellites restarts, so its cost grows with the length of its wait.
+
+## The check
+
+Its rules fall into six groups that share only the record, and those now run in forked processes. Four of them trace every output for
+themselves, which costs more CPU time than tracing once, but needs no merging of their state.
+
+## Tried and dropped
+
+- **Pixels only when asked for.** Every capture of a delivered job is asked for in the end. Imaging is 10% of the satellites' time, and
+  is now spread with them.
+- **Cutting an output only when it is sent**, and **encoding events elsewhere**. These are 4% and 2% of the satellites' time, which is
+  no longer the limit on 32 cores.
+- **The planner's kernels without reference counts** (`_nrt=False`): 10.4 s against 11.3 s for 458 plans, and two runs of the same code
+  differed by more.
+- **Interpolation in place of bisection** in the contact table: 66 against 71 µs for a route up, and no gain in the planner.
+
+## What is left
+
+The ground is one process, and most of it is one node. Of its time in a day, estimating jobs' state is 12%, routes for
+telecommands 8%, storing products 7%, and the ledger 3%; nothing else has over 4%. A change in a node has every job that ever relied on
+it estimated again, which is 7%. Fewer repairs, or quicker plans for the largest jobs, would speed up real runs as well. Stations could
+leave the leader's process only with a look-ahead of 0.05 s.
+
+## The first round: tuning one process
+
+The names in this part are of its time. A day with churn then took 547 s of CPU in the main process, and 87 s of waiting for plans.
 
 **How we measured.** Two versions ran side by side on one slice from 12:00, and were compared by the main process's CPU
 time. The same code then differed by up to 5%, so smaller gains are read from shares of a profile. A change that should
 alter nothing had to leave the same events, history and contacts, byte for byte.
 
-## Where the time went
+### Where the time went
 
 A day at `1554bce`, by samples of the main process. It waited for planners in 19% of them. The rest is flat: no line of
 work has over 4%. A job is 234 pieces put in stores, 50 crossings of a piece, 84 of a letter and 22 executions. An idle
@@ -31,7 +131,7 @@ fleet costs 0.35 s an hour.
 | satellites' sweeps | 6% |
 | ground control's cases | 5%, and about 18% of CPU time under churn |
 
-## What we kept
+### What we kept
 
 | step | gain | record |
 |---|---|---|
@@ -47,7 +147,7 @@ and from 15.1 to 11.6 s of waiting. Other work landed between the two.
 With 4.2 s, four seeds of 700 jobs under churn gave a p50 of 2,389 s against 2,386, and a p95 of 4,610 against 4,567. Between
 seeds the p95 ranges from 4,512 to 4,718.
 
-## What we tried and dropped
+### What we tried and dropped
 
 - **Imaging in another process**, eight executions to a message. With imaging left out altogether, 700 jobs took 23.0 s
   and not 28.1, so this looked like the one large gain. But a message cost about 0.5 ms, and its answer had to be waited for:
@@ -64,9 +164,3 @@ seeds the p95 ranges from 4,512 to 4,718.
 - **MessagePack in place of pickle** to the planners: 1% under churn, for twenty lines. To the check's workers: 0.8 s of 57.
 
 Encoding events, which we had suspected, is 2%, and collecting garbage under 1% of a day.
-
-## What is left
-
-Most pieces belong to an output that never leaves the satellite that made it. Cutting an output only when it is
-first shipped would spare perhaps a tenth, but reports, restarts and repairs all count in pieces. Spreading nodes over
-processes would have them meet every 0.2 mission seconds, the time that a letter takes to cross.

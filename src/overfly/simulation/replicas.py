@@ -18,13 +18,6 @@ from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 from overfly.simulation.worker import Worker
 
-NICENESS = 5
-"""The `nice` increment of planner processes.
-
-When cores are scarce, the processes that simulate nodes get priority, because they run in lockstep and one that is late
-delays them all.
-"""
-
 
 class Change(Struct, array_like=True):
     site: str
@@ -100,7 +93,7 @@ class ForkedReplicas:
     def __init__(self, fleet: Fleet, contacts: ContactPlan, processes: int) -> None:
         answer = InlineReplicas(fleet, contacts).answer
         self._missed: dict[Worker[bytes, bytes], list[Change]] = {
-            Worker(answer, NICENESS): [] for _ in range(processes)
+            Worker(answer): [] for _ in range(processes)
         }
 
     def change(self, change: Change) -> None:

@@ -7,7 +7,6 @@ the workers forked before it, so the newest exits first and the others follow in
 
 import gc
 import multiprocessing
-import os
 import signal
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -24,8 +23,7 @@ _EXIT_WALL_S = 10
 
 
 class Worker(Generic[Q, A]):
-    def __init__(self, answer: Callable[[Q], A], niceness: int = 0) -> None:
-        self._niceness = niceness
+    def __init__(self, answer: Callable[[Q], A]) -> None:
         self._pipe, theirs = multiprocessing.Pipe()
         context = multiprocessing.get_context("fork")
         self._process = context.Process(target=self._serve, args=(answer, theirs), daemon=True)
@@ -87,7 +85,6 @@ class Worker(Generic[Q, A]):
 
     def _serve(self, answer: Callable[[Q], A], pipe: Connection) -> None:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
-        os.nice(self._niceness)
         gc.freeze()
         self._pipe.close()
         with suppress(EOFError, ConnectionError):

@@ -4,9 +4,20 @@
 flat profile (see the first round, below). The aim was four times the speed on 32 cores and twice on 4, with the same
 node code, and one result for a seed on any number of cores.
 
-**Where it stands.** The aim for 32 cores is missed: the ground, which is one process, is now the limit. The reference day
-with churn gives a p95 of 68.6 min, against 67.4 on real processes, and `overfly check` passes on it. With 8 processes for satellites and 6 for
-planners it took 3.1 GB in all.
+**Where it stands.** Both aims are missed. The table has the 2,123 jobs from 12:00 to 16:00 of the reference day, with churn, in three
+alternating runs of `1170729` and `dbcc702`. The two rows ran at the same time, on separate cores of one 32-core host.
+
+| cores | `1170729`, s | now, s | times as fast | aim | `overfly check`, s | memory, GB |
+|---|---|---|---|---|---|---|
+| 28 | 199 (162 to 224) | 113 (102 to 121) | 1.75 | 4 | 11 | 1.8 |
+| 4 | 202 (167 to 226) | 131 (126 to 152) | 1.54 | 2 | 15 | 1.4 |
+
+These are medians and ranges. All six new runs left the same events, history and contacts, byte for byte. On 28 cores they used
+610 s of CPU against 272, most of the difference being polling at the barrier. Replaying a day's traces had promised 38 ms a job, and these runs took 53.
+A slice has a long idle end, but we have not found out how much of the gap that explains. So the figures marked *replayed* below are good for comparing designs, and are too hopeful as wall times.
+
+The whole day with churn gives a p95 of 68.6 min, against 67.4 on real processes, and `overfly check` passes on it. With 8 processes for
+satellites and 6 for planners it took 3.1 GB in all.
 
 ## Where the time was
 

@@ -137,7 +137,9 @@ def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
 
     def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
-        if error is None or isinstance(error, ConnectionError):
+        # uvloop raises a plain RuntimeError if a connection closes while a TLS read of it is still queued.
+        was_closed = "transport" in context and str(error).endswith("the handler is closed")
+        if error is None or isinstance(error, ConnectionError) or was_closed:
             loop.default_exception_handler(context)
         else:
             crash(error)

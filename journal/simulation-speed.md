@@ -16,8 +16,18 @@ These are medians and ranges. All six new runs left the same events, history and
 610 s of CPU against 272, most of the difference being polling at the barrier. Replaying a day's traces had promised 38 ms a job, and these runs took 53.
 A slice has a long idle end, but we have not found out how much of the gap that explains. So the figures marked *replayed* below are good for comparing designs, and are too hopeful as wall times.
 
-The whole day with churn gives a p95 of 68.6 min, against 67.4 on real processes, and `overfly check` passes on it. With 8 processes for
-satellites and 6 for planners it took 3.1 GB in all.
+Whole days gain less than that slice. Here is the reference day with churn on three machines of 4 cores. Each ran one seed, with the new
+code and then the old. The machines differ in speed, so compare along a row.
+
+| seed | `1170729`, s | now, s | times as fast | p95, min: old, new | `overfly check`, s | memory, GB |
+|---|---|---|---|---|---|---|
+| 0 | 771 | 582 | 1.32 | 67.4, 68.0 | 47 | 2.8 |
+| 1 | 693 | 565 | 1.23 | 67.4, 68.4 | 40 | 2.8 |
+| 2 | 549 | 428, and 397 afterwards | 1.28, 1.38 | 68.0, 68.3 | 30 | 2.8 |
+
+Real processes gave 67.8 min, so each p95 is within 1% of that. The new code used about 1.4 times the CPU time. On such a machine
+`daylight.jsonl.gz` without faults, with 3,600 jobs under way, now takes 622 s and 3.3 GB; it used to be half done after 40 minutes.
+Polling at the barrier on 4 cores, with or without `sched_yield`, gained nothing that could be told from noise.
 
 ## Where the time was
 

@@ -37,6 +37,9 @@ from 1.3% under to 5.2% over. The p50 was from 5.0% under to 8.5% over. With so 
 latency, and one different plan moves it. The means over the seeds were closer: a p95 of 59.1, 56.2 and 43.7 minutes on
 paper, and 58.8, 56.2 and 43.6 simulated.
 
+On Kestrel's reference day without faults, the p95 is 59.1 minutes on paper and 59.9 simulated, which is 1.3% apart. It was 59.3
+simulated before the simulator's planners were given more mission time (`simulation-speed.md`).
+
 ## Dask, with a process for each run
 
 We took Dask, and did not try Ray. Dask is pure Python, starts from two commands, and has mutual TLS built in.

@@ -1,6 +1,8 @@
 """The process in which STAPI's areas are worked out."""
 
 import math
+import subprocess
+import sys
 from contextlib import suppress
 
 import psutil
@@ -47,3 +49,31 @@ def test_it_answers_as_the_library_does_and_outlasts_its_worker() -> None:
         assert await worker.tiles_of(POINT) == tiles_of(POINT)
 
     uvloop.run(scenario())
+
+
+def test_a_paused_worker_ends_with_its_site() -> None:
+    """A paused process cannot notice that its socket has closed, so the kernel must end it."""
+    script = """if True:
+        import asyncio
+        from overfly.api.stapi.geometry import GeometryWorker
+
+        async def main():
+            worker = GeometryWorker()
+            await worker.tiles_of({"type": "Point", "coordinates": [4, 52]})
+            print(flush=True)
+            await asyncio.Event().wait()
+
+        asyncio.run(main())
+    """
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as site:
+        assert site.stdout is not None
+        assert site.stdout.readline()
+        (worker,) = psutil.Process(site.pid).children()
+        worker.suspend()
+        site.kill()
+    with suppress(psutil.NoSuchProcess):
+        with suppress(psutil.TimeoutExpired):
+            worker.wait(10)
+        status = worker.status()
+        worker.kill()
+        assert status == psutil.STATUS_ZOMBIE

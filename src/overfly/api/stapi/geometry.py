@@ -20,6 +20,7 @@ import psutil
 
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model.errors import InputError, Unavailable
+from overfly.processes.forks import die_with
 from overfly.products.areas import Tile, footprint, tiles_of
 
 
@@ -106,6 +107,7 @@ class GeometryWorker:
 
 def _work(limits: Limits) -> None:
     """Answer requests, in the worker process, until the site closes the socket."""
+    die_with(os.getppid())
     os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind ground control.
     max_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
     resource.setrlimit(resource.RLIMIT_AS, (max_bytes, max_bytes))

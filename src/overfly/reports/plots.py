@@ -15,20 +15,8 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter
 from overfly.audit.critical_path import PARTS
 from overfly.reports.explanation import PART_LABELS
 from overfly.reports.measures import Floats, Measures, rank
+from overfly.reports.style import COLOURS, STYLE
 
-COLOURS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#555555")
-"""Okabe and Ito's palette, which colour-blind readers can tell apart. A report has at most one run for each colour."""
-
-_STYLE = {
-    "svg.fonttype": "none",
-    "font.size": 9,
-    "axes.spines.top": False,
-    "axes.spines.right": False,
-    "axes.grid": True,
-    "axes.axisbelow": True,
-    "grid.color": "#e8e8e8",
-    "legend.frameon": False,
-}
 _HOURS, _LATENCY = "mission hours", "latency, minutes"
 
 Runs = Sequence[Measures]
@@ -42,7 +30,7 @@ class Plot(NamedTuple):
 
     def svg(self, runs: Runs) -> str:
         # The salt makes SVG ids differ between the plots of a page, but stay the same each time the page is built.
-        with matplotlib.style.context({**_STYLE, "svg.hashsalt": self.title}):
+        with matplotlib.style.context({**STYLE, "svg.hashsalt": self.title}):
             figure, text = Figure(figsize=(5.2, 3.1), layout="constrained"), io.StringIO()
             self.draw(figure.add_subplot(), runs)
             figure.savefig(text, format="svg", metadata=dict.fromkeys(("Date", "Creator", "Format", "Type")))

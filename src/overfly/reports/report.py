@@ -11,7 +11,8 @@ import numpy as np
 
 from overfly.model.errors import InputError
 from overfly.reports.measures import Measures, measure, rank
-from overfly.reports.plots import COLOURS, PLOTS, Runs
+from overfly.reports.plots import PLOTS, Runs
+from overfly.reports.style import COLOURS
 from overfly.reports.units import minutes
 
 _SLOWEST = 5

@@ -12,22 +12,13 @@ import matplotlib.style
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
+from overfly.reports.style import COLOURS, STYLE
 from overfly.studies.changes import is_number
 from overfly.studies.results import Metric, Results
 
-_COLOURS = ("#555555", "#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9")
-"""Grey and the Okabe-Ito palette, whose colours people with colour blindness can tell apart."""
-_STYLE = {
-    "svg.fonttype": "none",
-    "font.size": 9,
-    "text.parse_math": False,
-    "axes.spines.top": False,
-    "axes.spines.right": False,
-    "axes.grid": True,
-    "axes.axisbelow": True,
-    "grid.color": "#e8e8e8",
-    "legend.frameon": False,
-}
+_COLOURS = (COLOURS[-1], *COLOURS[:-1])
+"""Grey comes first, for the baseline."""
+_STYLE = STYLE | {"text.parse_math": False}
 
 
 def plots(results: Results) -> dict[str, str]:

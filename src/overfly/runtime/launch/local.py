@@ -20,6 +20,7 @@ from overfly.ground.planner_queue import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
+from overfly.processes.parallel import usable_cores
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
 from overfly.security.tokens import new_token
@@ -66,7 +67,7 @@ def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
     Half of the CPU cores are left for satellites. On a host without satellites, one core is left for the site's own
     process and one for its etcd.
     """
-    cores = len(os.sched_getaffinity(0))
+    cores = usable_cores()
     return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
 
 

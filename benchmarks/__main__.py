@@ -12,6 +12,7 @@ from overfly.model.errors import OverflyError
 
 NAMES = (
     "main_job",
+    "overload",
     "paper_day",
     "alternatives",
     "scale",

@@ -405,6 +405,8 @@ def _checked(response: httpx.Response) -> httpx.Response:
         case 404:
             raise NotFound(complaint.reason)
         case 409:
-            raise Refused(complaint.reason, complaint.earliest_deadline_s)
+            wait = response.headers.get("Retry-After", "")
+            wall_s = int(wait) if wait.isdecimal() else None
+            raise Refused(complaint.reason, complaint.earliest_deadline_s, complaint.retry_after_s, wall_s)
         case _:
             raise InputError(complaint.reason)

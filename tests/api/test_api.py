@@ -90,6 +90,16 @@ def test_each_kind_of_answer_reaches_the_client_whole() -> None:
     with_api(scenario)
 
 
+def test_a_refusal_for_a_passing_load_says_when_to_come_back() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.answer = Answer(409, reason="refused: busy", retry_after_s=420, retry_after_wall_s=4)
+        async with session.post(f"{url}/v1/jobs", json={"key": "k"}) as response:
+            assert (response.status, response.headers["Retry-After"]) == (409, "4")
+            assert (await response.json())["retry_after_s"] == 420
+
+    with_api(scenario)
+
+
 def test_a_bad_request_is_explained_and_never_reaches_the_service() -> None:
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         for code, method, path, body, token in (

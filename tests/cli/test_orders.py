@@ -38,6 +38,8 @@ class Site(BaseHTTPRequestHandler):
         self.server.seen.append((self.command, self.path, self.headers["Authorization"]))
         code, body = self.server.script.pop(0)
         self.send_response(code)
+        if isinstance(body, dict) and "retry_after_s" in body:
+            self.send_header("Retry-After", "4")
         if "Range" in self.headers:
             self.server.ranges.append(self.headers["Range"])
         if isinstance(body, Cut):
@@ -114,6 +116,13 @@ def test_each_outcome_has_its_exit_code_in_words_and_in_json(site, arguments, an
     assert words.exit_code == data.exit_code == exit_code
     assert said in words.output
     assert said in str(json.loads(data.stdout))
+
+
+def test_a_refusal_says_when_to_come_back_by_either_clock(site):
+    site.script += [(409, {"reason": "refused: busy; submit it again in 7 min", "retry_after_s": 420})] * 2
+    assert "again in 7 min" in overfly("submit", JOB).stderr
+    said = json.loads(overfly("submit", JOB, "--json").stdout)
+    assert (said["retry_after_s"], said["retry_after_wall_s"]) == (420, 4)
 
 
 DELIVERED = (200, record("delivered", delivery=DELIVERY))

@@ -75,8 +75,14 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         refused=answer.code == 409 and (answer.reason or "").startswith("refused"),
         earliest_deadline_s=answer.earliest_deadline_s,
         limit=answer.limit,
+        retry_after_s=answer.retry_after_s,
     )
-    return as_json(answer.code, complaint)
+    return as_json(answer.code, complaint, retry_header(answer))
+
+
+def retry_header(answer: Answer) -> dict[str, str]:
+    """Return the `Retry-After` header of a refusal that says when to come back. Any other answer has none."""
+    return {} if answer.retry_after_wall_s is None else {"Retry-After": str(answer.retry_after_wall_s)}
 
 
 @contextmanager

@@ -62,7 +62,13 @@ def with_exit_codes(command: Callable[..., None]) -> Callable[..., None]:
         except Refused as refusal:
             fits_s = refusal.earliest_deadline_s
             hint = "" if fits_s is None else f" (a deadline of {fits_s:.0f} s or more would fit)"
-            leave(Exit.REFUSED, f"{refusal}{hint}", earliest_deadline_s=fits_s)
+            leave(
+                Exit.REFUSED,
+                f"{refusal}{hint}",
+                earliest_deadline_s=fits_s,
+                retry_after_s=refusal.retry_after_s,
+                retry_after_wall_s=refusal.retry_after_wall_s,
+            )
         except OverflyError as error:
             leave(next((c for kind, c in _CODES.items() if isinstance(error, kind)), Exit.FAILED), str(error))
         except BrokenPipeError:

@@ -80,7 +80,7 @@ class PlannerQueue:
         data even where there is no room. Unless `may_overbook`, such a plan is refused.
         """
         if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
-            return Refusal("ground control has more jobs than it can plan; submit it again in a few minutes")
+            return Refusal("ground control has more jobs than it can plan", retry_after_s=self.backlog_s)
         await self._take_turn(priority)
         try:
             return await self._plan_until_committed(

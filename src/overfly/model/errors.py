@@ -12,9 +12,20 @@ class InputError(OverflyError):
 class Refused(OverflyError):
     """A request was refused: the job cannot be admitted, its key is taken, or its status does not allow the call."""
 
-    def __init__(self, reason: str, earliest_deadline_s: float | None = None) -> None:
+    def __init__(
+        self,
+        reason: str,
+        earliest_deadline_s: float | None = None,
+        retry_after_s: float | None = None,
+        retry_after_wall_s: int | None = None,
+    ) -> None:
         super().__init__(reason)
         self.earliest_deadline_s = earliest_deadline_s
+        """The shortest `deadline_s` that would have been admitted, if one is known."""
+        self.retry_after_s = retry_after_s
+        """If the fleet is too busy for now: the mission seconds to wait before submitting the job again."""
+        self.retry_after_wall_s = retry_after_wall_s
+        """The same wait by the client's own clock. It is shorter if the fleet runs faster than real time."""
 
 
 class NotFound(OverflyError):

@@ -131,6 +131,11 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     """With a refusal: the shortest `deadline_s` that would have been admitted, if one is known."""
     limit: Limit | None = None
     """With a refusal: which of the analyst's limits was reached, if that is the reason."""
+    retry_after_s: float | None = None
+    """With a refusal for a load that will pass: the mission seconds to wait before submitting the job again.
+
+    The `Retry-After` header has the same wait in seconds of wall time.
+    """
 
 
 class Answer(Struct, frozen=True):
@@ -145,3 +150,6 @@ class Answer(Struct, frozen=True):
     """Any content besides a record: a product or a part of one, an overview, or a segment of the archive."""
     quote: Quote | None = None
     limit: Limit | None = None
+    retry_after_s: float | None = None
+    """With a refusal for a load that will pass: how long to wait before submitting the job again."""
+    retry_after_wall_s: int | None = None

@@ -3,17 +3,24 @@
 Every job must be delivered some margin before its deadline, to absorb small delays. A routine job must also leave
 headroom, so that under overload it is refused while an urgent job or a repair still fits. The headroom is a longer
 margin when the processors are heavily reserved, and a share of each satellite's storage.
+
+Crosslink time is kept for repairs in another way. The longer the crosslinks' backlog, the less of their time a new plan
+may take. So the jobs that would load them most are refused first, and the backlog stays short of a jam.
 """
 
 import math
 
-from overfly.model.plan import PlanRequest
+from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import AdmissionPolicy
+from overfly.planning import refusals
+from overfly.planning.problem.problem import Problem
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import FULL
 
 
 class Admission:
+    """The margin of time and the headroom in storage that one request's plan must leave."""
+
     def __init__(
         self, request: PlanRequest, ledger: Ledger, policy: AdmissionPolicy, largest_parts: int = 0
     ) -> None:
@@ -48,3 +55,21 @@ class Admission:
         policy = self._policy
         margin_s = min(policy.max_margin_s, policy.margin_share * deadline_s) / (2 if self._is_urgent else 1)
         return max(policy.min_margin_s, margin_s) + self._busy_share * min(deadline_s, 4 * 3600)
+
+
+def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
+    """Return a refusal if `plan` is a first plan that takes more crosslink time than the backlog allows.
+
+    The refusal says when the backlog will have fallen enough for such a plan, unless other jobs add to it.
+    """
+    policy, request = problem.policy.admission, problem.request
+    hops = (hop for transfer in plan.transfers for hop in transfer.route)
+    taken_s = sum(hop.end_s - hop.start_s for hop in hops if not problem.fleet.is_station(hop.to))
+    if problem.is_repair or not taken_s or request.now_s < policy.backlog_from_s:
+        return None
+    low_s, high_s = policy.backlogs_s
+    limit_s = low_s + (high_s - low_s) * policy.crosslink_s / (policy.crosslink_s + taken_s)
+    limit_s += policy.urgent_backlog_s if request.job.priority == "urgent" else 0
+    if problem.backlog.seconds <= limit_s:
+        return None
+    return Refusal(refusals.CONGESTED, retry_after_s=problem.backlog.falls_after_s(limit_s))

@@ -22,6 +22,9 @@ RESERVED = (
     "that is kept for urgent jobs, smaller jobs and repairs"
 )
 NO_MARGIN = "it could meet its deadline, but not with the margin of time that is kept for repairs"
+CONGESTED = (
+    "the crosslinks are congested, and their time is kept for repairs and for jobs that need less of it"
+)
 NOT_RESERVED = "the plan that was to be repaired no longer holds its reservations"
 NO_UPLINK = "the uplinks have no room for its commands"
 

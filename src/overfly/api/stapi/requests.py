@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from pydantic import Field
 from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Queryables
 
-from overfly.api.replies import as_http_errors
+from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer, Job
@@ -88,4 +88,4 @@ def seconds_of(service: JobService, date: datetime) -> float:
 
 
 def failure(answer: Answer) -> HTTPException:
-    return HTTPException(answer.code, answer.reason)
+    return HTTPException(answer.code, answer.reason, retry_header(answer))

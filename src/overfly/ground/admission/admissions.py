@@ -4,8 +4,11 @@ A job is acknowledged only once it has a committed plan that meets its deadline,
 run takes the same path, and stops short of the commit.
 """
 
+import math
 from collections.abc import Iterator
 from functools import partial
+
+from msgspec.structs import replace
 
 from overfly.ground.admission.fair_share import FairShare
 from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
@@ -50,7 +53,7 @@ class Admissions:
         try:
             return await self._limits.dry_run(who, job, start_s, partial(self._quote, job, start_s))
         except OverLimit as over:
-            return _refusal(over)
+            return self._refusal(over)
 
     async def _decide(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         if record := await self._registry.shown(job.key):
@@ -101,7 +104,7 @@ class Admissions:
         await self._state.term.writer.check()
         reason = why.reason if isinstance(why, Refusal) else str(why)
         self._host.log("refused", job=job.key, priority=job.priority, reason=reason)
-        return _refusal(why)
+        return self._refusal(why)
 
     async def _quote(self, job: Job, start_s: float) -> Answer:
         policy, due_s = self._state.fleet.policy, start_s + job.deadline_s
@@ -113,7 +116,7 @@ class Admissions:
         finally:
             self._dry_runs -= 1
         if isinstance(plan, Refusal):
-            return _refusal(plan)
+            return self._refusal(plan)
         admission = Admission(
             self._request(job, start_s, due_s, self._host.now()), self._ledger, policy.admission
         )
@@ -136,8 +139,16 @@ class Admissions:
             AdmittedJob(job.record, job.live.job, job.live.plan) for job in self._jobs.controllers.values()
         )
 
-
-def _refusal(why: Refusal | OverLimit) -> Answer:
-    if isinstance(why, OverLimit):
-        return Answer(409, reason=f"refused: {why}", limit=why.limit)
-    return Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
+    def _refusal(self, why: Refusal | OverLimit) -> Answer:
+        if isinstance(why, OverLimit):
+            return Answer(409, reason=f"refused: {why}", limit=why.limit)
+        answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
+        if why.retry_after_s is None:
+            return answer
+        minutes = max(1, math.ceil(why.retry_after_s / 60))
+        return replace(
+            answer,
+            reason=f"{answer.reason}; submit it again in {minutes} min",
+            retry_after_s=60.0 * minutes,
+            retry_after_wall_s=math.ceil(60 * minutes / self._state.wall(1)),
+        )

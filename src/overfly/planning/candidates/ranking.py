@@ -99,6 +99,8 @@ class Ranking:
             self._cost_weight = float(costs.repair_weight)
         elif not problem.has_priority and not self._tier.effort.thorough:
             self._cost_weight = float(np.interp(latency_s, costs.latencies_s, costs.weights))
+        # On congested links no job gets a discount, since what it takes delays the others and their repairs.
+        self._cost_weight += min(1, 2 * problem.congestion) * max(0, 1 - self._cost_weight)
 
     def _spread(self, step: str, limit_s: int) -> tuple[Ints, Ints]:
         """Return when each node could have all pieces of `step`'s existing output, and the link time needed."""

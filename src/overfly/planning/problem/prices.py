@@ -1,4 +1,7 @@
-"""Forecasts what each satellite's processor will be worth to jobs that have not been submitted yet.
+"""What processor time and link time are worth to jobs that have not been submitted yet.
+
+Link time has one price for the whole fleet, which follows the crosslinks' backlog. Processor time has a forecast for
+each satellite.
 
 Demand for images of a place lasts for hours, so the camera time reserved over a place predicts how much processing
 work a satellite will pick up there. The price of a second of processor time is the load that the satellite is
@@ -14,7 +17,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.model.policy import PricePolicy
+from overfly.model.policy import CostPolicy, PricePolicy
 from overfly.orbits.ephemeris import KNOT_S
 from overfly.orbits.lru import LruCache
 from overfly.orbits.sky import Sky
@@ -31,6 +34,16 @@ _CHUNK_BINS = 64
 _EARLY_BINS = 2
 """Prices rise this many time bins before a satellite reaches a busy place, as a step begun then may still be running.
 """
+
+
+def congestion(backlog_s: float, policy: CostPolicy) -> float:
+    """Return a number from 0, while the crosslinks have time to spare, to 1, when their time has its highest price."""
+    return float(np.interp(backlog_s, policy.backlogs_s, (0, 1)))
+
+
+def link_price(backlog_s: float, policy: CostPolicy) -> float:
+    """Return the cost of one second of link time at this backlog, in seconds of latency."""
+    return policy.airtime + congestion(backlog_s, policy) * (policy.congested_airtime - policy.airtime)
 
 
 class Prices(NamedTuple):

@@ -11,8 +11,9 @@ from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Reach
+from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.job_graph import JobGraph
-from overfly.planning.problem.prices import Prices
+from overfly.planning.problem.prices import Prices, congestion, link_price
 from overfly.resources.catalog import parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints
@@ -34,6 +35,11 @@ class Problem:
         self.ground = len(fleet.satellites)
         """The node number that stands for all stations, as a goal or as a holder."""
         self.now_s = math.ceil(request.now_s)
+        self.backlog = Backlog(fleet, ledger, request.avoid, max(request.now_s, request.start_s))
+        self.link_price = link_price(self.backlog.seconds, self.policy.costs)
+        """The cost of one second of link time in this plan, in seconds of latency."""
+        self.congestion = congestion(self.backlog.seconds, self.policy.costs)
+        """How far `link_price` has risen, from 0 to 1. From one half on, no job gets a discount on it."""
         self.is_repair = request.progress is not None
         self.has_priority = request.job.priority == "urgent" or self.is_repair
         """Whether the job may use the capacity that is held back from routine jobs. Urgent jobs and repairs may."""

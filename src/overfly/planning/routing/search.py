@@ -81,7 +81,7 @@ def network_for(problem: Problem, start_s: int, end_s: int, max_nodes: int) -> N
         stall_s=policy.transfers.stall_s,
         mb_per_mbit=(1 - settings.control_share) / 8,
         hop_cost_s=policy.costs.hop_s,
-        airtime_cost=policy.costs.airtime / (2 if is_urgent else 1),
+        airtime_cost=problem.link_price / (2 if is_urgent else 1),
         max_nodes=max_nodes,
         tree=np.full((problem.ground + 1, SLOWEST + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),

@@ -101,6 +101,12 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
         assert survivors(processes) == []
     assert "is not the fleet" in refusal(SMALL, data)
 
+    # The policy may change while a job is under way, even in a folder from before its state described the world.
+    fleet.write_text(fleet.read_text() + "\n[policy.repair]\nmin_gap_s = 60\n")
+    state = json.loads((data / "state.json").read_text())
+    (data / "state.json.spare").unlink()
+    (data / "state.json").write_text(json.dumps(state | {"world": None}))
+    assert "is not the fleet" in refusal(SMALL, data)
     with up(fleet, data) as second:
         assert second.token == first.token
         product = second.product("rotterdam")

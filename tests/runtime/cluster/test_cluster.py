@@ -77,6 +77,27 @@ def test_a_wrong_cluster_file_is_explained(bundle: HostBundle, old: str, new: st
         HostBundle.open(bundle.folder)
 
 
+@pytest.mark.parametrize(
+    ("name", "old", "new", "said"),
+    [
+        ("fleet.toml", "altitude_km = 900", "altitude_km = 800", "other `satellites`"),
+        ("fleet.toml", "[op]", "[overfly]\nbyte_scale = 1000\n[op]", "byte_scale"),
+        ("cluster.toml", "speed = 30", "speed = 60", "`speed` was 30 and is now 60"),
+        ("cluster.toml", "starts = 1970", "starts = 1971", "`starts` was 1970"),
+    ],
+)
+def test_a_host_in_another_world_cannot_join(
+    bundle: HostBundle, name: str, old: str, new: str, said: str
+) -> None:
+    folder = bundle.folder / "hosts" / "o0"
+    with (folder / "fleet.toml").open("a") as file:
+        file.write("[policy.repair]\nmin_gap_s = 60\n")
+    assert HostBundle.open(folder).fleet.policy.repair.min_gap_s == 60
+    (folder / name).write_text((folder / name).read_text().replace(old, new))
+    with pytest.raises(InputError, match=said):
+        HostBundle.open(folder)
+
+
 def test_a_power_cut_lasts_for_each_node_until_it_starts(bundle: HostBundle, tmp_path: Path) -> None:
     path, (first, second, *_) = tmp_path / "host_faults.jsonl", bundle.cluster.hosts[5].nodes
     path.write_text(json.dumps({"kind": "reboot", "host": "o0", "from": 1010}))

@@ -1,12 +1,16 @@
 """Host bundles: folders that each hold what one host needs to join a cluster, and no other host's secrets.
 
-    cluster.toml  fleet.toml  credentials/ca.pem     in every bundle
+    cluster.toml  fleet.toml                         in every bundle
+    credentials/ca.pem, world.json                   in every bundle
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
 
 Whenever the bundles are issued, they get a new certificate authority, whose key is not kept. So a host with an old
 bundle cannot talk to hosts with new ones, and a retired node's key is useless.
+
+The credentials hold only for the world and the mission clock that they were issued for, which `world.json` describes.
+So all hosts that can talk to each other agree on both.
 """
 
 import shutil
@@ -26,6 +30,7 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import write_durably
+from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, issue_credentials
 
@@ -34,6 +39,7 @@ FLEET = "fleet.toml"
 CREDENTIALS = "credentials"
 HOSTS = "hosts"
 _TOKEN = "token"
+_WORLD = "world.json"
 
 
 class HostBundle(Struct, frozen=True):
@@ -45,7 +51,25 @@ class HostBundle(Struct, frozen=True):
     def open(cls, folder: Path) -> Self:
         cluster, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET)
         check_cluster(cluster, fleet, folder / CLUSTER)
-        return cls(folder.absolute(), cluster, fleet)
+        bundle = cls(folder.absolute(), cluster, fleet)
+        if (issued_for := bundle.issued_for()) and (
+            changed := difference(issued_for, _world(fleet, cluster))
+        ):
+            raise InputError(
+                f"{folder}: is not the cluster that its keys were issued for ({changed}); copy this bundle "
+                "again, or make the change for all hosts with `overfly cluster update`"
+            )
+        return bundle
+
+    def issued_for(self) -> WorldDescription | None:
+        """Return the world that the credentials were issued for, or None for a bundle from version 0.1.0."""
+        path = self.credentials / _WORLD
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=WorldDescription)
+        except FileNotFoundError:
+            return None
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise InputError(f"{path}: is damaged ({error}); copy this bundle again") from None
 
     @property
     def credentials(self) -> Path:
@@ -94,19 +118,25 @@ def renew_for_restore(folder: Path) -> HostBundle:
     return _issue(folder, folder / FLEET, cluster, new_token())
 
 
+def _world(fleet: Fleet, cluster: Cluster) -> WorldDescription:
+    clock = {"speed": f"{cluster.speed:.12g}", "starts": cluster.starts.astimezone(UTC).isoformat()}
+    return describe_world(fleet) | clock
+
+
 def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> HostBundle:
     fleet = load_fleet(fleet_path)
     check_cluster(cluster, fleet, folder / CLUSTER)
     with tempfile.TemporaryDirectory() as temporary:
         issued = Path(temporary)
         issue_credentials(fleet, cluster.addresses, issued)
+        (issued / _WORLD).write_bytes(msgspec.json.encode(_world(fleet, cluster)))
 
         def fill(bundle: Path, nodes: tuple[str, ...]) -> None:
             (bundle / CREDENTIALS).mkdir(parents=True, exist_ok=True)
             bundle.chmod(0o700)
             copy_fleet(fleet_path, bundle)
             (bundle / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
-            for name in (AUTHORITY, *(f"{node}.{part}" for node in nodes for part in ("pem", "key"))):
+            for name in (AUTHORITY, _WORLD, *(f"{node}.{part}" for node in nodes for part in ("pem", "key"))):
                 shutil.copy(issued / name, bundle / CREDENTIALS)
             if bundle == folder or set(nodes) & set(fleet.sites):
                 write_durably(bundle / _TOKEN, f"{token}\n".encode())

@@ -6,7 +6,7 @@
 - Mission time is read from the wall clock. If the wall clock steps back, mission time stops until the wall clock
   catches up.
 - One host cannot slow the clock for the other hosts, so a node that falls behind the clock only reports an overrun.
-- Job plans depend on the fleet's contact plan, so the fleet may change only while no job is under way.
+- Job plans depend on the fleet's contact plan, so its world may change only while no job is under way.
 """
 
 import asyncio
@@ -31,8 +31,8 @@ from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
-from overfly.runtime.launch.up import fleet_digest
 from overfly.runtime.layout import Deployment, Folders
+from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
 from overfly.traffic.events import EventLog
 from overfly.traffic.faults import read_faults
@@ -56,7 +56,6 @@ class Status(Struct, frozen=True):
     """The content of `status.json`, which is for monitoring and for the host's next start."""
 
     mission_s: float
-    fleet_sha256: str
     nodes: int
     down: list[str]
     serving: list[str]
@@ -66,6 +65,8 @@ class Status(Struct, frozen=True):
     crashes: int
     restored: datetime | None = None
     """When the cluster was last restored from a backup, according to the cluster file that this host started with."""
+    world: WorldDescription | None = None
+    """The world that the host ran in. It is None in a folder from version 0.1.0."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -93,7 +94,7 @@ def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None
 
     The host will then start on this folder only with a bundle from the same restore as `bundle`.
     """
-    status = Status(from_s, fleet_digest(bundle.fleet), 0, [], [], [], 0, bundle.cluster.restored)
+    status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(bundle.fleet))
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
     mark_format(data)
 
@@ -138,9 +139,13 @@ def _left_at_s(path: Path, bundle: HostBundle) -> float:
             f"{path.parent}: this folder and the bundle are from different sides of a restore, and its nodes may hold "
             "data of jobs that the fleet has forgotten; use the newest bundle, and move the folder aside"
         )
-    if status.fleet_sha256 != fleet_digest(bundle.fleet) and set(status.busy) & set(bundle.fleet.sites):
+    if status.world is not None:
+        changed = difference(status.world, describe_world(bundle.fleet))
+    else:
+        changed = "the bundle is newer than the folder" if bundle.issued_for() else None
+    if changed and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
-            f"{bundle.folder}: the fleet has changed, but jobs were under way when this host stopped; "
+            f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
             "start all hosts with their earlier bundles, and let the jobs end first"
         )
     return status.mission_s
@@ -149,7 +154,7 @@ def _left_at_s(path: Path, bundle: HostBundle) -> float:
 class _HostRun:
     def __init__(self, bundle: HostBundle, supervisor: Supervisor, data: Path, events: EventLog) -> None:
         self._bundle, self._supervisor, self._data, self._events = bundle, supervisor, data, events
-        self._fleet_sha256 = fleet_digest(bundle.fleet)
+        self._world = describe_world(bundle.fleet)
         self._usage = Usage()
 
     async def run(self, injector: Injector, keep_mb: float, on_ready: Callable[[Status], None]) -> None:
@@ -180,7 +185,7 @@ class _HostRun:
         busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
-        return Status(now_s, self._fleet_sha256, len(names), down, serving, busy, crashes, restored)
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, self._world)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

@@ -4,11 +4,11 @@
   from there.
 - The fleet is initialised once. If its first start is interrupted, it has accepted no job yet, so the next start begins
   afresh.
+- Every start must be in the world of the first. `same_world.py` says what may change.
 - The few files that a start needs have spare copies, so damage to any one of them does not keep the fleet down.
 """
 
 import asyncio
-import hashlib
 import shutil
 import statistics
 from collections.abc import Callable
@@ -28,11 +28,13 @@ from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 
 _STATE = "state.json"
+_FLEET = "fleet.toml"
 _RESUME = "resume_s"
 _RENEW_WALL_S = 0.5
 _LEAD_WALL_S = 1.5
@@ -46,9 +48,10 @@ If the nodes' stats file shows a time further ahead than this, it is taken to be
 class _State(Struct, frozen=True):
     """The settings that must stay the same when `overfly up` restarts. They are saved once the fleet has started."""
 
-    fleet_sha256: str
     layout: Layout
     token: str
+    world: WorldDescription | None = None
+    """It is None in a folder from version 0.1.0, whose copy of the fleet file says the same."""
 
 
 def up(
@@ -65,16 +68,19 @@ def up(
         mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
         # This file is rewritten constantly, so a kill often leaves it different from its spare. That needs no alarm.
         mend_from_spare(data / _RESUME)
-        state = _earlier_state(data, fleet, fleet_path)
+        world = describe_world(fleet)
+        state = _earlier_state(data, world, fleet_path)
         (data / ENDPOINTS).unlink(missing_ok=True)
         held.callback((data / ENDPOINTS).unlink, missing_ok=True)
         if state is None:
             deployment, start_s = deploy_locally(fleet, folders, held, tls=tls), 0.0
             _clear(data, folders)
-            copy_fleet(fleet_path, data)
         else:
             deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
             start_s = _resume_s(data, folders, fleet)
+            _save_state(data, deployment, world)
+        if fleet_path.resolve() != (data / _FLEET).resolve():
+            copy_fleet(fleet_path, data)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         for path in filter(Path.exists, authority):
@@ -83,7 +89,7 @@ def up(
             supervisor.alarm(
                 "damaged", [], f"{path} or its spare was damaged, and was mended from the other."
             )
-        until_signalled(_stay_up(supervisor, data, speed, on_ready, founding=state is None))
+        until_signalled(_stay_up(supervisor, data, speed, on_ready, world, founding=state is None))
 
 
 def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
@@ -94,7 +100,7 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
     fleet = load_fleet(fleet_path)
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
-        state = _State(fleet_digest(fleet), lay_out_locally(fleet, held), new_token())
+        state = _State(lay_out_locally(fleet, held), new_token(), describe_world(fleet))
     write_with_spare(data / _RESUME, repr(from_s).encode())
     write_with_spare(data / _STATE, msgspec.json.encode(state))
     mark_format(data)
@@ -107,7 +113,13 @@ def _folders(data: Path) -> Folders:
 
 
 async def _stay_up(
-    supervisor: Supervisor, data: Path, speed: float, on_ready: Callable[[Endpoints], None], *, founding: bool
+    supervisor: Supervisor,
+    data: Path,
+    speed: float,
+    on_ready: Callable[[Endpoints], None],
+    world: WorldDescription,
+    *,
+    founding: bool,
 ) -> None:
     deployment, clock = supervisor.deployment, supervisor.clock
 
@@ -118,8 +130,8 @@ async def _stay_up(
     try:
         async with supervisor.started(founding=founding) as tasks:
             tasks.create_task(rotate_for_ever(deployment.folders))
-            state = _State(fleet_digest(deployment.fleet), deployment.layout, deployment.token)
-            write_with_spare(data / _STATE, msgspec.json.encode(state))
+            if founding:
+                _save_state(data, deployment, world)
             resume_from(clock.now() + _LEAD_WALL_S * speed)
             supervisor.run_clock()
             announced = False
@@ -142,7 +154,11 @@ def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
     return endpoints
 
 
-def _earlier_state(data: Path, fleet: Fleet, fleet_path: Path) -> _State | None:
+def _save_state(data: Path, deployment: Deployment, world: WorldDescription) -> None:
+    write_with_spare(data / _STATE, msgspec.json.encode(_State(deployment.layout, deployment.token, world)))
+
+
+def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _State | None:
     if not (data / _STATE).exists():
         # If mission time has passed here, starting afresh would erase the fleet's jobs.
         if read_if_there(data / _RESUME) not in (None, b"0", b"0.0"):
@@ -154,10 +170,10 @@ def _earlier_state(data: Path, fleet: Fleet, fleet_path: Path) -> _State | None:
         state = msgspec.json.decode((data / _STATE).read_bytes(), type=_State)
     except msgspec.DecodeError as error:
         raise InputError(f"{data / _STATE}: is damaged ({error}); restore it, or name a new folder") from None
-    if state.fleet_sha256 != fleet_digest(fleet):
+    if changed := difference(state.world or describe_world(load_fleet(data / _FLEET)), world):
         raise InputError(
-            f"{fleet_path}: is not the fleet that {data} was started with; "
-            f"give --fleet {data / 'fleet.toml'}, or --data a new folder"
+            f"{fleet_path}: is not the fleet that {data} was started with ({changed}); "
+            "change that back, or give --data a new folder"
         )
     return state
 
@@ -187,7 +203,3 @@ def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
             f"{data / _RESUME}: is damaged, and so is its spare; restore it, or name a new folder"
         ) from None
     return max(written_s, seen_s if seen_s < written_s + _LONGEST_UNWATCHED_S else 0.0)
-
-
-def fleet_digest(fleet: Fleet) -> str:
-    return hashlib.sha256(msgspec.json.encode(fleet, order="sorted")).hexdigest()

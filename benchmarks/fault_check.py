@@ -4,7 +4,8 @@
 
 Three clients race to submit each job, others clash with its key, cancel it, poll, list and fetch at all five sites.
 The faults are aimed at the leader of the moment. `fault_verdict.py` then judges what the clients saw, and OUT is
-a record for `overfly check` as well.
+a record for `overfly check` as well. The run also fails if a fault struck only after the last new job, since that fault
+was not tested under load.
 
 With `--parts`, each fault strikes just one of the leader's processes, and every fifth job has a deadline that may be
 refused. The contract has no such faults, so that run is not for `overfly check`.

@@ -114,6 +114,20 @@ def answers_while_out(seen: list[Exchange], faults: list[Event]) -> Iterator[str
                 yield f"answered during its {end['kind']}: {call}"
 
 
+def faults_without_load(seen: list[Exchange], faults: list[Event]) -> Iterator[str]:
+    """A fault on a site tests admission only if new jobs still arrive, and on a slow host the faults fall behind."""
+    first_sent_s = {call.key: call.sent for call in reversed(seen) if call.call == "submit"}
+    last_s = max(first_sent_s.values(), default=-math.inf)
+    if not faults:
+        yield "not tested: no fault struck a site"
+    for fault in faults:
+        if fault["phase"] == "begin" and fault["t"] > last_s:
+            yield (
+                f"not tested under load: the {fault['kind']} of {fault['node']} struck at {fault['t']:.0f} s, "
+                f"after the last new job was submitted at {last_s:.0f} s"
+            )
+
+
 def judge(out: Path) -> int:
     seen = [Exchange(**line) for line in _lines(out / "exchanges.jsonl")]
     events = [event for path in (out / "events").iterdir() for event in _lines(path)]
@@ -138,6 +152,7 @@ def judge(out: Path) -> int:
     sites = {call.site for call in seen}
     faults = [event for event in events if event["event"] == "fault" and event["node"] in sites]
     problems += answers_while_out(seen, faults)
+    problems += faults_without_load(seen, faults)
     tally = Counter[str]()
     for key, calls in by_key.items():
         if key not in known_s:

@@ -14,6 +14,8 @@ from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.studies import run_study
 from overfly.studies.paper import plan_on_paper, plan_workload
+from overfly.studies.study import read_study
+from overfly.studies.variants import make_variants
 from overfly.traffic.generate import make_workload
 from overfly.traffic.scenario import Scenario
 from overfly.traffic.workload import Submission, write_workload
@@ -38,7 +40,8 @@ def test_a_run_gives_what_overfly_simulate_does_and_is_checked(tmp_path):
     same, slower = run_study(
         tmp_path / "study.toml", seeds=1, out=out, cores=2, format="parquet", each_run=True
     ).itertuples()
-    files = ("--fleet", SMALL, "--workload", day, "--faults", churn, "--out", tmp_path / "record")
+    fleet = make_variants(read_study(tmp_path / "study.toml", {}))[0].run(3).write(tmp_path / "in").fleet_path
+    files = ("--fleet", fleet, "--workload", day, "--faults", churn, "--out", tmp_path / "record")
     summary = json.loads(overfly("simulate", *files, "--seed", 3, "--json").stdout)
     assert (same.delivered, 60 * same.wait_p95_min) == pytest.approx(
         (summary["delivered"], summary["wait_p95_s"])

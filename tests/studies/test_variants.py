@@ -3,14 +3,16 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
 
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
+from overfly.orbits.ephemeris import Propagator
 from overfly.studies.inputs import resample
 from overfly.studies.store import RunStore
 from overfly.studies.study import read_study
-from overfly.studies.variants import make_variants, seeds_matter
+from overfly.studies.variants import make_variants
 from overfly.studies.version import code_version
 from overfly.traffic.faults import read_faults
 from overfly.traffic.generate import make_workload
@@ -183,11 +185,33 @@ def test_a_heavier_workload_has_every_job_of_a_lighter_one():
     assert all(0 <= line.at_s <= 7200 for line in heavier)
 
 
-def test_a_workload_file_on_paper_needs_one_seed_unless_its_load_changes(tmp_path):
+def test_seeds_vary_where_the_satellites_are_and_variants_share_that(tmp_path):
     write_workload(tmp_path / "day.jsonl", make_workload(1, 10, 1))
+    baseline, third = variants(workload=tmp_path / "day.jsonl", variants={"third": "crosslink.terminals = 3"})
 
-    def matter(**settings):
-        study = read_study(None, {"fleet": SMALL, "workload": tmp_path / "day.jsonl"} | settings)
-        return seeds_matter(study, make_variants(study))
+    def positions_km(fleet):
+        return Propagator(fleet, fleet.satellites).positions_km(np.zeros(1))[0]
 
-    assert (matter(quick=True), matter(quick=True, vary=["load = 2"]), matter()) == (False, True, True)
+    def of(variant, seed):
+        return positions_km(load_fleet(variant.run(seed).write(tmp_path / "run").fleet_path))
+
+    assert (of(baseline, 1) == positions_km(load_fleet(SMALL))).all()
+    assert (of(baseline, 2) == of(third, 2)).all()
+    by_seed = [of(baseline, seed) for seed in range(1, 6)]
+    assert np.std([km[0] for km in by_seed], axis=0).min() > 1000
+    assert np.std([np.linalg.norm(km[0] - km[20]) for km in by_seed]) > 1000, "the shells keep their phase"
+
+
+def test_a_satellite_meets_the_same_faults_in_fleets_of_any_size(tmp_path):
+    def faults(*changes):
+        variant = variants(variants={"it": list(changes)}, churn=0.1, hours=24)[1]
+        scenario = variant.run(2).write(tmp_path)
+        return read_faults(scenario.faults_path, load_fleet(scenario.fleet_path))
+
+    usual, larger = faults("load = 1"), faults("shell.a.satellites *= 10")
+    assert usual == [fault for fault in larger if fault.node in load_fleet(SMALL).index]
+    assert faults("shell -= a") == [fault for fault in usual if fault.node.startswith("b")]
+    assert sum(fault.at < 24 * 3600 for fault in larger) == pytest.approx(0.1 * 220 * 24, rel=0.15)
+
+    calmer = {(fault.node, fault.for_s) for fault in faults("churn = 0.05") if fault.at < 12 * 3600}
+    assert calmer < {(fault.node, fault.for_s) for fault in usual}

@@ -119,6 +119,8 @@ def _elements(raw: object, place: str) -> Elements:
         epoch = datetime.fromisoformat(omm.epoch)
     except ValueError:
         raise InputError(f"{place}: `EPOCH` is {shown(omm.epoch)}; write it as 2027-01-04T00:00:00") from None
+    if not 1957 <= epoch.year <= 2200:
+        raise InputError(f"{place}: `EPOCH` is in the year {epoch.year}; give a time from 1957 to 2200")
     fields = structs.asdict(omm)
     fields.update(name=str(omm.name), epoch=epoch if epoch.tzinfo else epoch.replace(tzinfo=UTC))
     return Elements(**fields)

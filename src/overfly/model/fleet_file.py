@@ -6,7 +6,7 @@ import os
 import re
 import tomllib
 from collections import Counter
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated
 
@@ -63,6 +63,8 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     epoch: ZonedTime
     shell: Annotated[tuple[_Shell, ...], _ONE_OR_MORE] | None = None
     elements: Text | None = None
+    orbits_ahead_s: Annotated[float, Meta(ge=0, le=1e9)] = 0
+    """Every satellite is where its orbit would take it this much later. The Earth and the Sun are not moved."""
     stations: Annotated[tuple[Station, ...], _ONE_OR_MORE] = field(name="station")
     satellite: Hardware
     crosslink: Crosslink
@@ -154,8 +156,10 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
 
 def _satellites(file: _FleetFile, folder: Path) -> tuple[Elements, ...]:
     if file.elements:
-        return parse_elements(_read(folder / file.elements), folder / file.elements)
-    return tuple(satellite for shell in file.shell or () for satellite in _walker_delta(shell, file.epoch))
+        given = parse_elements(_read(folder / file.elements), folder / file.elements)
+    else:
+        given = tuple(one for shell in file.shell or () for one in _walker_delta(shell, file.epoch))
+    return tuple(replace(one, epoch=one.epoch - timedelta(seconds=file.orbits_ahead_s)) for one in given)
 
 
 def _walker_delta(shell: _Shell, epoch: datetime) -> list[Elements]:

@@ -13,7 +13,7 @@ from overfly.studies.progress import show_progress
 from overfly.studies.results import Results
 from overfly.studies.runner import Progress, Runner
 from overfly.studies.study import Study, read_study
-from overfly.studies.variants import make_variants, seeds_matter
+from overfly.studies.variants import make_variants
 
 
 class Finished(NamedTuple):
@@ -64,9 +64,8 @@ def carry_out(
     if table_format not in FORMATS:
         raise InputError(f"`format` is {table_format!r}; make it {' or '.join(FORMATS)}")
     variants = make_variants(study)
-    seeds = study.seed_range if seeds_matter(study, variants) else study.seed_range[:1]
     runner, began_s = Runner(study, out, scheduler, cores), time.monotonic()
     with show_progress(searching=bool(study.target_min), quiet=quiet) as on_progress:
-        series = runner.run(variants, seeds, on_progress)
+        series = runner.run(variants, study.seed_range, on_progress)
     results, wall_s = Results(study, variants, series), time.monotonic() - began_s
     return Finished(results, write_results(results, out, table_format), runner.progress, wall_s)

@@ -2,10 +2,12 @@
 
 import hashlib
 import random
+import tomllib
 from functools import cached_property
 from pathlib import Path
 
 import msgspec
+import tomli_w
 from msgspec import Struct
 
 from overfly.model.errors import InputError
@@ -15,7 +17,7 @@ from overfly.model.job import Job
 from overfly.model.job_format import parse_job
 from overfly.studies.study import Generator
 from overfly.traffic.faults import write_faults
-from overfly.traffic.generate import make_churn, make_workload
+from overfly.traffic.generate import make_paired_churn, make_workload
 from overfly.traffic.scenario import Scenario
 from overfly.traffic.workload import Submission, read_workload, write_workload
 
@@ -25,6 +27,10 @@ _COPY_SPREAD_S = 1800
 
 This preserves the daily pattern of arrivals.
 """
+_SHELLS_AHEAD_S = 365 * 86400
+"""Shells have no drag, so a seed may advance them by up to a year, in which their planes drift past each other."""
+_ELEMENTS_AHEAD_S = 86400
+"""Real elements are advanced by a day at most, so that no orbit decays, and a sun-synchronous one keeps its hour."""
 
 
 class Inputs(Struct, frozen=True, dict=True):
@@ -51,6 +57,7 @@ class Inputs(Struct, frozen=True, dict=True):
         folder.mkdir(parents=True, exist_ok=True)
         for name, content in self.files.items():
             (folder / name).write_bytes(content)
+        (folder / FLEET).write_text(_with_orbital_phase(self.files[FLEET].decode(), self.seed), "utf-8")
         fleet = load_fleet(folder / FLEET)
         if self.generator:
             shape = msgspec.structs.asdict(self.generator)
@@ -62,9 +69,23 @@ class Inputs(Struct, frozen=True, dict=True):
         if self.churn:
             dues_s = (s.at_s + job.not_before_s + job.deadline_s for s, job in valid_jobs(workload, fleet))
             hours = max(dues_s, default=self.hours * 3600) / 3600
-            write_faults(folder / FAULTS, make_churn(fleet, self.seed, hours, self.churn))
+            write_faults(folder / FAULTS, make_paired_churn(fleet, self.seed, hours, self.churn))
         faults = folder / FAULTS if self.churn or FAULTS in self.files else None
         return Scenario(folder / FLEET, folder / WORKLOAD, faults, folder / "record")
+
+
+def _with_orbital_phase(fleet_text: str, seed: int) -> str:
+    """Return the text of a fleet file with its orbits advanced by a time that `seed` draws. Seed 1 leaves them.
+
+    A job's latency depends on where the satellites happen to be when it arrives. If all seeds shared that, any change
+    to the contact plan would move every seed alike, and its luck would look like a certain effect.
+    """
+    if seed == 1:
+        return fleet_text
+    document = tomllib.loads(fleet_text)
+    most_s = _ELEMENTS_AHEAD_S if "elements" in document else _SHELLS_AHEAD_S
+    ahead_s = document.get("orbits_ahead_s", 0) + random.Random(f"orbits {seed}").randrange(most_s)
+    return tomli_w.dumps(document | {"orbits_ahead_s": ahead_s})
 
 
 def first_hours(workload: list[Submission], hours: float) -> list[Submission]:

@@ -136,9 +136,7 @@ class Results:
             yield "Quick mode: these are plans on paper. No node ran, and no fault, message or repair was modelled."
         if study.check:
             yield "`overfly check` read the record of every run."
-        if seeds < study.seeds:
-            yield "A workload file gives the same plans with every seed, so each variant ran once, with no interval."
-        elif seeds == 1:
+        if seeds == 1:
             yield "One seed gives no confidence interval, and a difference may be chance. Use five or more."
         else:
             yield (
@@ -148,7 +146,10 @@ class Results:
             if seeds < _FEW_SEEDS:
                 yield f"With only {seeds} seeds, intervals are rough: a rare bad day has probably not been seen."
             if study.workload:
-                yield "All seeds draw on one workload file, so the intervals say nothing of other maps of demand."
+                yield (
+                    "The seeds vary where the satellites are when the jobs arrive, but all draw on one workload file, "
+                    "so the intervals say nothing of other maps of demand."
+                )
         if study.target_min:
             yield (
                 f"The target is a p{study.percentile} latency of at most {study.target_min:g} min, where a job that is "

@@ -92,18 +92,6 @@ def make_variants(study: Study) -> list[Variant]:
     return variants
 
 
-def seeds_matter(study: Study, variants: Sequence[Variant]) -> bool:
-    """Return whether different seeds can give different results.
-
-    They cannot in quick mode with a workload file that is not resampled to another load, because nothing in such a run
-    is random. A search for the most jobs a day always resamples.
-    """
-    if not (study.quick and study.workload) or study.target_min:
-        return True
-    lines = len(first_hours(read_workload(Path(study.workload)), variants[0].inputs.hours))
-    return any(variant.inputs.jobs != lines for variant in variants)
-
-
 class _Source:
     """Reads a study's input files once, and builds each variant from them."""
 

@@ -8,6 +8,7 @@ grid of 1 to 12 tiles, cloud-masks and orthorectifies each tile, and then merges
 import itertools
 import math
 import random
+from typing import Literal
 
 from msgspec import Struct
 
@@ -103,8 +104,7 @@ def make_churn(fleet: Fleet, seed: int, hours: float, rate: float = 0.05) -> lis
 
     On average three faults in four are reboots, and the rest are dropouts, which last longer and erase the disk.
     """
-    if not (0 < hours < math.inf and 0 < rate <= 1):
-        raise InputError("churn needs hours above 0, and a rate above 0 and at most 1 (0.05 is 5% an hour)")
+    _check_churn(hours, rate)
     rng = random.Random(f"churn {seed}")
     back_s = {satellite.name: -1.0 for satellite in fleet.satellites}
     faults = []
@@ -114,11 +114,40 @@ def make_churn(fleet: Fleet, seed: int, hours: float, rate: float = 0.05) -> lis
         up = [name for name, since_s in back_s.items() if since_s < at_s]
         if up:
             node = rng.choice(up)
-            reboots = rng.random() < REBOOT_SHARE
-            for_s = rng.randint(*(REBOOT_S if reboots else DROPOUT_S))
+            kind, for_s = _outage(rng)
             back_s[node] = at_s + for_s
-            faults.append(Fault(at_s, "reboot" if reboots else "dropout", node, for_s=for_s))
+            faults.append(Fault(at_s, kind, node, for_s=for_s))
     return faults
+
+
+def make_paired_churn(fleet: Fleet, seed: int, hours: float, rate: float) -> list[Fault]:
+    """Return churn like that of `make_churn`, but in which a satellite's faults follow from its name and `seed` alone.
+
+    So two fleets meet the same faults on every satellite that both have, and a higher `rate` keeps the faults of a
+    lower one. A fault that falls due while its satellite is down waits until it is back, which keeps the rate.
+    """
+    _check_churn(hours, rate)
+    faults = []
+    for satellite in fleet.satellites:
+        rng, due_s, back_s = random.Random(f"churn {seed} {satellite.name}"), 0.0, -1.0
+        while (due_s := due_s + rng.expovariate(1 / 3600)) < hours * 3600:
+            strikes, (kind, for_s) = rng.random() < rate, _outage(rng)
+            if strikes and (at_s := round(max(due_s, back_s + 1), 1)) < hours * 3600:
+                back_s = at_s + for_s
+                faults.append(Fault(at_s, kind, satellite.name, for_s=for_s))
+    return sorted(faults, key=lambda fault: fault.at)
+
+
+def _check_churn(hours: float, rate: float) -> None:
+    if not (0 < hours < math.inf and 0 < rate <= 1):
+        raise InputError("churn needs hours above 0, and a rate above 0 and at most 1 (0.05 is 5% an hour)")
+
+
+def _outage(rng: random.Random) -> tuple[Literal["reboot", "dropout"], int]:
+    """Draw the kind of one fault of churn, and how many seconds it lasts."""
+    if rng.random() < REBOOT_SHARE:
+        return "reboot", rng.randint(*REBOOT_S)
+    return "dropout", rng.randint(*DROPOUT_S)
 
 
 def _arrival_s(rng: random.Random, hours: float) -> float:

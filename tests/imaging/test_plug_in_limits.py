@@ -20,6 +20,8 @@ from tests.cluster.fleets import eventually, survivors
 from tests.imaging.scenes import FARMLAND, capture, fleet_with
 from tests.plug_ins import FAILURES, install
 
+pytestmark = pytest.mark.timeout(300)  # Only the limits under test end a plug-in that hangs.
+
 
 @pytest.fixture
 def op(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:

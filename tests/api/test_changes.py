@@ -69,3 +69,19 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
         assert not any([b"data:" in frame async for frame in slow])
 
     asyncio.run(scenario())
+
+
+def test_a_watcher_that_is_cut_off_among_the_changes_of_one_commit_misses_none() -> None:
+    async def events_after(cursor: int) -> list[tuple[int, str]]:
+        first = _Batch.of(cursor, Changes(tuple(log), log[-1].cursor, more=False))
+        text = await anext(_Feed(Service(), Cursors(bytes(32))).watch(first, FIRST_OPERATOR, None))
+        events = (event.split() for event in text.split(b"\n\n") if b"data:" in event)
+        return [(int(words[1]), json.loads(words[-1])["key"]) for words in events]
+
+    log = [
+        Change(cursor, JobRecord(key, "cancelled", "f", "routine", 0, 1, 1))
+        for cursor, key in zip((4, 5, 5, 5, 9, 9), "abcdef", strict=True)
+    ]
+    resumed = [asyncio.run(events_after(cursor)) for cursor, _ in asyncio.run(events_after(0))]
+    rests = ["".join(key for _, key in events) for events in resumed]
+    assert rests == ["bcdef", "bcdef", "bcdef", "ef", "ef", ""]

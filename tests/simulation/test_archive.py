@@ -190,6 +190,28 @@ def test_lists_and_changes_span_the_records_and_the_archive(tmp_path: Path, monk
     assert at_desk(stage, sites[3], "history", "j0", ADA).code == 403
 
 
+@pytest.mark.parametrize("is_archived", [False, True], ids=["in the records", "in the archive"])
+def test_changes_omit_none_of_the_jobs_that_ended_in_one_commit(
+    tmp_path: Path, monkeypatch: Any, is_archived: bool
+) -> None:
+    monkeypatch.setattr(archiver, "SEGMENT_JOBS", 3)
+    monkeypatch.setattr(catalogue, "MAX_SCANNED", 4)
+    keys = [f"j{i}" for i in range(12)]
+    stage = Stage(tmp_path, *(chain(key, size_mb=100, not_before_s=20_000) for key in keys))
+    stage.run(600)
+    site = stage.leader()
+    for key in keys:
+        stage.world.machines[site].core.service.cancel(key, FIRST_OPERATOR)
+    stage.run(60)
+    assert len({entry.revision for entry in stage.world.cluster.scan(JOB, "", 100)}) <= 2
+    if is_archived:
+        until_archived(stage, len(keys))
+    answers = [at_desk(stage, site, "changes", 0)]
+    while answers[-1].more:
+        answers.append(at_desk(stage, site, "changes", answers[-1].cursor))
+    assert sorted(change.job.key for answer in answers for change in answer.changes) == sorted(keys)
+
+
 def test_a_history_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     lost = stage.until("captured")["node"]

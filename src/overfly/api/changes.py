@@ -6,6 +6,8 @@
 
 - An id is a cursor. With it, as `after` or `Last-Event-ID`, a watcher goes on at any site, and misses no job's
   latest state. An id with no event only moves the cursor, and shows that the stream is alive.
+- Changes that were written in one commit share a cursor, and only the last of them has it as its id. The others have
+  the cursor before it, so a watcher that is cut off among them gets them all again.
 - However many clients watch, the site reads and encodes each change once. A watcher that falls behind makes its own
   reads until it has caught up, so nothing is queued for it.
 - A stream ends when the site cannot read the records, and in any case after a few minutes. `access.guard` ends it if
@@ -15,6 +17,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator
+from itertools import pairwise
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -67,10 +70,14 @@ class _Feed:
         batch: _Batch | None = first
         cursor, began_s, said_s = first.after, time.monotonic(), -KEEP_ALIVE_WALL_S
         while batch is not None and (now_s := time.monotonic()) < began_s + LONGEST_WALL_S:
-            events = b"".join(
-                id_of(change.cursor) + b"event: job\ndata: %b\n\n" % job
+            shown = [
+                (change.cursor, job)
                 for change, job in batch.events
                 if change.cursor > cursor and who.may_see(change.job) and key in (None, change.job.key)
+            ]
+            events = b"".join(
+                id_of(at - 1 if at == next_at else at) + b"event: job\ndata: %b\n\n" % job
+                for (at, job), (next_at, _) in pairwise([*shown, (0, b"")])
             )
             cursor = max(cursor, batch.cursor)
             if events or now_s > said_s + KEEP_ALIVE_WALL_S:

@@ -19,7 +19,7 @@ So every restored job has ended, and all of them go straight into the archive.
 
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import chain, groupby
+from itertools import chain
 from pathlib import Path
 
 from msgspec import Struct, msgpack
@@ -197,18 +197,8 @@ def _fail(history: JobHistory, now_s: float, later: LaterEvents) -> JobHistory:
 
 
 def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
-    """Yield `jobs` in groups of about `SEGMENT_JOBS`, one group for each segment of the archive.
-
-    Jobs that share a cursor stay in one segment, because the stream of job changes advances a whole segment at a time.
-    """
-    segment: list[SavedJob] = []
-    for _, together in groupby(jobs, lambda job: job.cursor):
-        segment += together
-        if len(segment) >= SEGMENT_JOBS:
-            yield segment
-            segment = []
-    if segment:
-        yield segment
+    """Yield `jobs` in groups, one for each segment of the archive."""
+    return (list(jobs[first : first + SEGMENT_JOBS]) for first in range(0, len(jobs), SEGMENT_JOBS))
 
 
 class _Sites:

@@ -52,7 +52,7 @@ class Segment(Struct, frozen=True, array_like=True):
     number: int
     """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
-    """The segment's jobs, in the order in which they ended. They all ended before the next segment's jobs."""
+    """The segment's jobs, in the order in which they ended. None ended after a job of the next segment."""
 
     def encoded(self) -> bytes:
         """Return the segment's bytes, preceded by their SHA-256."""
@@ -154,13 +154,19 @@ class Archive:
             yield place, decode_record(label)
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
-        """Return the next archived jobs that ended after the cursor `revision`, from a single segment.
+        """Return the next jobs in the first `count` segments that ended after the cursor `revision`.
 
-        That is the earliest of the first `count` segments that has any such job.
+        They are those of the earliest segment that has any. Jobs that ended in one commit share a cursor, so if that
+        segment's last commit goes on in later segments, the rest of it is returned too.
         """
         low = 1 + bisect_right(range(1, count + 1), revision, key=lambda n: self._summary(n).last_revision)
-        jobs = (await self.segment(low)).jobs if low <= count else ()
-        return [Change(job.revision, job.record) for job in jobs if job.revision > revision]
+        changes: list[Change] = []
+        for number in range(low, count + 1):
+            jobs, until = (await self.segment(number)).jobs, self._summary(low).last_revision
+            changes += [Change(job.revision, job.record) for job in jobs if revision < job.revision <= until]
+            if jobs[-1].revision > until:
+                break
+        return changes
 
     def _summary(self, number: int) -> _Summary:
         label = self._disk.label(_SEGMENTS, _name(number))

@@ -4,6 +4,7 @@
   request arrived. So a list is as fresh as a status. When nobody asks, nothing is read.
 - A change's *cursor* follows from the revision of its write. Revisions rise over the whole store and are the same at
   every site, so a watcher can continue at any site, and never sees a job move backward.
+- Changes that were written in one commit share a cursor, so an answer has all of them or none.
 - An answer scans a bounded number of jobs, because it shares an event loop with ground control.
 """
 
@@ -63,9 +64,14 @@ class Catalogue:
         old = await self._archive.ended_after(after, self._segments)
         changes = heapq.merge(old, reversed(recent), key=lambda change: change.cursor)
         until = old[-1].cursor if old else cursor
-        some = tuple(islice(takewhile(lambda change: change.cursor <= until, changes), MAX_SCANNED))
-        until = some[-1].cursor if len(some) == MAX_SCANNED else until
-        return Changes(some, max(after, until), more=until < cursor)
+        some: list[Change] = []
+        for change in changes:
+            if change.cursor > until:
+                break
+            some.append(change)
+            if len(some) == MAX_SCANNED:
+                until = change.cursor
+        return Changes(tuple(some), max(after, until), more=until < cursor)
 
     def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
         first = bisect_right(self._places, after, key=lambda pair: pair[0])

@@ -17,7 +17,7 @@ from overfly.api import answer_relayed, make_api, make_front, relay_to, serve
 from overfly.api.replies import BODY_BYTES
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
 from overfly.security.rejections import Rejections
@@ -49,6 +49,7 @@ def with_api(scenario: Callable[[EchoService, aiohttp.ClientSession, str], Await
         tokens, path = Tokens(records, "secret"), Path(held.enter_context(TemporaryDirectory())) / "relay"
         relay = socket.create_server(str(path), family=socket.AF_UNIX)
         site = await answer_relayed(make_api(service, tokens), relay, bugs.append)
+        tokens = Tokens(records, "secret")  # The API process has a view of its own.
         front = make_front(relay_to(path), records, {}.get, tokens, Rejections(lambda *_, **__: None))
         listener = socket.create_server((LOOPBACK, 0))
         front = asyncio.create_task(serve(front, listener, bugs.append))
@@ -136,7 +137,7 @@ def test_a_client_that_hangs_up_in_the_middle_of_a_body_makes_no_token() -> None
     async def scenario(_: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         reader, writer = await asyncio.open_connection(LOOPBACK, int(url.rpartition(":")[2]))
         writer.write(
-            b"POST /v1/tokens HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: 99\r\n\r\n"
+            b"POST /v1/tokens HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer secret\r\nContent-Length: 99\r\n\r\n"
         )
         writer.write(b'{"name": "ada", "role": "analyst"}')
         writer.write_eof()
@@ -146,6 +147,43 @@ def test_a_client_that_hangs_up_in_the_middle_of_a_body_makes_no_token() -> None
             assert response.status == 200 and "ada" not in await response.text()
 
     with_api(scenario)
+
+
+@pytest.mark.parametrize("path", ["/v1/jobs", "/v1/tokens"])
+def test_a_body_that_comes_after_its_token_was_revoked_changes_nothing(path: str) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async with session.post(f"{url}/v1/tokens", json={"name": "eve", "role": "operator"}) as response:
+            token = (await response.json())["token"]
+        body = b'{"name": "mallory", "role": "operator"}'
+        reader, writer = await asyncio.open_connection(LOOPBACK, int(url.rpartition(":")[2]))
+        writer.write(f"POST {path} HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {token}\r\n".encode())
+        writer.write(b"Expect: 100-continue\r\nContent-Length: %d\r\n\r\n" % len(body))
+        assert (await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 100")
+        async with session.delete(f"{url}/v1/tokens/eve") as response:
+            assert response.status == 200
+        writer.write(body)
+        assert (await reader.readline()).startswith(b"HTTP/1.1 401")
+        writer.close()
+        async with session.get(f"{url}/v1/tokens") as response:
+            assert await response.json() == service.asked == []
+
+    with_api(scenario)
+
+
+def test_an_operator_who_is_revoked_while_the_site_works_on_the_request_changes_no_token() -> None:
+    async def scenario() -> None:
+        tokens, eve = Tokens(MemoryRecords(), "secret"), Principal("eve", "operator")
+        await tokens.add(eve)
+
+        async def receive() -> dict[str, object]:
+            await tokens.revoke("eve")
+            return {"type": "http.request", "body": b'{"name": "mallory", "role": "operator"}'}
+
+        scope = {"type": "http", "method": "POST", "path": "/v1/tokens", "query_string": b"", "headers": []}
+        await make_api(EchoService(), tokens)(scope | {"holder": eve}, receive, send := AsyncMock())
+        assert (send.call_args_list[0].args[0]["status"], await tokens.holders()) == (401, [])
+
+    asyncio.run(scenario())
 
 
 @pytest.mark.parametrize(

@@ -174,6 +174,22 @@ def test_a_download_ends_when_its_token_is_revoked() -> None:
     with_site(scenario)
 
 
+def test_a_request_that_waits_for_its_turn_ends_if_its_token_is_revoked() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        ada, at_site = await site.analyst("ada"), ALLOWANCES["analyst"].at_site
+        site.may_answer.clear()
+        flood = [
+            asyncio.create_task(code_of(session, f"{site.url}/v1/jobs", ada))
+            for _ in range(ALLOWANCES["analyst"].in_progress + 1)
+        ]
+        await asyncio.wait(flood, return_when=asyncio.FIRST_COMPLETED)
+        await site.tokens.revoke("ada")
+        site.may_answer.set()
+        assert (await asyncio.gather(*flood)).count(200) == len(site.asked) == at_site
+
+    with_site(scenario)
+
+
 def test_idle_anonymous_clients_in_tls_give_way_to_new_callers(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(server, "MAX_ANONYMOUS", 10)
     monkeypatch.setattr(server, "HANDSHAKE_WALL_S", 600)

@@ -13,7 +13,7 @@ from overfly.api.replies import as_http_errors, as_json, json_body
 from overfly.model.errors import Unavailable
 from overfly.model.principal import Principal, QuotaChange
 from overfly.security.rejections import Rejections
-from overfly.security.tokens import Tokens
+from overfly.security.tokens import FRESH_WALL_S, Tokens
 
 ON_TOKEN = "on token"
 """The ASGI scope key of the server's callback, which is called with the holder's name once a token is verified."""
@@ -22,7 +22,7 @@ _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
 
 
-class _Revoked(Exception):
+class _StreamRevoked(Exception):
     pass
 
 
@@ -33,20 +33,51 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
         if not scope["path"].startswith(("/v1", "/metrics")):
             return await public(scope, receive, send)
-        scheme, _, token = dict(scope["headers"]).get(b"authorization", b"").partition(b" ")
-        token = token.strip() if scheme.lower() == b"bearer" else b""
-        try:
-            holder = scope["holder"] = await tokens.holder(token)
-        except Unavailable:
-            return await as_json(503, {"reason": _UNSURE})(scope, receive, send)
-        if holder is None:
-            reject("api", (scope.get("client") or ("?",))[0], "no valid token")
-            return await as_json(401, {"reason": _HOW}, {"WWW-Authenticate": "Bearer"})(scope, receive, send)
-        on_token(holder.name)
-        with suppress(_Revoked):
-            await app(scope, receive, _while_valid(token, tokens, send))
+        if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
+            return await refusal(scope, receive, send)
+        on_token(scope["holder"].name)
+        with suppress(_StreamRevoked):
+            await app(scope, receive, _while_valid(_token_in(scope), tokens, send))
 
     return guarded
+
+
+def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
+    """Pass a request to `site` only if its token is still valid, now that its body and its turn have come.
+
+    A request that may change something waits for a new read of the tokens, so it misses no revocation or new quota.
+    """
+
+    async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
+        max_age_wall_s = FRESH_WALL_S if scope["method"] == "GET" else 0.0
+        answer = await _authenticate(scope, tokens, reject, max_age_wall_s) or site
+        await answer(scope, receive, send)
+
+    return guarded
+
+
+def no_valid_token() -> Response:
+    return as_json(401, {"reason": _HOW}, {"WWW-Authenticate": "Bearer"})
+
+
+async def _authenticate(
+    scope: Scope, tokens: Tokens, reject: Rejections, max_age_wall_s: float
+) -> Response | None:
+    """Note the holder of the request's token in `scope`. If there is none, return the response that says so."""
+    try:
+        scope["holder"] = await tokens.holder(_token_in(scope), max_age_wall_s)
+    except Unavailable:
+        return as_json(503, {"reason": _UNSURE})
+    if scope["holder"] is None:
+        reject("api", (scope.get("client") or ("?",))[0], "no valid token")
+        return no_valid_token()
+    return None
+
+
+def _token_in(scope: Scope) -> bytes:
+    header: bytes = dict(scope["headers"]).get(b"authorization", b"")
+    scheme, _, token = header.partition(b" ")
+    return token.strip() if scheme.lower() == b"bearer" else b""
 
 
 def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
@@ -60,7 +91,7 @@ def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
         elif message.get("more_body") and not await _is_valid(token, tokens):
             if not has_length:  # Otherwise the server hangs up, and the client sees that the body is short.
                 await send({**message, "body": b"", "more_body": False})
-            raise _Revoked
+            raise _StreamRevoked
         await send(message)
 
     return checked
@@ -94,7 +125,8 @@ def token_routes(tokens: Tokens) -> APIRouter:
         """Make a token. It is shown only this once."""
         with as_http_errors(_UNSURE):
             holder = msgspec.convert(await json_body(request), Principal)
-            return {"name": holder.name, "role": holder.role, "token": await tokens.add(holder)}
+            token = await tokens.add(holder, holder_of(request))
+            return {"name": holder.name, "role": holder.role, "token": token}
 
     @routes.get("")
     async def holders() -> Response:
@@ -107,13 +139,13 @@ def token_routes(tokens: Tokens) -> APIRouter:
         """Change an analyst's quota. A limit that is left out stays as it is."""
         with as_http_errors(_UNSURE):
             change = msgspec.convert(await json_body(request), QuotaChange)
-            return as_json(200, await tokens.change_quota(unquote(name), change))
+            return as_json(200, await tokens.change_quota(unquote(name), change, holder_of(request)))
 
     @routes.delete("/{name}")
-    async def revoke(name: str) -> dict[str, str]:
+    async def revoke(request: Request, name: str) -> dict[str, str]:
         """Revoke a token. The jobs that were submitted with it keep running."""
         with as_http_errors(_UNSURE):
-            await tokens.revoke(unquote(name))
+            await tokens.revoke(unquote(name), holder_of(request))
         return {"name": unquote(name)}
 
     return routes

@@ -14,7 +14,7 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp
 
-from overfly.api.access import guard, token_routes
+from overfly.api.access import guard, guard_again, no_valid_token, token_routes
 from overfly.api.changes import change_routes
 from overfly.api.cursors import Cursors
 from overfly.api.description import described_app
@@ -30,7 +30,7 @@ from overfly.ground.service.jobs import JobService
 from overfly.model.job import JobRecord
 from overfly.model.ports import Records
 from overfly.security.rejections import Rejections
-from overfly.security.tokens import Tokens
+from overfly.security.tokens import Revoked, Tokens
 
 
 def make_front(
@@ -41,7 +41,8 @@ def make_front(
     reject: Rejections,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
-    return guard(with_statuses(with_limits(site), records, archived), public_pages(site), tokens, reject)
+    limited = with_limits(guard_again(site, tokens, reject))
+    return guard(with_statuses(limited, records, archived), public_pages(site), tokens, reject)
 
 
 def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
@@ -60,6 +61,10 @@ def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     @app.exception_handler(HTTPException)
     async def explain(_: Request, error: HTTPException) -> Response:
         return as_json(error.status_code, {"reason": error.detail}, error.headers)
+
+    @app.exception_handler(Revoked)
+    async def turn_away(_: Request, __: Revoked) -> Response:
+        return no_valid_token()
 
     @app.exception_handler(RequestValidationError)
     async def explain_invalid(_: Request, error: RequestValidationError) -> Response:

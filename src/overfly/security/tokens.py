@@ -4,7 +4,10 @@
 - All hashes are stored under one key of the records, so one read a second keeps a site up to date, however many clients
   it has.
 - A new token works everywhere at once, because a site reads the records again before it rejects a token. A revoked
-  one stops working within `FRESH_WALL_S`. A site that cannot read the records accepts only the fleet's first token.
+  one can read for up to `FRESH_WALL_S`, and can start no change. A site that cannot read the records accepts only the
+  fleet's first token.
+- A change to the tokens is one compare-and-swap on the table that has its operator's own token. So once a revocation
+  has been answered, no request of that operator changes any token, however far it had got.
 """
 
 import asyncio
@@ -41,8 +44,15 @@ def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
     return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
+class Revoked(Exception):
+    """A request's token has been revoked since the request began."""
+
+
 class Tokens:
-    """One site's view of the fleet's tokens. Any call may raise `Unavailable`."""
+    """One site's view of the fleet's tokens.
+
+    Any call may raise `Unavailable`. A change raises `Revoked` unless the operator `by` still has a token.
+    """
 
     def __init__(
         self, records: Records, initial_token: str, wall: Callable[[], float] = time.monotonic
@@ -54,14 +64,14 @@ class Tokens:
         self._read_wall_s = self._failed_wall_s = -math.inf
         self._reading = asyncio.Lock()
 
-    async def holder(self, token: bytes) -> Principal | None:
-        """Return whose token this is, or None if it is not valid."""
+    async def holder(self, token: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
+        """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
         if hmac.compare_digest(token, self._initial_token):
             return FIRST_OPERATOR
         if not token:
             return None
         digest = hashlib.sha256(token).digest()
-        await self._read(FRESH_WALL_S if digest in self._table else 0.0)
+        await self._read(max_age_wall_s if digest in self._table else 0.0)
         return self._table.get(digest)
 
     def derived_key(self, purpose: str) -> bytes:
@@ -77,7 +87,7 @@ class Tokens:
         await self._read()
         return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
 
-    async def add(self, holder: Principal) -> str:
+    async def add(self, holder: Principal, by: Principal = FIRST_OPERATOR) -> str:
         """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again."""
         if not _NAME.fullmatch(holder.name):
             raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
@@ -88,10 +98,10 @@ class Tokens:
                 raise Refused(f"{holder.name!r} has a token already; revoke it first")
             return table | {hashlib.sha256(token.encode()).digest(): holder}
 
-        await self._change(added)
+        await self._change(added, by)
         return token
 
-    async def change_quota(self, name: str, change: QuotaChange) -> Principal:
+    async def change_quota(self, name: str, change: QuotaChange, by: Principal = FIRST_OPERATOR) -> Principal:
         """Apply `change` to the quota of the analyst `name`, and return the updated token holder.
 
         Jobs that are under way continue, even if they now exceed the quota.
@@ -108,10 +118,10 @@ class Tokens:
                     return table | changed
             raise NotFound(f"nobody called {name!r} has a token")
 
-        await self._change(with_quota)
+        await self._change(with_quota, by)
         return changed.popitem()[1]
 
-    async def revoke(self, name: str) -> None:
+    async def revoke(self, name: str, by: Principal = FIRST_OPERATOR) -> None:
         """Revoke the token of the holder `name`.
 
         Jobs belong to the name and not to the token, so a lost token can be replaced by revoking it and adding a new
@@ -124,11 +134,13 @@ class Tokens:
                 raise NotFound(f"nobody called {name!r} has a token")
             return others
 
-        await self._change(revoked)
+        await self._change(revoked, by)
 
-    async def _change(self, change: Callable[[_Table], _Table]) -> None:
+    async def _change(self, change: Callable[[_Table], _Table], by: Principal) -> None:
         while True:
             await self._read()
+            if by != FIRST_OPERATOR and by not in self._table.values():
+                raise Revoked
             put = {KEY: msgpack.encode(change(self._table))}
             if await awaited(self._records.commit({KEY: self._revision}, put)) is not None:
                 self._read_wall_s = -math.inf

@@ -22,7 +22,11 @@ steps. Built-in operations stay in process, so fleets without plug-ins pay nothi
 ## Choices
 
 - **A monitor between the satellite and the plug-in.** It adopts orphans, so it finds and ends whatever the plug-in started,
-  and the satellite's loop only waits for one descriptor. All stay in the satellite's process group, which faults strike.
+  and the satellite's loop only waits for one descriptor.
+- **A process group for each plug-in.** At first all stayed in the satellite's group, which faults strike. But a shell's
+  `trap 'kill 0' EXIT` then killed the satellite, and each repair sent the step to another: three jobs, 27 crashes. Now the
+  monitor passes faults on, so a pause reaches the plug-in up to a tenth of a second late. Filtering the plug-in's signals
+  with seccomp would have kept one group, but needs a table of system calls for each kind of processor, and was not tried.
 - **Time is processor time plus time asleep.** A wall-clock limit blames a plug-in for a pause or a busy host, and a limit on
   processor time never catches one that sleeps. With a limit of 2 s, a function that computes for 1 s took 16.8 s on a core
   shared with three spinning processes, and was not stopped.

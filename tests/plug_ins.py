@@ -25,6 +25,9 @@ def exits(inputs, context): os._exit(0)
 def quits(inputs, context): sys.exit(3)
 def stops(inputs, context): os.kill(os.getpid(), signal.SIGSTOP)
 def kills_itself(inputs, context): os.kill(os.getpid(), signal.SIGKILL)
+def kills_its_group(inputs, context): subprocess.run("trap 'kill 0' EXIT", shell=True); time.sleep(1e6)
+def stops_its_group(inputs, context): os.killpg(0, signal.SIGSTOP)
+def kills_its_group_outright(inputs, context): _start_program(); os.killpg(0, signal.SIGKILL)
 def returns_junk(inputs, context): return replace(inputs[0], grid=replace(inputs[0].grid, lon=float("nan")))
 def returns_a_point(inputs, context): return replace(inputs[0], area=Bounds(4, 45, 4, 45))
 def returns_no_grid(inputs, context): return replace(inputs[0], grid=None)
@@ -67,6 +70,10 @@ def waits(inputs, context):
     (HERE / f"waiting-{os.getpid()}").touch()
     while not (HERE / "go").exists(): time.sleep(0.01)
     return mosaic(inputs, context)
+
+def waits_with_a_program(inputs, context):
+    _start_program()
+    return waits(inputs, context)
 """
 AT_IMPORT = {"import_hangs": "import time; time.sleep(1e6)", "import_crashes": "import os; os.abort()"}
 
@@ -87,6 +94,7 @@ FAILURES = {
     "sleeps": "did not finish within 2 s",
     "spins": "did not finish within 2 s",
     "segfaults": "crashed (Segmentation fault)",
+    "kills_its_group": "crashed (Terminated)",
     "exits": "exited with status 0",
     "eats_memory": "used more than 200 MB",
     "forks": "forked its process",

@@ -47,6 +47,8 @@ def compute(op: str, place: tuple[float, float] = FARMLAND, **limits: float) -> 
         ("stops", "did not finish within 2 s"),
         ("quits", "failed: SystemExit(3)"),
         ("kills_itself", "crashed (Killed)"),
+        ("kills_its_group_outright", "crashed (Killed)"),
+        ("stops_its_group", "did not finish within 2 s"),
         ("returns_a_point", "must return an area that covers some ground"),
         ("returns_no_grid", "must return a Raster with a Grid"),
         ("returns_too_much", "as its `output_ratio` says"),
@@ -114,10 +116,12 @@ def caller_of(
 @pytest.mark.parametrize("op", ["waits"], indirect=True)
 def test_a_pause_stops_the_plug_in_and_does_not_count_against_its_time(op: str, tmp_path: Path) -> None:
     caller, children = caller_of(op, tmp_path, time_limit_s=4)
+    [plug_in] = (child for child in children if child.name() == "overfly plug-in")
     os.killpg(caller.pid, signal.SIGSTOP)
     try:
-        eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in children))
+        eventually(lambda: plug_in.status() == psutil.STATUS_STOPPED)
         time.sleep(5)
+        assert plug_in.status() == psutil.STATUS_STOPPED
     finally:
         os.killpg(caller.pid, signal.SIGCONT)
     time.sleep(0.3)  # for the monitor to look at it again
@@ -131,4 +135,22 @@ def test_a_caller_that_is_killed_takes_its_plug_in_with_it(op: str, tmp_path: Pa
     caller.kill()
     caller.wait()
     assert len(children) == 2
+    eventually(lambda: not survivors(children))
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@pytest.mark.parametrize("op", ["waits_with_a_program"], indirect=True)
+def test_faults_of_the_callers_process_group_reach_the_programs_of_its_plug_in(
+    op: str, is_paused: bool, tmp_path: Path
+) -> None:
+    caller, children = caller_of(op, tmp_path, time_limit_s=1000)
+    program = psutil.Process(int((tmp_path / "program").read_text()))
+    try:
+        if is_paused:
+            os.killpg(caller.pid, signal.SIGSTOP)
+            eventually(lambda: program.status() == psutil.STATUS_STOPPED)
+    finally:
+        os.killpg(caller.pid, signal.SIGKILL)
+    caller.wait()
+    assert program in children
     eventually(lambda: not survivors(children))

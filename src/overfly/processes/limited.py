@@ -3,8 +3,11 @@
     caller --forks--> monitor --forks--> worker --may start--> other programs
 
 The worker runs the function. The monitor measures the worker and everything that it has started, and kills them all
-before it exits. All of these processes stay in the caller's process group, so a fault that pauses or kills the calling
-satellite does the same to them.
+before it exits. The worker leads a process group of its own, so a signal that it or one of its programs sends to its
+group, as a shell's `kill 0` does, reaches neither the caller nor the monitor.
+
+A fault strikes the calling satellite's process group, and the monitor passes it on: it pauses the worker's group while
+the caller is paused, and kills it once the caller has gone. To be able to, the monitor has a process group of its own.
 
 This guards against mistakes and not against malice: the worker has the caller's user, files and network.
 """
@@ -22,6 +25,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -37,7 +41,7 @@ _TICK_WALL_S = 0.1
 _LONGEST_TICK_WALL_S = 0.3
 """The most time that one interval between the monitor's measurements can add to the worker's sleeping time.
 
-A longer interval means that the monitor was paused or starved of CPU, and so was the worker.
+A longer interval means that the monitor was starved of CPU or its machine was frozen, and so was the worker.
 """
 _NICENESS = 5
 _ACTIVE = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
@@ -73,7 +77,8 @@ class LimitedProcess:
             self._line, theirs = socket.socketpair()
             opened.enter_context(self._line)
             with theirs:
-                self._pid = fork("overfly monitor", lambda: _monitor(work, limits, theirs, self._outcome))
+                monitor = partial(_monitor, work, limits, psutil.Process(), theirs, self._outcome)
+                self._pid = _fork_group("overfly monitor", monitor)
             self._opened = opened.pop_all()
 
     def fileno(self) -> int:
@@ -98,6 +103,23 @@ class LimitedProcess:
                 raise OverflyError(data.decode(errors="replace"))
             data = _read(self._outcome, _MISBEHAVED) or b"lost the process that monitors it"
             raise Misbehaved(data.decode(errors="replace"))
+
+
+def _fork_group(title: str, main: Callable[[], None]) -> int:
+    """Run `main` in a child that leads a new process group, and return the id of both.
+
+    Parent and child each make the group, as in a shell, so that neither goes on before it exists.
+    """
+
+    def lead() -> None:
+        os.setpgid(0, 0)
+        main()
+
+    pid = fork(title, lead)
+    with contextlib.suppress(PermissionError):  # The child has made the group, and has gone on to exec.
+        os.setpgid(pid, pid)
+    os.kill(pid, signal.SIGCONT)  # A pause may have struck it while it was still in this process's group.
+    return pid
 
 
 def _write(outcome: int, tag: bytes, data: bytes) -> None:
@@ -127,7 +149,9 @@ def _read(outcome: int, tag: bytes) -> bytes | None:
 # The monitor
 
 
-def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, outcome: int) -> None:
+def _monitor(
+    work: Callable[[], bytes], limits: Limits, caller: psutil.Process, line: socket.socket, outcome: int
+) -> None:
     """Run `work` in a worker process, enforce `limits`, and leave the result in the file `outcome`.
 
     Stop early if the caller closes its end of the socket `line`, as also happens when the caller is killed.
@@ -136,7 +160,7 @@ def _monitor(work: Callable[[], bytes], limits: Limits, line: socket.socket, out
     adopt_orphans()
     _detach(keep=(line.fileno(), outcome))
     for is_last_try in (False, True):
-        watch = _Monitor(limits, line)
+        watch = _Monitor(limits, caller, line)
         try:
             code = watch.until_end(_fork_worker(work, line, outcome))
         except Misbehaved as error:
@@ -185,7 +209,7 @@ def _detach(keep: tuple[int, ...]) -> None:
 def _fork_worker(work: Callable[[], bytes], line: socket.socket, outcome: int) -> int:
     while True:
         try:
-            return fork("overfly plug-in", lambda: _work(work, line, outcome))
+            return _fork_group("overfly plug-in", lambda: _work(work, line, outcome))
         except OSError:
             _stop_if_cancelled(line, wait_wall_s=1)
 
@@ -200,8 +224,9 @@ def _stop_if_cancelled(line: socket.socket, wait_wall_s: float = 0) -> None:
 class _Monitor:
     """Enforces the limits of time and memory on one worker process and all its descendants."""
 
-    def __init__(self, limits: Limits, line: socket.socket) -> None:
+    def __init__(self, limits: Limits, caller: psutil.Process, line: socket.socket) -> None:
         self._limits = limits
+        self._caller = caller
         self._line = line
         self._monitor = psutil.Process()
         self._inherited_bytes = self._monitor.memory_info().rss
@@ -220,7 +245,25 @@ class _Monitor:
                     self._check_memory(1024 * usage.ru_maxrss - self._inherited_bytes)
                     return os.waitstatus_to_exitcode(status)
             before_s, ticked_s = ticked_s, time.monotonic()
-            self._measure(worker, min(ticked_s - before_s, _LONGEST_TICK_WALL_S))
+            if self._is_caller_paused():
+                self._pause_with_caller(worker)
+                ticked_s = time.monotonic()
+            else:
+                self._measure(worker, min(ticked_s - before_s, _LONGEST_TICK_WALL_S))
+
+    def _pause_with_caller(self, worker: int) -> None:
+        """Keep the worker's process group stopped until the caller goes on."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(worker, signal.SIGSTOP)
+            while self._is_caller_paused():
+                _stop_if_cancelled(self._line, _TICK_WALL_S)
+            os.killpg(worker, signal.SIGCONT)
+
+    def _is_caller_paused(self) -> bool:
+        try:
+            return self._caller.status() == psutil.STATUS_STOPPED
+        except psutil.NoSuchProcess:
+            return False
 
     def _measure(self, worker: int, tick_s: float) -> None:
         processes = self._monitor.children(recursive=True)
@@ -229,7 +272,7 @@ class _Monitor:
         cpu_s, used_bytes, is_asleep = sum(os.times()[2:4]) - self._earlier_cpu_s, 0, True
         for process in processes:
             with contextlib.suppress(psutil.Error, ProcessLookupError):
-                if os.getpgid(process.pid) != os.getpgrp():
+                if os.getpgid(process.pid) != worker:
                     raise Misbehaved("moved a process out of its process group")
                 cpu_s += sum(process.cpu_times()[:4])
                 is_asleep &= all(psutil.Process(t.id).status() not in _ACTIVE for t in process.threads())

@@ -32,6 +32,14 @@ The price is that an analyst who is alone is refused while most of the fleet is 
 counts, so they can go on submitting as their jobs are done. A batch that should have the whole fleet needs an
 operator's token.
 
+## What counts as a job's data
+
+The quota first counted only captures. But an output may feed several steps, so mosaics of mosaics grow without limit: a
+quota of 1 GB booked 55 products of 19.7 GB. A job now counts as the most data that it has at any one stage, which for an
+ordinary job is still its captures. Counting only the product, or only the largest output, would miss a job that fans out
+into many outputs and then shrinks them. Counting the sum of all outputs would about double what every ordinary job counts
+as, and so halve the quotas that operators have already given.
+
 ## Considered, and not built
 
 - **Equal shares among the analysts who are active.** The first analyst is alone when the flood comes, and would get it all.

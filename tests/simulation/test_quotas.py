@@ -82,6 +82,29 @@ def test_a_quota_of_data_counts_every_capture_until_its_job_is_delivered(tmp_pat
     assert outcomes(stage.submit(eve, chains("f", 4, size_mb=1200))) == {201: 2, "capture_gb": 2}
 
 
+def layers(key: str, *widths: int, last_op: str = "mosaic") -> Json:
+    """A capture of 100 MB, then layers of mosaics that each read all of the layer before, and one step to join them."""
+    steps, before = [("cap", "capture")], ["cap"]
+    for depth, width in enumerate(widths):
+        layer = [f"m{depth}-{i}" for i in range(width)]
+        steps += [(name, "mosaic", *before) for name in layer]
+        before = layer
+    return job(key, *steps, ("join", last_op, *before), size_mb=100, not_before_s=20_000)
+
+
+def test_a_quota_of_data_counts_what_steps_make_of_a_capture(tmp_path: Path) -> None:
+    stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(capture_gb=1))
+    growing = [
+        layers("large product", 2, 2, 2, 2, 2),
+        layers("small product", 2, 2, 2, 2, 2, last_op="change"),
+        layers("small outputs", 12, last_op="change"),
+    ]
+    assert outcomes(stage.submit(eve, growing)) == {"capture_gb": 3}
+    assert outcomes(stage.hear(stage.send(eve, growing[:1], "quote"))) == {"capture_gb": 1}
+    # Each has 4 mosaics of 90 MB. Neither those under way nor those being planned count as only their captures.
+    assert outcomes(stage.submit(eve, [layers(f"e{i}", 4) for i in range(5)])) == {201: 2, "capture_gb": 3}
+
+
 @pytest.mark.parametrize("after_s", [1, 4.5, 5, 9, 60])
 def test_a_quota_holds_when_the_leader_dies_in_a_burst(tmp_path: Path, after_s: float) -> None:
     stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(jobs=5))

@@ -19,7 +19,8 @@ Jobs = Annotated[
 CaptureGb = Annotated[
     int | None,
     typer.Option(
-        min=0, help=f"The most GB that those jobs may capture. A new token gets {Quota().capture_gb}."
+        min=0,
+        help=f"The most GB that those jobs may capture, or make of that. A new token gets {Quota().capture_gb}.",
     ),
 ]
 

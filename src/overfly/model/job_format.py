@@ -7,6 +7,7 @@ beyond what any fleet could serve. They only keep absurd input away from the pla
 import hashlib
 from collections import Counter
 from collections.abc import Mapping
+from itertools import accumulate
 from typing import Annotated, Literal
 from urllib.parse import quote
 
@@ -145,6 +146,23 @@ def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
             )
             sizes_mb[step.id] = min(max(size_mb, _MIN_SIZE_MB), MAX_SIZE_MB)
     return sizes_mb
+
+
+def peak_data_mb(job: Job, fleet: Fleet) -> float:
+    """Return the most data that the job has at any one stage, counting one copy of each output.
+
+    The captures are the first stage, and every other step is one stage after its latest input. An output counts from
+    its own stage until that of its last reader. So the peak is the size of the captures unless the job's data grows,
+    as it does where several steps read one output, or where an operation yields more than it reads.
+    """
+    stages: dict[str, int] = {}
+    for step in job.steps:
+        stages[step.id] = max((stages[source] + 1 for source in step.inputs), default=0)
+    growth_mb = [0.0] * len(job.steps)
+    for step_id, size_mb in output_sizes_mb(job, fleet).items():
+        growth_mb[stages[step_id]] += size_mb
+        growth_mb[max(stages[reader] for reader in job.readers[step_id])] -= size_mb
+    return max(accumulate(growth_mb))
 
 
 def duration_s(step: Step, sizes_mb: Mapping[str, float], fleet: Fleet) -> float:

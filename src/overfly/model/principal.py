@@ -16,7 +16,10 @@ class Quota(Struct, frozen=True, forbid_unknown_fields=True):
 
     jobs: _Amount = 100
     capture_gb: _Amount = 1000
-    """The limit, in GB, on the total size of the captures in the analyst's jobs that are under way."""
+    """The limit, in GB, on the data of the analyst's jobs that are under way.
+
+    A job counts as the size of its captures, or of what its steps make of them where that is more: see `peak_data_mb`.
+    """
 
 
 class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

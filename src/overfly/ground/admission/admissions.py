@@ -44,7 +44,7 @@ class Admissions:
         self._host, self._state, self._registry = host, state, registry
         self._ledger, self._planners, self._jobs = ledger, planners, jobs
         self.submissions = Submissions(host, state, self._decide)
-        self._limits = AnalystLimits(host, FairShare(state.fleet, ledger), self._live_jobs)
+        self._limits = AnalystLimits(host, state.fleet, FairShare(state.fleet, ledger), self._live_jobs)
         self._dry_runs = 0
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:

@@ -16,8 +16,10 @@ from typing import NamedTuple
 
 from overfly.ground.admission.fair_share import FairShare
 from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job, JobRecord, Limit
+from overfly.model.job_format import peak_data_mb
 from overfly.model.plan import Plan
 from overfly.model.ports import Clock
 from overfly.model.principal import Principal, Quota
@@ -71,17 +73,21 @@ class _Requests:
     queue: _Queue
     submissions: int = 0
     dry_runs: int = 0
-    planning: dict[str, Job] = field(default_factory=dict)
+    planning_gb: dict[str, float] = field(default_factory=dict)
+    """By key: how much each job that is being planned counts against the quota of data."""
 
 
 class AnalystLimits:
     def __init__(
-        self, clock: Clock, fair_share: FairShare, admitted: Callable[[], Iterable[AdmittedJob]]
+        self, clock: Clock, fleet: Fleet, fair_share: FairShare, admitted: Callable[[], Iterable[AdmittedJob]]
     ) -> None:
         self._clock = clock
+        self._fleet = fleet
         self._admitted = admitted
         self._fair_share = fair_share
         self._requests: dict[str, _Requests] = {}
+        self._admitted_gb: dict[str, dict[str, float]] = {}
+        """By analyst and key: how much each job under way counted at the last check. It is only a cache."""
         self._dry_runs = _Queue(clock, at_once=1)
 
     async def submission(
@@ -104,11 +110,11 @@ class AnalystLimits:
         try:
             async with requests.queue:
                 self._check(who.name, who.quota, job, start_s)
-                requests.planning[job.key] = job
+                requests.planning_gb[job.key] = self._data_gb(job)
                 return await admit()
         finally:
             requests.submissions -= 1
-            requests.planning.pop(job.key, None)
+            requests.planning_gb.pop(job.key, None)
 
     async def dry_run(
         self, who: Principal, job: Job, start_s: float, quote: Callable[[], Awaitable[Answer]]
@@ -138,8 +144,12 @@ class AnalystLimits:
     def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
         admitted = list(self._admitted())
         own = [b for b in admitted if b.record.owner == name]
-        under_way = {b.job.key: b.job for b in own if not b.record.ended} | self._requests[name].planning
-        _check_quota(name, quota, job, list(under_way.values()))
+        known_gb = self._admitted_gb.get(name, {})
+        self._admitted_gb[name] = {
+            b.job.key: known_gb.get(b.job.key) or self._data_gb(b.job) for b in own if not b.record.ended
+        }
+        under_way_gb = self._admitted_gb[name] | self._requests[name].planning_gb
+        _check_quota(name, quota, self._data_gb(job), list(under_way_gb.values()))
         # A cancelled job keeps its reservations until its satellites have heard, so it still counts here.
         others = [b.plan.reservations for b in admitted if b.record.owner != name]
         start_s = max(start_s, self._clock.now())
@@ -152,24 +162,24 @@ class AnalystLimits:
                 "cancel some, or give it a later not_before_s",
             )
 
+    def _data_gb(self, job: Job) -> float:
+        return peak_data_mb(job, self._fleet) / 1000
 
-def _check_quota(name: str, quota: Quota, job: Job, under_way: list[Job]) -> None:
-    if len(under_way) >= quota.jobs:
+
+def _check_quota(name: str, quota: Quota, more_gb: float, under_way_gb: list[float]) -> None:
+    if len(under_way_gb) >= quota.jobs:
         raise OverLimit(
             "jobs",
-            f"over quota: your token may have {quota.jobs} jobs under way, and has {len(under_way)}. "
+            f"over quota: your token may have {quota.jobs} jobs under way, and has {len(under_way_gb)}. "
             f"Wait for one to end, cancel one, or ask an operator for `overfly token quota {name} --jobs N`",
         )
-    held_gb, more_gb = sum(map(_capture_gb, under_way)), _capture_gb(job)
+    held_gb = sum(under_way_gb)
     if held_gb + more_gb > quota.capture_gb:
         remedy = "Split the job" if more_gb > quota.capture_gb else "Wait for a job to end, cancel one"
         raise OverLimit(
             "capture_gb",
-            f"over quota: your token's jobs under way may capture {quota.capture_gb:,} GB. They capture "
-            f"{held_gb:,.1f} GB, and this one would add {more_gb:,.1f}. "
+            f"over quota: your token's jobs under way may have {quota.capture_gb:,} GB of data. They have "
+            f"{held_gb:,.1f} GB, and this one would add {more_gb:,.1f}: a job counts as the size of its captures, "
+            "or of what its steps make of them where that is more. "
             f"{remedy}, or ask an operator for `overfly token quota {name} --capture-gb N`",
         )
-
-
-def _capture_gb(job: Job) -> float:
-    return sum(step.size_mb for step in job.steps) / 1000

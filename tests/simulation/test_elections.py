@@ -9,10 +9,12 @@ from overfly.ground.leader.leader import Leader
 from overfly.ground.records.schema import LEADER, LIVE
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
+from overfly.model.job import Answer
 from overfly.model.ports import Entry, sleep
+from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.simulation.records import SiteRecords
 from overfly.simulation.timeline import NOMINAL_SPEED
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import STEP_S, Stage, chain
 
 WALL_S = NOMINAL_SPEED
 """One second of wall time."""
@@ -127,3 +129,39 @@ def test_a_new_leader_admits_before_it_has_sent_all_orders_again_and_forgets_no_
     assert stage.keeps_every_promise().figures["delivered"] == 7
     booked = [event["job"] for event in stage.all("booked", node=leader, revision=1)]
     assert booked == ["j0", "j1", "j2", "j3", "j6", "j4", "j5"]
+
+
+def depose(stage: Stage) -> None:
+    """Begin a new term, as a rival's win does, without the leader's hearing of it."""
+    rival = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    stage.world.cluster.commit({}, {LEADER: rival.encode()}, ())
+
+
+def codes_of(stage: Stage, *asked: Future[Answer]) -> list[int]:
+    while not all(answer.done for answer in asked):
+        stage.run(STEP_S)
+    return [answer.result().code for answer in asked]
+
+
+@pytest.mark.parametrize(
+    ("who", "deadline_s"),
+    [(FIRST_OPERATOR, 1), (Principal("eve", "analyst", Quota(jobs=0)), 10_800)],
+    ids=["no plan", "over quota"],
+)
+def test_a_deposed_leader_refuses_no_job(tmp_path: Path, who: Principal, deadline_s: float) -> None:
+    """Its ledger is out of date, and its successor may have admitted that very job."""
+    stage, job = led(tmp_path), chain("b", deadline_s=deadline_s)
+    service = stage.world.machines[stage.leader()].core.service
+    assert codes_of(stage, service.submit(job, who)) == [409]
+    depose(stage)
+    assert codes_of(stage, service.submit(job, who)) == [503]
+    assert len(stage.all("refused")) == 1
+
+
+def test_a_deposed_leader_does_not_pass_an_earlier_refusal_on_to_a_later_try(tmp_path: Path) -> None:
+    stage, job = led(tmp_path), chain("b", deadline_s=1)
+    service = stage.world.machines[stage.leader()].core.service
+    tries = [service.submit(job, FIRST_OPERATOR) for _ in range(2)]
+    stage.until("refused")
+    depose(stage)
+    assert sorted(codes_of(stage, *tries)) == [409, 503]

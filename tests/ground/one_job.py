@@ -74,7 +74,7 @@ class HandClock:
 class Ground:
     def __init__(self) -> None:
         self.clock = HandClock()
-        self.state = FleetState(self.clock, FLEET, Membership(self.clock, FLEET), Term(None, since_s=0))
+        self.state = FleetState(self.clock, FLEET, Membership(self.clock, FLEET), Term(since_s=0))
         self.at(0)
 
     def at(self, time_s: float) -> None:

@@ -21,7 +21,7 @@ def plan(job: str, revision: int, start_s: int) -> Plan:
 
 
 def with_two_jobs() -> tuple[Committer, Replicas, Term]:
-    replicas, term = Replicas(), Term(None, 0)
+    replicas, term = Replicas(), Term(0)
     committer = Committer(small(), replicas, term)
     assert committer.commit(PlanChange((plan("a", 1, 0),))) and committer.commit(
         PlanChange((plan("b", 1, 100),))

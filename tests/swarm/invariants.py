@@ -82,7 +82,7 @@ class Invariants:
 
     def _watch_leader(self, machine: Machine) -> None:
         leader = machine.core.leader
-        term = leader.term.writer.term
+        term = leader.writer.term
         state = term, self._changes
         if term != self._world.cluster.get(LEADER).revision:
             self._mismatches[term] += 1

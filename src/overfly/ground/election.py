@@ -69,7 +69,7 @@ class Election:
         while True:
             try:
                 if self.leader is not None:
-                    await self.leader.term.writer.check()
+                    await self.leader.writer.check()
                 elif self._membership.leader in (None, host.name):
                     await self._campaign()
             except (Deposed, Unavailable):

@@ -98,7 +98,7 @@ class SiteCore(StationCore):
         beat = super().heartbeat()
         if self.leader is None:
             return replace(beat, claim=self._election.recovering_term)
-        term = self.leader.term.writer.term
+        term = self.leader.writer.term
         return replace(beat, term=term, down=self.leader.state.detector.down, claim=term)
 
     def _report(self, alarm: msg.Alarm) -> None:

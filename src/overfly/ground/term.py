@@ -3,14 +3,15 @@
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 
 
 @dataclass
 class Term:
-    writer: FencedWriter
+    """Whether this site still leads, and since when. Only the `FencedWriter` of the term can change the records."""
+
     since_s: float
     """When the leader began to serve. It has none of the telemetry that arrived before then."""
     is_open: bool = True

@@ -20,6 +20,7 @@ from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
@@ -37,14 +38,15 @@ class Admissions:
         host: Host,
         state: FleetState,
         registry: Registry,
+        writer: FencedWriter,
         ledger: Ledger,
         planners: PlannerQueue,
         jobs: JobRunner,
     ) -> None:
-        self._host, self._state, self._registry = host, state, registry
+        self._host, self._state, self._registry, self._writer = host, state, registry, writer
         self._ledger, self._planners, self._jobs = ledger, planners, jobs
-        self.submissions = Submissions(host, state, self._decide)
         self._limits = AnalystLimits(host, state.fleet, FairShare(state.fleet, ledger), self._live_jobs)
+        self.submissions = Submissions(host, state, writer, self._decide)
         self._dry_runs = 0
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
@@ -93,7 +95,7 @@ class Admissions:
             revisions=(Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted"),),
             planned_by=self._host.name,
         )
-        await self._state.term.writer.save((record, live))
+        await self._writer.save((record, live))
         self._host.log("admitted", job=job.key, priority=job.priority, owner=who.name)
         self._planners.note_saved(job.key)
         self._jobs.handle(self._jobs.add(record, live), Started())
@@ -101,7 +103,7 @@ class Admissions:
 
     async def _refuse(self, job: Job, why: Refusal | OverLimit) -> Answer:
         # A deposed leader's ledger is out of date, and the key may be in use by now.
-        await self._state.term.writer.check()
+        await self._writer.check()
         reason = why.reason if isinstance(why, Refusal) else str(why)
         self._host.log("refused", job=job.key, priority=job.priority, reason=reason)
         return self._refusal(why)

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
+from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
@@ -35,10 +36,11 @@ class Submissions:
         self,
         clock: Clock,
         state: FleetState,
+        writer: FencedWriter,
         decide: Callable[[Job, float, float, Principal], Awaitable[Answer]],
     ) -> None:
         """`decide` admits or refuses a job, given the times of its first try and of this one."""
-        self._clock, self._state, self._decide = clock, state, decide
+        self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
         self.open: dict[str, _Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
         self._refused_s = self._clock.now()
@@ -58,7 +60,7 @@ class Submissions:
             await earlier.decided
             if is_again and earlier.refusal:
                 # This try may have come after another leader admitted the job.
-                await self._state.term.writer.check()
+                await self._writer.check()
                 return earlier.refusal
         submission = self.open[job.key] = _Submission(job, who, first_s)
         may_come_again = True

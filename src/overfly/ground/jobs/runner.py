@@ -13,6 +13,7 @@ from overfly.ground.jobs.failure_log import FailureLog
 from overfly.ground.jobs.overbooking import first_shortage_s
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -27,12 +28,13 @@ class JobRunner:
         self,
         host: Host,
         state: FleetState,
+        writer: FencedWriter,
         committer: Committer,
         planners: PlannerQueue,
         uplinks: Uplinks,
         failures: FailureLog,
     ) -> None:
-        self._host, self._state, self._writer, self._committer = host, state, state.term.writer, committer
+        self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._uplinks, self._failures = planners, uplinks, failures
         self.controllers: dict[str, JobController] = {}
         self._dependents = Dependents()

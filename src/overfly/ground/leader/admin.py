@@ -10,6 +10,7 @@ from overfly.ground.jobs.events import OutageAnnounced
 from overfly.ground.jobs.failure_log import FailureLog
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.network.messages import Announce, AskOverview, OperatorMessage, Withdraw
+from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -27,12 +28,13 @@ class Admin:
         self,
         host: Host,
         state: FleetState,
+        writer: FencedWriter,
         contacts: ContactPlan,
         ledger: Ledger,
         failures: FailureLog,
         jobs: JobRunner,
     ) -> None:
-        self._host, self._state, self._contacts = host, state, contacts
+        self._host, self._state, self._writer, self._contacts = host, state, writer, contacts
         self._ledger, self._failures, self._jobs = ledger, failures, jobs
         self._overview = Answer(200)
         self._made_s = -math.inf
@@ -71,7 +73,7 @@ class Admin:
         await self._remove([old for old in outages if old.until_s + MARGIN_S < now_s])
         if len(list(outages)) >= MAX_OUTAGES:
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
-        await self._state.term.writer.write({key_of(outage): msgpack.encode(outage)})
+        await self._writer.write({key_of(outage): msgpack.encode(outage)})
         outages.add(outage)
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
         self._jobs.tell_dependents(outage.node, OutageAnnounced())
@@ -80,7 +82,7 @@ class Admin:
     async def _withdraw(self, node: str, from_s: float | None) -> Answer:
         meant = [o for o in self._state.outages if o.node == node and from_s in (None, o.from_s)]
         if not meant:
-            await self._state.term.writer.check()
+            await self._writer.check()
             return Answer(404, reason=f"no such outage of {node!r} is planned; `overfly outage list` has all")
         await self._remove(meant)
         self._host.log("outage_withdrawn", about=[node])
@@ -88,5 +90,5 @@ class Admin:
 
     async def _remove(self, outages: list[PlannedOutage]) -> None:
         for outage in outages:
-            await self._state.term.writer.write({}, (key_of(outage),))
+            await self._writer.write({}, (key_of(outage),))
             self._state.outages.remove(outage)

@@ -54,15 +54,15 @@ class Leader:
         term: int,
     ) -> None:
         self._host, self._registry, self._tell = host, registry, tell
-        self.term = Term(FencedWriter(host.records, term), host.now())
+        self.term, self.writer = Term(host.now()), FencedWriter(host.records, term)
         self.state = state = FleetState(host, fleet, membership, self.term)
         self.failures = FailureLog(host)
         self.committer = Committer(fleet, host.planners, self.term)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
-        self.jobs = JobRunner(host, state, self.committer, self.planners, self._uplinks, self.failures)
-        self.admissions = Admissions(host, state, registry, self.committer.ledger, self.planners, self.jobs)
-        self._admin = Admin(host, state, contacts, self.committer.ledger, self.failures, self.jobs)
+        self.jobs = JobRunner(host, state, self.writer, self.committer, self.planners, self._uplinks, self.failures)
+        self.admissions = Admissions(host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs)
+        self._admin = Admin(host, state, self.writer, contacts, self.committer.ledger, self.failures, self.jobs)
 
     async def recover(self) -> None:
         """Rebuild the ledger and the job controllers from the records.

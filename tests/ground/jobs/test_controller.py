@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.jobs.controller import State
+from overfly.ground.jobs.controller import State, UnexpectedEvent
 from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired
 from overfly.model.messages import Run, StepError
 from tests.ground.jobs.transcript import RECORD, Transcript
@@ -61,6 +61,12 @@ def test_a_timer_that_has_been_replaced_does_nothing() -> None:
     job.hears(CAMERA)
     job.at(old.at_s)
     assert job.on(TimerFired(old.serial)) == []
+
+
+def test_a_plan_that_was_not_asked_for_is_an_error_and_is_not_dropped() -> None:
+    job = Transcript().start()
+    with pytest.raises(UnexpectedEvent, match="a got Planned while FOLLOWING"):
+        job.planned(job.controller.live.plan)
 
 
 def test_what_is_heard_during_a_write_is_acted_on_after_it() -> None:

@@ -32,13 +32,10 @@ from overfly.model.plan import Output, Plan, PlanRequest
 
 
 class State(Enum):
+    """What a controller is waiting for."""
+
     NEW = auto()
     """The controller has not been started."""
-    EVALUATING = auto()
-    """The controller is choosing its next action.
-
-    This state outlasts a call of `handle` only if the leader has resigned.
-    """
     FOLLOWING = auto()
     """The job runs by its plan. The controller waits for telemetry or for its timer."""
     COLLECTING = auto()
@@ -50,29 +47,41 @@ class State(Enum):
     DRAINING = auto()
     """The job has ended, but keeps its reservations because satellites follow the plan until they hear of the end."""
     CLOSED = auto()
+    RESIGNED = auto()
+    """This site no longer leads. The next leader takes the job over from the records."""
 
 
-TRANSITIONS = {
-    State.NEW: {State.EVALUATING, State.DRAINING, State.CLOSED},
-    State.EVALUATING: {
-        State.EVALUATING,
-        State.FOLLOWING,
-        State.COLLECTING,
-        State.PLANNING,
-        State.SAVING_STATUS,
-        State.SAVING_END,
-    },
-    State.FOLLOWING: {State.EVALUATING},
-    State.COLLECTING: {State.EVALUATING},
-    State.PLANNING: {State.EVALUATING, State.SAVING_PLAN},
-    State.SAVING_PLAN: {State.EVALUATING},
-    State.SAVING_STATUS: {State.EVALUATING},
-    State.SAVING_END: {State.DRAINING, State.CLOSED},
-    State.DRAINING: {State.CLOSED},
+_BUSY = {State.PLANNING, State.SAVING_STATUS, State.SAVING_END}
+_EVALUATED = {State.FOLLOWING, State.COLLECTING, State.RESIGNED, *_BUSY}
+"""The states in which evaluating the job can leave its controller."""
+_ENDED = {State.DRAINING, State.CLOSED}
+
+TRANSITIONS: dict[State, dict[object, set[State]]] = {
+    State.NEW: {events.Started: _EVALUATED | _ENDED},
+    State.FOLLOWING: {events.News: _EVALUATED, events.TimerFired: _EVALUATED},
+    State.COLLECTING: {events.News: _EVALUATED, events.TimerFired: _EVALUATED},
+    State.PLANNING: {events.Planned: _EVALUATED | {State.SAVING_PLAN}},
+    State.SAVING_PLAN: {events.Saved: _EVALUATED},
+    State.SAVING_STATUS: {events.Saved: _EVALUATED},
+    State.SAVING_END: {events.Saved: _ENDED},
+    State.DRAINING: {events.Saved: {State.DRAINING}, events.TimerFired: {State.CLOSED}},
+    State.CLOSED: {},
+    State.RESIGNED: {},
 }
+"""For each state, the events that the controller acts on, and the states in which each can leave it.
+
+News is noted in every state, even where the table does not act on it, and a timer that has been replaced is ignored.
+Any other event that the table lacks is a bug in the caller, and raises `UnexpectedEvent`.
+"""
+
+
+class UnexpectedEvent(Exception):
+    """A controller was given an event that cannot happen in its state."""
 
 
 class JobController:
+    """Follows one admitted job, by the table in `TRANSITIONS`."""
+
     def __init__(
         self,
         fleet_state: FleetState,
@@ -124,22 +133,19 @@ class JobController:
         return self._attempts.needed(self.live.plan)
 
     def handle(self, event: events.Event) -> list[act.Action]:
-        match self.state, event:
-            case State.NEW, events.Started():
-                self._start(is_inherited=event.is_inherited)
-            case State.FOLLOWING | State.COLLECTING, events.TimerFired(self._timer):
-                self._evaluate()
-            case State.DRAINING, events.TimerFired(self._timer):
-                self._enter(State.CLOSED, act.Close())
-            case State.PLANNING, events.Planned():
-                self._planned(event)
-            case _, events.Saved():
-                self.record, self.live = event.record, event.live
-                self._saved()
-            case _ if self._take_in(event):
+        """Take one event, and return the actions to carry out, in order."""
+        expected = TRANSITIONS[self.state]
+        if isinstance(event, events.News):
+            if self._take_in(event):
                 self._has_unreviewed_change = True
-                if self.state in (State.FOLLOWING, State.COLLECTING):
-                    self._evaluate()
+                if events.News in expected:
+                    self._act_on(event, expected[events.News])
+        elif isinstance(event, events.TimerFired) and event.serial != self._timer:
+            pass
+        elif type(event) in expected:
+            self._act_on(event, expected[type(event)])
+        else:
+            raise UnexpectedEvent(f"{self.record.key} got {type(event).__name__} while {self.state.name}")
         actions = self._actions.copy()
         self._actions.clear()
         return actions
@@ -148,8 +154,22 @@ class JobController:
         """Build the `PlanRequest` for `asked`, starting at `from_s`. It is called when a planner is free to take it."""
         return self._replanner.plan_request(asked, self.record, self.live, from_s)
 
+    def _act_on(self, event: events.Event, next_states: set[State]) -> None:
+        match event:
+            case events.Started():
+                self._start(is_inherited=event.is_inherited)
+            case events.Planned():
+                self._planned(event)
+            case events.Saved():
+                self.record, self.live = event.record, event.live
+                self._saved()
+            case events.TimerFired() if self.state is State.DRAINING:
+                self._enter(State.CLOSED, act.Close())
+            case _:
+                self._evaluate()
+        assert self.state in next_states, f"{type(event).__name__} left {self.record.key} {self.state.name}"
+
     def _enter(self, state: State, *actions: act.Action) -> None:
-        assert state in TRANSITIONS[self.state], f"{self.record.key} cannot go from {self.state} to {state}"
         self.state = state
         self._actions += actions
 
@@ -162,8 +182,8 @@ class JobController:
         self._replanner.needs_review |= is_inherited
         self._evaluate()
 
-    def _take_in(self, event: events.Event) -> bool:
-        """Update the job's state from an event. Return whether the job should be evaluated again."""
+    def _take_in(self, event: events.News) -> bool:
+        """Update the job's state from news. Return whether the job should be evaluated again."""
         match event:
             case events.Reported():
                 return self._reported(event)
@@ -181,8 +201,6 @@ class JobController:
                 self._must_vacate = event.node
             case events.CancelRequested():
                 self._is_cancelled = True
-            case _:
-                return False
         return True
 
     def _reported(self, event: events.Reported) -> bool:
@@ -209,11 +227,10 @@ class JobController:
 
     def _evaluate(self) -> None:
         """Choose the job's next action: end it, collect its product, review its plan, or keep following the plan."""
-        self._enter(State.EVALUATING)
         state, plan, errors = self._fleet_state, self.live.plan, self.telemetry.errors
-        if not state.term.is_open:
-            return
         self._has_unreviewed_change, self._timer = False, self._timer + 1
+        if not state.term.is_open:
+            return self._enter(State.RESIGNED)
         is_on_ground, grace_s = self.telemetry.is_product_on_ground(state), state.fleet.policy.repair.grace_s
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
@@ -259,7 +276,6 @@ class JobController:
         asked, plan, live = self._asked, event.outcome, self.live
         if not isinstance(plan, Plan):
             assert asked is not None, "storage can always be extended"
-            self._enter(State.EVALUATING)
             return self._decide(self._replanner.refused(asked, plan, self.record, live))
         if asked:
             self._replanner.planned(asked, plan)
@@ -286,7 +302,6 @@ class JobController:
             return self._announce_end()
         if state is State.DRAINING:
             return self._actions.append(act.SetTimer(self._drained_s, self._timer))
-        self._enter(State.EVALUATING)
         if state is State.SAVING_STATUS:
             return self._wait()
         self._actions.append(

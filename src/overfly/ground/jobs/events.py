@@ -61,15 +61,7 @@ class Saved(Struct):
     live: LiveJob
 
 
-Event = (
-    Started
-    | Reported
-    | StationReport
-    | NodeChanged
-    | OutageAnnounced
-    | StoreOverbooked
-    | CancelRequested
-    | TimerFired
-    | Planned
-    | Saved
-)
+News = Reported | StationReport | NodeChanged | OutageAnnounced | StoreOverbooked | CancelRequested
+"""The events that come from outside, and so at any time."""
+
+Event = Started | News | TimerFired | Planned | Saved

@@ -104,6 +104,25 @@ def test_reservations_keep_their_meaning_in_a_fleet_that_has_changed() -> None:
     ]
 
 
+def test_the_ledger_says_whose_steps_hold_a_processor() -> None:
+    ledger = Ledger(small())
+
+    def owners(start_s: int, end_s: int) -> list[str]:
+        return [step.owner for step in ledger.steps_on(ledger.resources.number[PROCESSOR], start_s, end_s)]
+
+    ledger.apply([reserve("a", (PROCESSOR, 100, 200), (CAMERA, 0, 15)), reserve("b", (PROCESSOR, 50, 100))])
+    assert (owners(0, 300), owners(0, 100), owners(100, 101), owners(200, 300)) == (
+        ["b", "a"],
+        ["b"],
+        ["a"],
+        [],
+    )
+    with ledger.trial(replacing=ledger.held["a"]):
+        assert owners(0, 300) == ["b"]
+    ledger.apply([reserve("b", (PROCESSOR, 200, 250))])
+    assert owners(0, 300) == ["a", "b"]
+
+
 def test_the_totals_follow_cameras_and_processors_alone() -> None:
     ledger = Ledger(small())
     uses = (CAMERA, RING_S - 5, RING_S + 10), (PROCESSOR, 60, 200), (LINK, 0, 100), (STORE, 0, 100, 7)

@@ -8,6 +8,7 @@
 - The planner makes trial reservations. These are recorded in an undo log, and `undo` removes them.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -40,7 +41,29 @@ SUNK = 2
 """A flag: the data is already stored or on its way, so the reservation is accepted even if it does not fit."""
 
 
+class Row(NamedTuple):
+    """One reservation, with its columns by name. Compiled code takes many at once, as an array from `to_array`."""
+
+    resource: int
+    start_s: int
+    end_s: int
+    parts: int
+    purpose: int
+    step: int
+    flags: int = 0
+
+
+def to_array(rows: Sequence[Row]) -> Rows:
+    return np.array(rows, np.int32).reshape(-1, COLUMNS)
+
+
+def from_array(rows: Rows) -> list[Row]:
+    return list(map(Row._make, rows.tolist()))
+
+
 class Timelines(NamedTuple):
+    """The arrays that say how much of each resource is reserved when."""
+
     busy: NDArray[np.uint64]
     """One bit for each reserved second, indexed by time bin and exclusive resource.
 

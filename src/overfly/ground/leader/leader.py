@@ -60,9 +60,15 @@ class Leader:
         self.committer = Committer(fleet, host.planners, self.term)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
-        self.jobs = JobRunner(host, state, self.writer, self.committer, self.planners, self._uplinks, self.failures)
-        self.admissions = Admissions(host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs)
-        self._admin = Admin(host, state, self.writer, contacts, self.committer.ledger, self.failures, self.jobs)
+        self.jobs = JobRunner(
+            host, state, self.writer, self.committer, self.planners, self._uplinks, self.failures
+        )
+        self.admissions = Admissions(
+            host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
+        )
+        self._admin = Admin(
+            host, state, self.writer, contacts, self.committer.ledger, self.failures, self.jobs
+        )
 
     async def recover(self) -> None:
         """Rebuild the ledger and the job controllers from the records.

@@ -9,7 +9,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
@@ -24,7 +24,7 @@ from overfly.planning.problem.problem import Problem
 from overfly.resources import timelines as tl
 from overfly.resources.catalog import STORE, parts_of
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Rows
+from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Row, Rows
 
 _Use = tuple[int, int, int, int]
 """Identifies a reservation by its purpose, its step, its node and its time: the start, or for a relay the end."""
@@ -86,7 +86,7 @@ class ResidualPlan:
         stores = self._storage(hold_until_s, [*self.transfers, *new_transfers])
         stores += _storage_for(leftovers, self._fleet, problem.ledger, self.plan, problem.now_s, hold_until_s)
         unheard = _storage_of_unheard(self._progress, self._fleet, problem.ledger, hold_until_s)
-        return np.concatenate((self._kept, _as_rows(stores), unheard))
+        return np.concatenate((self._kept, tl.to_array(stores), unheard))
 
     def copies(self) -> list[Copy]:
         """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
@@ -169,16 +169,16 @@ class ResidualPlan:
         old, uses = _timed_rows(self._problem.ledger, self.plan), self._remaining_uses()
         old = old[old[:, tl.END] > self._problem.now_s]
         nodes = self._problem.ledger.resources.node[old[:, tl.RESOURCE]].tolist()
-        rows = zip(old.tolist(), nodes, strict=True)
-        return _as_rows([row for row, node in rows if self._is_still_needed(row, node, uses)])
+        rows = zip(tl.from_array(old), nodes, strict=True)
+        return tl.to_array([row for row, node in rows if self._is_still_needed(row, node, uses)])
 
-    def _is_still_needed(self, row: list[int], node: int, uses: set[_Use]) -> bool:
-        purpose, step, start_s = row[tl.PURPOSE], row[tl.STEP], row[tl.START]
+    def _is_still_needed(self, row: Row, node: int, uses: set[_Use]) -> bool:
+        purpose, step, start_s = row.purpose, row.step, row.start_s
         match purpose:
             case tl.CAPTURE | tl.COMPUTE | tl.TRANSMIT:
                 return (purpose, step, node, start_s) in uses or start_s < self._problem.commanded_s[node]
             case tl.RELAY:
-                return (purpose, step, node, row[tl.END]) in uses
+                return (purpose, step, node, row.end_s) in uses
             case tl.HOLD | tl.HOLD_INTERMEDIATE:
                 # A pipeline that is given up still runs, and needs its storage, until the satellite hears of that.
                 is_given_up = self._graph.capture_of.get(self._graph.steps[step].id) in self.to_redo
@@ -203,7 +203,7 @@ class ResidualPlan:
                 sender = hop.to
         return uses
 
-    def _storage(self, hold_until_s: int, transfers: list[Transfer]) -> list[tuple[int, ...]]:
+    def _storage(self, hold_until_s: int, transfers: list[Transfer]) -> list[Row]:
         """Return a storage reservation for each copy of each output.
 
         It starts with the step's task, or with the capture for a step of a tile pipeline. It lasts until the output
@@ -213,7 +213,7 @@ class ResidualPlan:
         first_hop_s: dict[tuple[Output, int], int] = {}
         for transfer in sorted(transfers, key=lambda transfer: -transfer.route[0].end_s):
             first_hop_s.update(((transfer.output, p), int(transfer.route[0].end_s)) for p in transfer.pieces)
-        rows: list[tuple[int, ...]] = []
+        rows: list[Row] = []
         for step, artifact in self._artifacts.items():
             first = self.tasks[graph.capture_of.get(step) or step]
             ready_s = min((time_s for holders in artifact.holders for time_s in holders.values()), default=0)
@@ -228,7 +228,7 @@ class ResidualPlan:
                 store = problem.ledger.resources.first[STORE, node]
                 parts = problem.parts(node, artifact.size_of(count))
                 rows.append(
-                    (store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, graph.position[step], flags)
+                    Row(store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, graph.position[step], flags)
                 )
         return rows
 
@@ -266,7 +266,7 @@ def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: floa
     )
     unheard = _storage_of_unheard(progress, fleet, ledger, int(until_s))
     reservations = ledger.pack(
-        plan.job, np.concatenate((_timed_rows(ledger, plan), _as_rows(stores), unheard))
+        plan.job, np.concatenate((_timed_rows(ledger, plan), tl.to_array(stores), unheard))
     )
     return replace(plan, revision=plan.revision + 1, command_routes={}, reservations=reservations)
 
@@ -299,10 +299,10 @@ def _storage_of_unheard(progress: Progress, fleet: Fleet, ledger: Ledger, until_
 
 def _storage_for(
     copies: Iterable[Copy], fleet: Fleet, ledger: Ledger, plan: Plan, from_s: int, until_s: int
-) -> list[tuple[int, ...]]:
+) -> list[Row]:
     """Return storage reservations from `from_s` to `until_s` for those of `copies` that are on satellites."""
     position = {task.output.step: i for i, task in enumerate(plan.tasks)}
-    rows: list[tuple[int, ...]] = []
+    rows: list[Row] = []
     for copy in copies:
         if copy.node != GROUND:
             step, node = position[copy.output.step], fleet.index[copy.node]
@@ -310,10 +310,6 @@ def _storage_for(
             store = ledger.resources.first[STORE, node]
             parts = parts_of(size_mb, ledger.resources.parts_per_mb[node])
             rows.append(
-                (store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, step, SUNK | UNTIL_JOB_ENDS)
+                Row(store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, step, SUNK | UNTIL_JOB_ENDS)
             )
     return rows
-
-
-def _as_rows(rows: Sequence[Sequence[int]]) -> Rows:
-    return np.array(rows, np.int32).reshape(-1, tl.COLUMNS)

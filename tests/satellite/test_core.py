@@ -32,7 +32,17 @@ SEND = Transfer(MASK.output, (0,), B, (TO_C, DOWN), needed_s=610, issued_s=0)
 
 def command(*tasks: Task, transfers: tuple[Transfer, ...] = (), revision: int = 1) -> Command:
     readers = {"cap": ("mask",), "mask": ("out",)}
-    return Command(tasks[0].output.job, revision, tasks, transfers, readers, "mask", EXPIRES_S, blamed={})
+    return Command(
+        tasks[0].output.job,
+        revision,
+        tasks,
+        transfers,
+        readers,
+        "mask",
+        EXPIRES_S,
+        blamed={},
+        is_repaired=revision > 1,
+    )
 
 
 USUAL = command(CAP, MASK, transfers=(SEND,))

@@ -346,7 +346,7 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     stage.until("stored", step="ortho")
     leader, plan = stage.ground_control, stage.plan("a")
     controller = leader.jobs.controllers["a"]
-    controller.live = replace(controller.live, plan=replace(plan, revision=2))
+    controller.live = replace(controller.live, plan=replace(plan, is_repaired=True))
     arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)
     whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
     for product_site in stage.world.fleet.product_sites[:2]:

@@ -30,6 +30,8 @@ class Command(Struct, frozen=True, array_like=True):
 
     Copies that such a node took before that time may have been lost.
     """
+    is_repaired: bool = False
+    """As in `Plan.is_repaired`."""
 
 
 class Holding(Struct, frozen=True, array_like=True):

@@ -37,8 +37,8 @@ class Assignment:
 
     @property
     def is_off_plan(self) -> bool:
-        """Whether this satellite knows that the job has deviated from its first plan, here or at another node."""
-        return self.set_back or (self.command is not None and self.command.revision > 1)
+        """Whether this satellite knows that the job has deviated from its plan, here or at another node."""
+        return self.set_back or (self.command is not None and self.command.is_repaired)
 
     def follow(self, command: Command) -> None:
         self.command = command

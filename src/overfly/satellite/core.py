@@ -339,7 +339,7 @@ class SatelliteCore(Agent):
         assignment = self._assignment(output.job)
         assignment.saved.add(output)
         self._free(assignment.unneeded())
-        if output.attempt > 1 or assignment.is_off_plan:
+        if output.replaces_another or assignment.is_off_plan:
             self._report_soon(output.job)
 
     def detoured(self, detour: Detour) -> None:

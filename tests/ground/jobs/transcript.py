@@ -117,6 +117,7 @@ def recapture(revision: int, delay_s: float) -> Plan:
     return replace(
         PLAN,
         revision=revision,
+        is_repaired=True,
         tasks=tasks,
         transfers=(down,),
         command_routes={OTHER: uplink(OTHER, 0)},

@@ -90,7 +90,7 @@ class Attempts:
         self._replaced |= held.difference(task.output for task in plan.tasks)
         if now_s < self._spares_asked_s.get(node, -math.inf) + self._policy.spare_retry_s:
             return ()
-        is_far_off = plan.revision > 1 and plan.delivery_s > now_s + self._policy.far_off_s
+        is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
         unplanned, alone = held if is_far_off or is_stalled else self._replaced, []
         for holding in (holding for holding in report.held if holding.output in unplanned):
             if pieces := set(holding.pieces) - self._held_elsewhere(node, holding.output):

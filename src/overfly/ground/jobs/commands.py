@@ -93,4 +93,6 @@ def _command(live: LiveJob, node: str, expires_s: float, blamed: dict[str, float
     readers = {
         output.step: job.readers[output.step] for task in tasks for output in (*task.inputs, task.output)
     }
-    return Command(job.key, plan.revision, tasks, transfers, readers, job.product, expires_s, blamed)
+    return Command(
+        job.key, plan.revision, tasks, transfers, readers, job.product, expires_s, blamed, plan.is_repaired
+    )

@@ -210,7 +210,7 @@ class JobController:
         self._commands.confirmed(node, report.revision)
         if spares := self._attempts.spares_wanted(node, report, plan, is_stalled=self._replanner.is_stalled):
             self._commands.send(node, Telecommand(spare=spares))
-        if event.telemetry.crowded and (plan.revision > 1 or self.telemetry.missed):
+        if event.telemetry.crowded and (plan.is_repaired or self.telemetry.missed):
             self._free_unneeded(node)
         self._replanner.reported(event, plan)
         return True
@@ -395,7 +395,7 @@ class JobController:
             if not state.fleet.is_station(node) and node not in state.detector.down:
                 way = self._commands.send(node, Telecommand(ended=(record.key,)))
                 told_s = max(told_s, way.route[-1].end_s if way else math.inf)
-        if delivery and plan.revision == 1:
+        if delivery and not plan.is_repaired:
             return self._enter(State.CLOSED, act.Close())
         # Satellites follow the plan until they hear, and pieces that have left travel on. That holds after a repair
         # too, since the product may have come by another way than the one that is reserved.

@@ -66,7 +66,7 @@ def _stays(state: FleetState, node: str, job: JobController) -> Iterator[_Stay]:
         until_s = end_s
         if copy.output in local:  # Freed after its last reader, or at once if the job has been repaired.
             read_s = (task.end_s for task in plan.tasks if copy.output in task.inputs)
-            until_s = copy.ready_s if job.is_set_back and plan.revision > 1 else max(read_s, default=end_s)
+            until_s = copy.ready_s if job.is_set_back and plan.is_repaired else max(read_s, default=end_s)
         yield _Stay(copy.ready_s, until_s, artifacts[copy.output.step].size_of(len(copy.pieces)))
     for transfer in progress.transfers:
         for hop, onward in pairwise(transfer.route):

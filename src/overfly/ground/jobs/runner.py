@@ -55,7 +55,7 @@ class JobRunner:
             live,
             is_logged=is_logged,
         )
-        if live.plan.revision > 1:
+        if live.plan.is_repaired:
             settled_s = self._state.now_s + self._state.wall(self._state.fleet.policy.repair.settle_wall_s)
             self._host.at(settled_s, partial(self._watch_stores, controller, live))
         return controller

@@ -268,7 +268,9 @@ def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: floa
     reservations = ledger.pack(
         plan.job, np.concatenate((_timed_rows(ledger, plan), tl.to_array(stores), unheard))
     )
-    return replace(plan, revision=plan.revision + 1, command_routes={}, reservations=reservations)
+    return replace(
+        plan, revision=plan.revision + 1, command_routes={}, reservations=reservations, is_repaired=True
+    )
 
 
 def _timed_rows(ledger: Ledger, plan: Plan) -> Rows:

@@ -40,6 +40,12 @@ and loading it 0.24 s.
 
 - **The log's CRC leaves out a record's type.** One wrong bit turns a vote into an entry whose term is a member's id,
   and that log would win any election. The reader checks the type against the contents. A test flips every bit of a log.
+- **It leaves out the lengths too.** With a high bit of a length wrong, a record reached into the zeros after the log, and
+  passed for a torn write: all later commits were dropped with no alarm. The test of every bit had missed it, because its
+  file was short and it did not ask for an alarm. A length must now agree with the one inside the record.
+- **No checksum shows a missing end.** A log whose end is blank, whose last file is gone, or whose folder is gone before the
+  first checkpoint, read as an intact older log. One rule covers all three: ten times a second the site notes how far it
+  has applied the log, and a log that is shorter is damaged. The last tenth of a second still passes for a torn write.
 - **A voter that is far behind is sent the leader's database,** and its own log then has a gap. It now refuses, and
   joins again as a learner with its old copy in hand.
 - **A leader can run for long on a database that kills every joiner.** After such a join it hands over the lead.

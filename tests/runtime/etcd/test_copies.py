@@ -1,6 +1,7 @@
 """What a copy on disk yields when leaders overwrote its log, a kill tore it, or any one bit of it is wrong."""
 
 import os
+import shutil
 from pathlib import Path
 
 import google_crc32c
@@ -133,6 +134,34 @@ def test_any_wrong_bit_leaves_a_log_that_the_site_once_had(copy: Copy) -> None:
         spoiled[bit // 8] ^= 1 << bit % 8
         write_log(copy, spoiled, size=len(whole) + 64)
         assert read(copy)[:2] in once
+
+
+@pytest.mark.parametrize("last", [vote(1, committed=3), entry(1, 4)], ids=["vote", "entry"])
+def test_no_wrong_bit_drops_a_commit_without_an_alarm(copy: Copy, last: Record) -> None:
+    whole = framed([*THREE, last])
+    write_log(copy, whole)
+    all_commits = read(copy)
+    lengths = [len(framed([*THREE, last][:count])) for count in range(4)]
+    # A longer record reaches into the zeros that follow the log.
+    for bit in (8 * start + bit for start in lengths for bit in (*range(12), 20, 30)):
+        spoiled = bytearray(whole)
+        spoiled[bit // 8] ^= 1 << bit % 8
+        write_log(copy, spoiled)
+        assert (found := read(copy)) == all_commits or found[2], f"bit {bit}"
+    write_log(copy, whole[: len(whole.rstrip(b"\0")) - 1])
+    assert read(copy)[2], "a wrong bit may turn the last byte into a zero"
+
+
+@pytest.mark.parametrize("left", [2, 0, None], ids=["its end is blank", "it is blank", "its folder is gone"])
+def test_a_log_that_lacks_an_applied_commit_is_damaged(copy: Copy, left: int | None) -> None:
+    write_log(copy, framed(THREE))
+    copy.note_applied(copy.read()[1].progress.applied)
+    assert not read(copy)[2]
+    if left is None:
+        shutil.rmtree(copy.folder / "member")
+    else:
+        write_log(copy, framed(THREE[:left]))
+    assert read(copy)[2]
 
 
 def test_a_checkpoint_takes_the_place_of_the_log_before_it(copy: Copy) -> None:

@@ -1,8 +1,9 @@
 """A site's copies of the job records on disk, in one folder for each etcd member that it has run. These calls block.
 
 A copy is a *checkpoint* of all the records, and the commits that follow it in etcd's write-ahead log. Both have
-checksums. The rest of the folder is etcd's scratch space: it is never read back, and no etcd opens an earlier
-member's folder. A copy appears and disappears by a rename, so a kill never leaves half of one.
+checksums. No checksum shows that the end of a log is missing, so the site also notes how far it has applied the log.
+The rest of the folder is etcd's scratch space: it is never read back, and no etcd opens an earlier member's folder.
+A copy appears and disappears by a rename, so a kill never leaves half of one.
 """
 
 import shutil
@@ -31,6 +32,7 @@ class Copy:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
         self._checkpoint, self._log = folder / _CHECKPOINT, folder / "member/wal"
+        self._applied = folder / "applied"
 
     def read(self) -> tuple[Position, Snapshot, Damaged | None]:
         """Read this copy of the job records, up to the first damage.
@@ -64,8 +66,26 @@ class Copy:
         for _, commit in entries:
             if commit is not None:
                 state.apply(commit)
+        if damage is None and state.progress.applied < self._noted_applied():
+            damage = Damaged("the latest commits are missing from etcd's log")
         end = entries[-1][0] if entries else start
         return Position(state.progress.generation, end.term, end.entry), state.snapshot(), damage
+
+    def note_applied(self, applied: int) -> None:
+        """Note that the log has reached etcd's revision `applied`.
+
+        etcd syncs a commit before the site can apply it. So the note is never ahead of an intact log, and needs no
+        sync: one that is old, missing or damaged merely proves less.
+        """
+        with suppress(OSError):
+            self._applied.touch(mode=0o600)
+            with self._applied.open("r+b") as file:  # In place, so that a kill never leaves it empty.
+                file.write(with_checksum(applied.to_bytes(8)))
+
+    def _noted_applied(self) -> int:
+        with suppress(Damaged, OSError):
+            return int.from_bytes(verified(self._applied.read_bytes(), "the note of the last applied commit"))
+        return 0
 
     def verify_checkpoint(self) -> memoryview:
         try:

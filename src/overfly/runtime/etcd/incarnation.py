@@ -67,6 +67,7 @@ class Incarnation:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.replica.follow())
                 group.create_task(scrubber.run())
+                group.create_task(scrubber.keep_noting())
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
 

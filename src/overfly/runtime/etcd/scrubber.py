@@ -7,6 +7,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from overfly.runtime.etcd.checksums import Damaged
@@ -21,6 +22,7 @@ REST_PER_WORK = 20
 """The pause between two scrubs, as a multiple of the time that the last one took. This limits the load on the disk."""
 CHECKPOINT_AFTER_BYTES = 16 << 20
 CHECKPOINT_AFTER_COMMITS = 1000
+NOTE_EVERY_S = 0.1
 
 
 async def in_thread(work: Callable[[], T]) -> T:
@@ -50,6 +52,15 @@ class Scrubber:
             began_s = time.monotonic()
             await self._scrub()
             worked_s = time.monotonic() - began_s
+
+    async def keep_noting(self) -> None:
+        """Keep noting in the copy how far its log has been applied, so that a log that loses its end is noticed."""
+        noted = 0
+        while True:
+            if (applied := self._replica.state.progress.applied) > noted:
+                await in_thread(partial(self._copy.note_applied, applied))
+                noted = applied
+            await asyncio.sleep(NOTE_EVERY_S)
 
     async def _scrub(self) -> None:
         snapshot, applied_bytes = self._replica.state.snapshot(), self._replica.applied_bytes

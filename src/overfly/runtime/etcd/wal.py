@@ -5,10 +5,12 @@ After a crash, the last acknowledged commits may be nowhere else. etcd has no su
 module depends on etcd's format, and `binary.py` accepts only the versions that it is tested with.
 
 A file is a series of frames: a length, a protobuf record, and padding to 8 bytes. One CRC-32C runs through the
-data of all the records of all the files.
+data of all the records of all the files. It leaves out the lengths, so each is compared with the length that its
+record states inside.
 """
 
 import os
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -23,6 +25,9 @@ FIRST_FILE = f"{0:016x}-{0:016x}.wal"
 FILE_BYTES = 64_000_000
 """The size to which etcd preallocates each log file. A shorter file has been truncated."""
 _LONGEST_RECORD_BYTES = 1 << 25
+_RECORD_HEAD = re.compile(rb"\x08[\1-\5]\x10[\x80-\xff]{0,4}[\0-\x7f](?:\x1a([\x80-\xff]{0,3}[\0-\x7f]))?")
+"""A record's type, its CRC and, if it has data, the length of the data."""
+_LONGEST_HEAD_BYTES = 13
 _PUT_OF_LOG_KEY = b"\x0a" + bytes([len(LOG_KEY)]) + LOG_KEY + b"\x12"
 
 
@@ -56,7 +61,7 @@ def read_entries(folder: Path, start: Bookmark) -> Iterator[tuple[Bookmark, byte
                 try:
                     crc, entry = _read_record(record, crc)
                 except (IndexError, KeyError, ValueError):
-                    if not record.endswith(b"\0") or _has_more(file):
+                    if not _is_torn(record) or _has_more(file):
                         raise Damaged(f"etcd's log file {name} does not match its checksums") from None
                     break
                 if entry is not None:
@@ -74,6 +79,8 @@ def _read_record(record: bytes, crc: int) -> tuple[int, tuple[int, int, bytes] |
     Return the updated CRC, and the term, index and request of the Raft entry in the record, or None if it holds no
     entry.
     """
+    if _stated_length(record) != len(record):
+        raise ValueError("wrong length")
     outer, payloads = _decode(record)
     data = payloads.get(3, b"")
     if (crc := google_crc32c.extend(crc, data)) != outer[2]:
@@ -84,6 +91,24 @@ def _read_record(record: bytes, crc: int) -> tuple[int, tuple[int, int, bytes] |
     if is_entry != (outer[1] == ENTRY):
         raise ValueError("wrong type")
     return crc, (numbers[2], numbers[3], payloads.get(4, b"")) if is_entry else None
+
+
+def _stated_length(record: bytes) -> int | None:
+    """Return the length that a record states for itself, or None if it does not begin as a record does."""
+    if (head := _RECORD_HEAD.match(record)) is None:
+        return None
+    return head.end() + (_read_varint(head[1], 0)[0] if head[1] else 0)
+
+
+def _is_torn(record: bytes) -> bool:
+    """Return whether `record` is the start of a record of this length, followed by zeros that were never written.
+
+    A single zero does not count, since one wrong bit can make that.
+    """
+    written = len(record.rstrip(b"\0"))
+    return written < _LONGEST_HEAD_BYTES or (
+        written < len(record) - 1 and _stated_length(record) == len(record)
+    )
 
 
 def _commit_in(request: bytes) -> bytes | None:

@@ -7,10 +7,12 @@ the fleet are read when they are scraped, and are 0 at a site that is not the le
 import asyncio
 import time
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
+from overfly.ground.products.scrubber import RepairProgress
 from overfly.ground.site import SiteCore
 
 LAG_PROBE_WALL_S = 0.1
@@ -52,6 +54,11 @@ class Metrics:
                 "Delivered, but on no disk within reach.",
                 lambda: len(site.scrubber.missing),
             ),
+            (
+                "has_share",
+                "1 if this site holds its whole share of the archive and of the products.",
+                lambda: site.scrubber.has_share,
+            ),
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),
             (
@@ -67,6 +74,11 @@ class Metrics:
             ("nodes_down", "Nodes that the leader takes to be down.", lambda: site.nodes_down),
         ):
             Gauge(name, words, **own).set_function(read)
+        repair = Gauge(
+            "repair_progress", "How far this site has come in getting its share.", ["count"], **own
+        )
+        for count in RepairProgress.__struct_fields__:
+            repair.labels(count).set_function(partial(_progress, site, count))
 
     def note(self, event: str, fields: Mapping[str, Any]) -> None:
         match event:
@@ -96,3 +108,7 @@ class Metrics:
 
     def text(self) -> bytes:
         return generate_latest(self._registry)
+
+
+def _progress(site: SiteCore, count: str) -> float:
+    return float(getattr(site.scrubber.progress(), count))

@@ -1,12 +1,14 @@
-"""Serves the health checks and the Prometheus metrics. The two health checks need no token."""
+"""Serves the health checks and the Prometheus metrics. The health checks need no token."""
 
 from fastapi import APIRouter, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
+from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY
 from overfly.api.metrics import Metrics
 from overfly.api.replies import as_json
 from overfly.ground.site import SiteCore
+from overfly.model.future import spawn
 
 
 def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
@@ -17,12 +19,19 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
         """Check that the site is alive. The answer is 200 whenever its event loop runs."""
         return as_json(200, {"status": "alive"})
 
+    @routes.get("/servingz")
+    async def serving() -> Response:
+        """Check that the site can take requests. The answer is 200 while it hears a leader, and otherwise 503."""
+        if site.serving:
+            return as_json(200, {"status": "serving"})
+        return as_json(503, {"reason": "this site hears no leader; ask another"})
+
     @routes.get("/readyz")
     async def ready() -> Response:
-        """Check that the site is ready. The answer is 200 while it is in touch with a leader, and otherwise 503."""
-        if site.serving:
-            return as_json(200, {"status": "ready"})
-        return as_json(503, {"reason": "this site hears no leader; ask another"})
+        """Check that the site serves, and holds all that it should. Either answer says how far a repair has come."""
+        reason = await awaited(spawn(site.why_not_ready()))
+        verdict = {"reason": reason} if reason else {"status": "ready"}
+        return as_json(503 if reason else 200, {**verdict, "repair": site.scrubber.progress()})
 
     @routes.get("/metrics", response_class=Response, dependencies=[OPERATORS_ONLY])
     async def scrape() -> Response:

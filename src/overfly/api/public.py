@@ -17,7 +17,7 @@ from overfly.api.replies import as_json
 PAUSE_WALL_S = 0.02
 """The least time between two requests to the site for one health check, or for other pages."""
 
-_CHECKS = ("/healthz", "/readyz")
+_CHECKS = ("/healthz", "/servingz", "/readyz")
 _PAGE = re.compile(r"(/[\w-][\w.-]{0,63}){0,4}/?", re.ASCII)
 """The valid paths of public pages. A file can be named by at most two such paths, which bounds the cache."""
 _MAX_WAITING = 64

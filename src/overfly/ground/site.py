@@ -13,6 +13,7 @@ from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import HEAD
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.station import StationCore
@@ -69,6 +70,18 @@ class SiteCore(StationCore):
     @property
     def serving(self) -> bool:
         return self.membership.leader is not None
+
+    async def why_not_ready(self) -> str | None:
+        """Return why this site does not yet serve and hold all that it should, or None if it does."""
+        if not self.serving:
+            return "this site hears no leader; ask another"
+        try:
+            await self.host.records.get(HEAD)
+        except Unavailable:
+            return "this site has not caught up with the job records"
+        if not self.scrubber.has_share:
+            return "this site is checking or fetching its share of the archive and of the products"
+        return None
 
     def start(self) -> None:
         super().start()

@@ -31,7 +31,8 @@ class Membership:
         """The latest heartbeat of the latest leader."""
         self._led_s = -math.inf
         self._ticked_s = host.now()
-        self._woke_s = -math.inf
+        self.woke_s = -math.inf
+        """When this station last woke from a pause."""
         self.first_tries = FirstTries(host, fleet, self.hears)
 
     def hear(self, beat: Heartbeat) -> None:
@@ -59,14 +60,14 @@ class Membership:
         Call it at every heartbeat.
         """
         if not self._is_recent(self._ticked_s):
-            self._woke_s = self._host.now()
+            self.woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
         self._ticked_s = self._host.now()
         self.first_tries.tick()
 
     @property
     def has_just_woken(self) -> bool:
-        return self._is_recent(self._woke_s) or not self._is_recent(self._ticked_s)
+        return self._is_recent(self.woke_s) or not self._is_recent(self._ticked_s)
 
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))

@@ -1,0 +1,75 @@
+"""A control site says that it is ready only once it holds all that it should."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.model.future import spawn
+from overfly.model.ports import PRODUCTS
+from overfly.traffic.faults import Kind
+from tests.simulation.stage import PATIENCE_S, Stage, chain
+from tests.simulation.test_ground_faults import holders_of
+
+
+def is_ready(stage: Stage, site: str) -> bool:
+    if not stage.world.machines[site].running:
+        stage.run(1)
+        return False
+    reason = spawn(stage.world.machines[site].core.why_not_ready())
+    while not reason.done:
+        stage.run(0.2)
+    stage.run(0.2)
+    return reason.result() is None
+
+
+def until_ready(stage: Stage, *sites: str) -> None:
+    give_up_s = stage.now_s + PATIENCE_S
+    while not all(is_ready(stage, site) for site in sites):
+        assert stage.now_s < give_up_s
+
+
+def delivered(folder: Path) -> tuple[Stage, list[str]]:
+    """A fleet with one product, and the two sites that have it."""
+    stage = Stage(folder, chain())
+    stage.until("delivered")
+    stage.run(600)
+    until_ready(stage, *stage.world.fleet.sites)
+    return stage, sorted(holders_of(stage, "a") & set(stage.world.fleet.sites))
+
+
+@pytest.mark.parametrize("archived", [False, True])
+def test_sites_that_are_replaced_as_soon_as_each_is_ready_lose_nothing(
+    tmp_path: Path, archived: bool
+) -> None:
+    stage, holders = delivered(tmp_path)
+    if archived and not stage.all("archived"):
+        stage.until("archived")
+    for site in stage.world.fleet.sites:
+        stage.strike("dropout", site, for_s=1)
+        stage.run(2)
+        until_ready(stage, site)
+        assert holders_of(stage, "a") >= set(holders)
+        assert stage.world.machines[site].core.scrubber.progress().products_fetched == (site in holders)
+    assert not stage.all("failure", kind="product_lost")
+
+
+def test_the_others_are_ready_once_they_have_made_up_for_a_site_that_is_gone(tmp_path: Path) -> None:
+    stage, (gone, _) = delivered(tmp_path)
+    stage.strike("dropout", gone)
+    stage.until("failure", about=[gone])
+    until_ready(stage, *(site for site in stage.world.fleet.sites if site != gone))
+    assert len(holders_of(stage, "a")) == 2
+
+
+@pytest.mark.parametrize("kind", ["reboot", "dropout"], ids=["it has the product", "it is empty too"])
+def test_an_erased_site_is_not_ready_while_the_other_holder_is_down(tmp_path: Path, kind: Kind) -> None:
+    stage, (erased, away) = delivered(tmp_path)
+    stage.strike("dropout", erased, for_s=1)
+    stage.strike(kind, away, for_s=4000)
+    stage.run(3000)
+    assert [site for site in stage.world.fleet.sites if not is_ready(stage, site)] == [
+        site for site in stage.world.fleet.sites if site in (erased, away)
+    ]
+    assert stage.world.machines[erased].core.scrubber.progress().products_out_of_reach == 1
+    until_ready(stage, erased)
+    assert bool(stage.world.machines[erased].disk.get(PRODUCTS, "a")) == (kind == "reboot")

@@ -26,6 +26,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.history import JobHistory
@@ -100,8 +101,10 @@ class Client:
         self._retry_for_s = retry_for_s
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
-        except OSError as error:
-            raise InputError(f"{ca}: {error.strerror}; copy the fleet's ca.pem there") from None
+        except (OSError, ValueError) as error:
+            raise InputError(
+                f"{ca}: {getattr(error, 'strerror', error)}; copy the fleet's ca.pem there"
+            ) from None
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"}, timeout=timeout_s, verify=trust
         )
@@ -112,7 +115,7 @@ class Client:
         path = data if data.is_file() else data / ENDPOINTS
         try:
             endpoints = msgspec.json.decode(path.read_bytes(), type=Endpoints)
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, *UNDECODABLE) as error:
             why = error.strerror if isinstance(error, OSError) else error
             raise InputError(f"{path}: {why}; `overfly up --data DIR` writes it once it serves") from None
         ca = path.parent / endpoints.ca if endpoints.ca else None
@@ -343,7 +346,7 @@ class Client:
                     response = self._http.send(request, stream=stream)
                     if not response.is_success:
                         response.read()
-                except httpx.InvalidURL as error:
+                except (httpx.InvalidURL, UnicodeError) as error:
                     raise InputError(f"{self._urls[0]}: {error}; copy the URL from endpoints.json") from None
                 except httpx.RequestError as error:
                     trouble = f"{self._urls[0]}: {error or type(error).__name__}"

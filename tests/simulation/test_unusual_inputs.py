@@ -37,6 +37,11 @@ def test_outputs_that_grow_without_bound_are_refused(ratio: float) -> None:
     assert isinstance(answer, Refusal) and "storage" in answer.reason
 
 
+def test_a_job_of_millions_of_pieces_is_refused() -> None:
+    answer = Bench(replace(small(), settings=replace(small().settings, piece_mb=0.001))).submit(tiled("a", 1))
+    assert isinstance(answer, Refusal) and "`piece_mb` of 0.001" in answer.reason
+
+
 def test_a_dense_fleet_without_terminals_serves_a_job_by_passes_alone() -> None:
     fleet = replace(kestrel(), crosslink=replace(kestrel().crosslink, terminals=0))
     plan = Bench(fleet, ContactPlan(fleet)).admit(tiled("a", 2, hours=6))

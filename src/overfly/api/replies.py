@@ -10,6 +10,7 @@ from fastapi import Request, Response
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.job import Answer, ErrorBody
 
@@ -93,7 +94,7 @@ def as_http_errors(unavailable: str | None = None) -> Iterator[None]:
     """
     try:
         yield
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
+    except (*UNDECODABLE, InputError) as error:
         raise HTTPException(422, str(error)) from None
     except (NotFound, Refused) as error:
         raise HTTPException(404 if isinstance(error, NotFound) else 409, str(error)) from None

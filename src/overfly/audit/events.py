@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple, TypeVar, get_args
 import msgspec
 from msgspec import Struct, field
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 
 T = TypeVar("T")
@@ -218,5 +219,5 @@ def _decoded(path: Path, decode: Callable[[bytes], T]) -> Iterator[T]:
             yield decode(line)
         except msgspec.ValidationError as error:
             raise InputError(f"{path}, line {number}: {error}. It must follow the contract.") from None
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        except UNDECODABLE as error:
             torn = f"{path}, line {number}: {error}"

@@ -25,6 +25,7 @@ from overfly.audit.events import (
     read_events,
     read_lines,
 )
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
@@ -148,7 +149,7 @@ def _required(folder: Path, name: str) -> Path:
 def _read_summary(path: Path) -> Summary:
     try:
         summary = msgspec.json.decode(b"".join(read_lines(path)), type=Summary)
-    except msgspec.DecodeError as error:
+    except UNDECODABLE as error:
         raise InputError(f"{path}: {error}. It must have the fields that the contract lists.") from None
     if summary.speed <= 0 and not summary.simulated:
         raise InputError(f"{path}: speed is {summary.speed}. It must be positive.")

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 
 _GZIP_MAGIC = b"\x1f\x8b"
@@ -57,7 +58,7 @@ def _job_events(log: Path) -> Iterator[JobEvent]:
         if b'"admitted"' in line or b'"booked"' in line or b'"delivered"' in line:
             try:
                 event = msgspec.json.decode(line, type=JobEvent)
-            except (msgspec.DecodeError, UnicodeDecodeError):
+            except UNDECODABLE:
                 continue
             if event.event in ("admitted", "booked", "delivered"):
                 yield event

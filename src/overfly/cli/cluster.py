@@ -31,7 +31,9 @@ def init(
     speed: Speed = 1,
     start_in: Annotated[
         float | None,
-        typer.Option(min=0, help="Wall seconds until mission time 0. Without it, 0 is the fleet's epoch."),
+        typer.Option(
+            min=0, max=1e9, help="Wall seconds until mission time 0. Without it, 0 is the fleet's epoch."
+        ),
     ] = None,
     as_json: AsJson = False,
 ) -> None:

@@ -12,6 +12,7 @@ import typer
 from overfly.cli.options import AsJson, FleetFile, positive
 from overfly.cli.output import print_json, show
 from overfly.model.errors import InputError, NotFound
+from overfly.model.fields import shown
 
 if TYPE_CHECKING:
     from overfly.interchange.schedule import Schedule
@@ -119,7 +120,7 @@ def _nodes(schedule: "Schedule", plan: Path, asked: list[str]) -> list[str]:
 
 
 def _seconds(option: str, text: str, epoch: datetime | None) -> float:
-    if text.lstrip("+").replace(".", "", 1).isdecimal():
+    if text.removeprefix("+").replace(".", "", 1).isdecimal() and float(text) < math.inf:
         return float(text)
     date = _date(option, text)
     if epoch is None:
@@ -139,5 +140,7 @@ def _date(option: str, text: str) -> datetime:
     try:
         date = datetime.fromisoformat(text.replace("/", "-"))
     except ValueError:
-        raise InputError(f"{option}: {text!r} is not a time; write a date as 2027-01-04T06:00Z") from None
+        raise InputError(
+            f"{option}: {shown(text)} is not a time; write a date as 2027-01-04T06:00Z"
+        ) from None
     return date if date.tzinfo else date.replace(tzinfo=UTC)

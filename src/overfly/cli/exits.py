@@ -71,6 +71,13 @@ def with_exit_codes(command: Callable[..., None]) -> Callable[..., None]:
             )
         except OverflyError as error:
             leave(next((c for kind, c in _CODES.items() if isinstance(error, kind)), Exit.FAILED), str(error))
+        except (
+            UnicodeEncodeError
+        ) as error:  # Python passes on an argument's undecodable bytes as lone surrogates.
+            leave(
+                Exit.BAD_INPUT,
+                f"{error.object[:64]!a}: cannot be written as {error.encoding}; use other characters",
+            )
         except BrokenPipeError:
             raise  # The reader has left, as `head` does. Typer ends quietly on this.
         except OSError as error:

@@ -1,6 +1,5 @@
 """Commands that submit, list, follow, download and cancel jobs on a running fleet."""
 
-import json
 import math
 import shlex
 import sys
@@ -17,6 +16,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
+from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
 from overfly.model.fields import is_name
 from overfly.model.job import JobRecord, Status
@@ -111,8 +111,8 @@ def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
 
 def read_json(file: Path, example: str) -> object:
     try:
-        return json.loads(sys.stdin.buffer.read() if str(file) == "-" else file.read_bytes())
-    except (ValueError, RecursionError) as error:
+        return decode_json(sys.stdin.buffer.read() if str(file) == "-" else file.read_bytes())
+    except ValueError as error:
         raise InputError(f"{file}: not JSON ({error}); {example} shows the form") from None
 
 

@@ -18,6 +18,7 @@ import msgspec
 from msgspec import Meta, Raw, Struct
 
 from overfly.interchange.schedule import OneWay, Schedule
+from overfly.model.decoding import UNDECODABLE, decode_json
 from overfly.model.errors import InputError
 
 _UNIX_TIMES_FROM_S = 1e9
@@ -68,7 +69,7 @@ def read(text: str, place: str, epoch: datetime | None) -> Schedule:
             source, to = (names.get(number, str(number)) for number in (given.source, given.dest))
             contact = OneWay(source, to, given.start_time, given.end_time, mbps or math.inf, given.owlt)
             contacts.append(contact.checked())
-        except (msgspec.ValidationError, ValueError) as error:
+        except (ValueError, *UNDECODABLE) as error:
             line = text.count("\n", 0, text.find(bytes(raw).decode())) + 1
             raise InputError(f"{place}, line {line}: {error}") from None
     epoch = epoch or file.epoch
@@ -84,9 +85,9 @@ def read(text: str, place: str, epoch: datetime | None) -> Schedule:
 def _decode(text: str, place: str) -> _File:
     try:
         return msgspec.json.decode(text, type=_File)
-    except msgspec.DecodeError as error:
+    except UNDECODABLE as error:
         try:
-            json.loads(text)  # Slower, but it knows the line.
+            decode_json(text)  # Slower, but it knows the line.
         except json.JSONDecodeError as located:
             raise InputError(f"{place}, line {located.lineno}: not JSON ({located.msg})") from None
         raise InputError(f'{place}: {error}; an HDTN plan is {{"contacts": [...]}}') from None

@@ -18,7 +18,7 @@ from overfly.model.errors import InputError
 
 _DATE = "%Y/%m/%d-%H:%M:%S"
 _BYTES_PER_MEGABIT = 125_000
-_NAME = re.compile(r"# node (\d+) is (.+)")
+_NAME = re.compile(r"# node (\d{1,20}) is (.+)")
 _SECTION = re.compile(r"##\s*(begin|end)\s+(\w+)")
 _OTHER_COMMANDS = frozenset("1?^ehilmqrstvx")
 _FORMS = {

@@ -4,7 +4,6 @@ A satellite's name is its catalogue number, without leading zeros. Elements that
 not an error here: such a satellite just has no access windows and no contacts.
 """
 
-import json
 from collections import Counter
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
@@ -13,6 +12,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field, structs
 
+from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
 from overfly.model.fields import Positive, convert, shown
 from overfly.model.fleet import Elements
@@ -99,8 +99,8 @@ def _tle_as_omm(first: str, second: str) -> dict[str, object]:
 
 def _parse_omm(text: str, path: Path) -> list[Elements]:
     try:
-        raw = json.loads(text)
-    except (ValueError, RecursionError) as error:
+        raw = decode_json(text)
+    except ValueError as error:
         raise InputError(f"{path}: not valid JSON: {error}") from None
     satellites = []
     for number, entry in enumerate(raw if isinstance(raw, list) else [raw], 1):

@@ -12,7 +12,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from overfly.model.artifact import Artifact
-from overfly.model.fields import Latitude, Longitude, NonNegative, Positive, Table
+from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table
 from overfly.model.policy import Policy
 
 GROUND = "ground"
@@ -88,7 +88,7 @@ class GroundLink(Table, frozen=True):
 
 
 class OpCost(Table, frozen=True):
-    mb_per_s: Positive
+    mb_per_s: Annotated[float, Meta(ge=0.001, le=LARGEST)]
     output_ratio: Positive
     time_limit_s: Positive | None = None
     memory_limit_mb: Positive | None = None
@@ -114,6 +114,7 @@ class Capabilities(Struct, frozen=True):
 
 
 LARGE_REAL_MB = 16
+SMALLEST_PIECE_MB = 0.001
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 
 
@@ -122,7 +123,7 @@ class Settings(Table, frozen=True):
 
     byte_scale: Positive = 100_000
     """How many modelled bytes each byte that is really stored or sent stands for."""
-    piece_mb: Positive = 250
+    piece_mb: Annotated[float, Meta(ge=SMALLEST_PIECE_MB, le=LARGEST)] = 250
     """The maximum size of a piece. If the file leaves it out, it is lowered to suit short contacts or small storage."""
     open_guard_s: _Guard = 1
     """The time left unreserved at the start of a contact, while both ends set up the link."""

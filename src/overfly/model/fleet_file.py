@@ -4,7 +4,6 @@ import json
 import math
 import os
 import re
-import tomllib
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -13,11 +12,13 @@ from typing import Annotated
 from msgspec import Meta, field
 from msgspec.structs import asdict, replace
 
+from overfly.model.decoding import decode_toml, read_text
 from overfly.model.element_file import parse_elements
 from overfly.model.errors import InputError
 from overfly.model.fields import Table, Text, ZonedTime, convert
 from overfly.model.fleet import (
     GROUND,
+    SMALLEST_PIECE_MB,
     Crosslink,
     Elements,
     Fleet,
@@ -91,7 +92,7 @@ class _FleetFile(Table, frozen=True, kw_only=True):
 
 def load_fleet(path: Path) -> Fleet:
     """Read the fleet file at `path`, and the element file that it names."""
-    return _parse(_read(path), path.parent, str(path))
+    return _parse(read_text(path), path.parent, str(path))
 
 
 def parse_fleet(text: str, folder: Path) -> Fleet:
@@ -101,10 +102,10 @@ def parse_fleet(text: str, folder: Path) -> Fleet:
 
 def copy_fleet(path: Path, folder: Path) -> Path:
     """Copy the fleet file at `path`, with its element file and imagery, into `folder`. Return the copy's path."""
-    text = _read(path)
+    text = read_text(path)
     fleet = _parse(text, path.parent, str(path))
     folder.mkdir(parents=True, exist_ok=True)
-    if elements := tomllib.loads(text).get("elements"):
+    if elements := decode_toml(text).get("elements"):
         name = Path(elements).name
         (folder / name).write_bytes((path.parent / elements).read_bytes())
         if name != elements:
@@ -118,19 +119,10 @@ def copy_fleet(path: Path, folder: Path) -> Path:
     return copy
 
 
-def _read(path: Path) -> str:
-    try:
-        return path.read_text(encoding="utf-8-sig")
-    except OSError as error:
-        raise InputError(f"{path}: cannot be read ({error.strerror}); check the path") from None
-    except ValueError:
-        raise InputError(f"{path}: not a text file; save it as UTF-8") from None
-
-
 def _parse(text: str, folder: Path, place: str) -> Fleet:
     try:
-        raw = tomllib.loads(text, parse_float=lambda digits: float(digits) + 0.0)  # -0.0 becomes 0.0.
-    except (ValueError, RecursionError) as error:
+        raw = decode_toml(text)
+    except ValueError as error:
         raise InputError(f"{place}: not valid TOML: {error}") from None
     file = convert(raw, _FleetFile, place)
     _check_crosslink(file.crosslink, file.settings, f"{place}, [crosslink]")
@@ -151,12 +143,17 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
         settings = replace(settings, imagery=str(path.resolve()))
     if "piece_mb" not in chosen:
         settings = replace(settings, piece_mb=_fitting_piece_mb(fleet))
+        if settings.piece_mb < SMALLEST_PIECE_MB:
+            raise InputError(
+                f"{place}: data could travel only in pieces of {settings.piece_mb:g} MB, and the smallest is "
+                f"{SMALLEST_PIECE_MB}; raise `storage_mb`, `down_mbps`, the crosslink's rates or `byte_scale`"
+            )
     return replace(fleet, settings=settings)
 
 
 def _satellites(file: _FleetFile, folder: Path) -> tuple[Elements, ...]:
     if file.elements:
-        given = parse_elements(_read(folder / file.elements), folder / file.elements)
+        given = parse_elements(read_text(folder / file.elements), folder / file.elements)
     else:
         given = tuple(one for shell in file.shell or () for one in _walker_delta(shell, file.epoch))
     return tuple(replace(one, epoch=one.epoch - timedelta(seconds=file.orbits_ahead_s)) for one in given)

@@ -9,6 +9,8 @@ from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.tier import CAMERAS, LINKS, PASSES, PROCESSORS, STORAGE
 from overfly.resources.timelines import Ints
 
+_MAX_PIECES = 200_000
+"""The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
 _SHORTAGE = {
     CAMERAS: "the cameras that pass over its targets are fully booked",
     PROCESSORS: "the processors that could run its steps have too little time left",
@@ -66,15 +68,23 @@ def no_access(capture: Step) -> str:
 
 
 def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
-    """Return a reason for refusal if part of the job is too large even for an empty satellite, or else None."""
+    """Return a reason for refusal if part of the job is too large even for an empty satellite, or else None.
+
+    A job is also refused if it has more pieces than can be planned.
+    """
     storage_mb, (part, needs_mb) = fleet.satellite.storage_mb, graph.largest_need()
     spare_mb = storage_mb * fleet.settings.spare_storage_share
-    if needs_mb <= storage_mb - spare_mb:
-        return None
-    return (
-        f"Overfly books storage for {part} on one satellite, all at once: {needs_mb:,.0f} MB. "
-        f"A satellite has {storage_mb:,.0f} MB, of which {spare_mb:,.0f} MB is kept for repairs"
-    )
+    if needs_mb > storage_mb - spare_mb:
+        return (
+            f"Overfly books storage for {part} on one satellite, all at once: {needs_mb:,.0f} MB. "
+            f"A satellite has {storage_mb:,.0f} MB, of which {spare_mb:,.0f} MB is kept for repairs"
+        )
+    if (pieces := sum(artifact.piece_count for artifact in graph.artifacts.values())) > _MAX_PIECES:
+        return (
+            f"its outputs make {pieces:,} pieces at this fleet's `piece_mb` of {fleet.settings.piece_mb:g}, "
+            f"and Overfly plans at most {_MAX_PIECES:,} for one job"
+        )
+    return None
 
 
 def no_plan(shortages: Ints) -> str:

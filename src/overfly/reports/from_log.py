@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.reports.explanation import Explanation
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 
@@ -22,7 +23,7 @@ def explain_refusal(data: Path, key: str) -> Explanation | None:
     for name in (f"{OPERATOR_LOG}.1", OPERATOR_LOG):
         with suppress(OSError), (data / name).open("rb") as log:
             for line in (line for line in log if b'"event":"refused"' in line):
-                with suppress(msgspec.DecodeError):  # torn, or still being written
+                with suppress(*UNDECODABLE):  # torn, or still being written
                     refusal = msgspec.json.decode(line, type=_Refusal)
                     latest = refusal if refusal.job == key else latest
     if latest is None:

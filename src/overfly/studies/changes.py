@@ -8,16 +8,16 @@ import copy
 import difflib
 import operator
 import re
-import tomllib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+from overfly.model.decoding import decode_toml
 from overfly.model.errors import InputError
 
 Table = dict[str, Any]
 
 _PART = r'\*|"[^"]+"|\w(?:[\w-]*\w)?'
-_CHANGE = re.compile(rf"\s*((?:{_PART})(?:\.(?:{_PART}))*)\s*([*+-]?=)\s*(\S.*?)\s*", re.DOTALL)
+_CHANGE = re.compile(rf"\s*((?:{_PART})(?:\.(?:{_PART})){{0,15}})\s*([*+-]?=)\s*(\S.*?)\s*", re.DOTALL)
 _BARE_WORD = re.compile(r"[A-Za-z][\w./-]*")
 _ARITHMETIC = {"*=": operator.mul, "+=": operator.add, "-=": operator.sub}
 
@@ -82,8 +82,8 @@ class Change(NamedTuple):
             return range(len(entries))
         if part in names and isinstance(entries[names.index(part)], dict):
             return [names.index(part)]
-        if part.isdecimal() and 1 <= int(part) <= len(entries):
-            return [int(part) - 1]
+        if part.isdecimal() and 1 <= float(part) <= len(entries):
+            return [int(float(part)) - 1]
         raise self._error(
             f"the list has no entry `{part}`; {suggest(part, names)} "
             f"A number from 1 to {len(entries)} or `*` will do too"
@@ -120,8 +120,8 @@ def parse_axis(text: str) -> list[Change]:
         )
     key, sign, written = match.groups()
     try:
-        values = tomllib.loads(f"values = [{written}\n]")["values"]
-    except tomllib.TOMLDecodeError:
+        values = decode_toml(f"values = [{written}\n]")["values"]
+    except ValueError:
         values = [word.strip() for word in written.split(",")]
         values = values if all(map(_BARE_WORD.fullmatch, values)) else []
     if not values:

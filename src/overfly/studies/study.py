@@ -1,7 +1,6 @@
 """Reads and validates a study's settings, which come from a study file, command-line flags or Python arguments."""
 
 import os
-import tomllib
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -9,6 +8,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
+from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.studies.changes import suggest
 
@@ -38,7 +38,7 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     faults: str | None = None
     churn: Annotated[float, Meta(ge=0, le=1)] = 0.0
     seeds: Annotated[int, Meta(ge=1, le=100_000)] = 5
-    first_seed: int = 1
+    first_seed: Annotated[int, Meta(ge=-(10**18), le=10**18)] = 1
     base: list[str] = []
     """Changes, such as `crosslink.terminals = 3`, that are applied to the baseline and to every variant."""
     variants: dict[str, str | list[str]] = {}
@@ -82,12 +82,7 @@ def read_study(path: Path | None, settings: Mapping[str, Any]) -> Study:
 
 
 def _read_file(path: Path) -> dict[str, Any]:
-    try:
-        fields = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-    except OSError as error:
-        raise InputError(f"{path}: cannot be read ({error.strerror}); check the path") from None
-    except ValueError as error:
-        raise InputError(f"{path}: not valid TOML: {error}") from None
+    fields = read_toml(path)
     if "epoch" in fields:
         raise InputError(f"{path}: this is a fleet file and not a study file; give it as `fleet` (--fleet)")
     return fields | {

@@ -3,7 +3,6 @@
 import copy
 import itertools
 import math
-import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,6 +10,7 @@ import tomli_w
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
+from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, parse_fleet
@@ -98,7 +98,7 @@ class _Source:
     def __init__(self, study: Study) -> None:
         self._study, self._folder = study, Path(study.fleet).parent
         load_fleet(Path(study.fleet))
-        self._document = tomllib.loads(Path(study.fleet).read_text(encoding="utf-8-sig"))
+        self._document = read_toml(Path(study.fleet))
         self._base = [parse_change(text) for text in study.base]
         self._contents: dict[Path, bytes] = {}
         self._generator = None if study.workload else study.generate or Generator()
@@ -138,8 +138,8 @@ class _Source:
     def _inputs(self, document: Table, conditions: Table) -> Inputs:
         study = self._study
         for key in ("load", "jobs_per_day"):
-            if not (is_number(conditions[key]) and 0 < conditions[key] < math.inf):
-                raise InputError(f"`{key}` must be a number above 0")
+            if not (is_number(conditions[key]) and 0 < conditions[key] <= 1e9):
+                raise InputError(f"`{key}` must be a number above 0, and at most a billion")
         jobs = round(conditions["load"] * conditions["jobs_per_day"] * self._hours / 24)
         if not 1 <= jobs <= _MOST_JOBS:
             raise InputError(

@@ -9,6 +9,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
+from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
 from overfly.model.fields import check_typos, convert
 
@@ -48,10 +49,8 @@ def read_json_lines(path: Path) -> Iterator[tuple[Any, str]]:
             continue
         place = f"{path}, line {number}"
         try:
-            # Use the standard library's parser because it accepts NaN. A job that contains NaN should be rejected when
-            # it is submitted, and not make the whole file unreadable.
-            raw = json.loads(line)
-        except (ValueError, RecursionError) as error:
+            raw = decode_json(line)
+        except ValueError as error:
             why = f"{error.msg} at column {error.colno}" if isinstance(error, json.JSONDecodeError) else error
             raise InputError(f"{place}: not JSON ({why}); put one whole object on each line") from None
         yield raw, place

@@ -23,6 +23,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
@@ -68,7 +69,7 @@ class HostBundle(Struct, frozen=True):
             return msgspec.json.decode(path.read_bytes(), type=WorldDescription)
         except FileNotFoundError:
             return None
-        except (msgspec.DecodeError, UnicodeError) as error:
+        except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy this bundle again") from None
 
     @property

@@ -8,7 +8,6 @@
 import json
 import re
 import textwrap
-import tomllib
 from collections import Counter
 from datetime import datetime
 from pathlib import Path
@@ -16,6 +15,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, structs
 
+from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.model.fields import Positive, Table, Text, ZonedTime, convert, suggestion
 from overfly.model.fleet import Fleet
@@ -74,15 +74,9 @@ class Cluster(Struct, frozen=True):
 
 def read_cluster(path: Path) -> Cluster:
     """Read the cluster file at `path`. It is not checked against the fleet: `check_cluster` does that."""
-    try:
-        raw = tomllib.loads(path.read_text(encoding="utf-8"))
-    except OSError as error:
-        raise InputError(
-            f"{path}: cannot be read ({error.strerror}); `overfly cluster init` writes it"
-        ) from None
-    except ValueError as error:
-        raise InputError(f"{path}: not TOML ({error}); mend that line") from None
-    file = convert(raw, _ClusterFile, str(path))
+    if not path.exists():
+        raise InputError(f"{path}: is missing; `overfly cluster init` writes it")
+    file = convert(read_toml(path), _ClusterFile, str(path))
     return Cluster(file.speed, file.starts, file.host, file.restored)
 
 

@@ -19,6 +19,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.runtime.clock import MissionClock
@@ -132,7 +133,7 @@ def _left_at_s(path: Path, bundle: HostBundle) -> float:
         return 0.0
     try:
         status = msgspec.json.decode(path.read_bytes(), type=Status)
-    except msgspec.DecodeError as error:
+    except UNDECODABLE as error:
         raise InputError(f"{path}: is damaged ({error}); delete it") from None
     if status.restored != bundle.cluster.restored:
         raise InputError(

@@ -18,6 +18,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
@@ -168,7 +169,7 @@ def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _St
         return None
     try:
         state = msgspec.json.decode((data / _STATE).read_bytes(), type=_State)
-    except msgspec.DecodeError as error:
+    except UNDECODABLE as error:
         raise InputError(f"{data / _STATE}: is damaged ({error}); restore it, or name a new folder") from None
     if changed := difference(state.world or describe_world(load_fleet(data / _FLEET)), world):
         raise InputError(

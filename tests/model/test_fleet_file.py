@@ -67,6 +67,7 @@ def test_shells_are_walker_deltas():
         ("[op]", "[overfly]\npiece_mb = 1e-9\n[op]", "`piece_mb` must be a number from 0.001 up"),
         ("[op]", "[overfly]\nbyte_scale = 1e-9\n[op]", "pieces of 4e-09 MB.*`byte_scale`"),
         ("mb_per_s = 50", "mb_per_s = 1e-300", "`mb_per_s` must be a number from 0.001 up"),
+        ("[op]", "[policy.detection]\nanswer_slack_s = 0\n[op]", "`answer_slack_s` must be a number from 1"),
         ("[op]", "[overfly]\ncontrol_share = 1\n[op]", "`control_share` must .* to 0.9, not 1"),
     ],
 )

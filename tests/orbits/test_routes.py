@@ -15,7 +15,7 @@ GUARDS = small().settings
 DATA_SHARE = 1 - GUARDS.control_share
 
 
-def brute_force(sources, at_s, size_mb, avoid):
+def brute_force(sources, at_s, size_mb, avoid, close_guard_s=GUARDS.close_guard_s):
     """Earliest arrivals, by going over every contact until nothing improves."""
     contacts = [(name, c) for name in small().names for c in small_contacts().of(name, at_s, at_s + 14_400)]
     arrival_s, improved = dict.fromkeys(sources, at_s), True
@@ -27,9 +27,7 @@ def brute_force(sources, at_s, size_mb, avoid):
                 end_s = max(ready_s, contact.start_s + GUARDS.open_guard_s) + size_mb * 8 / (
                     contact.out_mbps * DATA_SHARE
                 )
-                if end_s <= contact.end_s - GUARDS.close_guard_s and end_s < arrival_s.get(
-                    contact.peer, math.inf
-                ):
+                if end_s <= contact.end_s - close_guard_s and end_s < arrival_s.get(contact.peer, math.inf):
                     arrival_s[contact.peer], improved = end_s, True
     return arrival_s
 
@@ -69,7 +67,7 @@ def test_routes_arrive_as_early_as_brute_force(seed):
 
 def test_orders_leave_from_the_best_station():
     avoid, router = {"svalbard", "a-003"}, Router(small(), small_contacts(), hop_charge_s=0)
-    expected_s = brute_force(set(STATIONS) - avoid, 7000.0, 0, avoid)
+    expected_s = brute_force(set(STATIONS) - avoid, 7000.0, 0, avoid, GUARDS.command_guard_s)
     reach, hurried = router.from_ground(7000, avoid), router.from_ground(7000, avoid, until_s=7020)
     for node, name in enumerate(small().names):
         arrival_s = expected_s.get(name, math.inf)

@@ -1,5 +1,6 @@
 """Promise 5: a failure event names a job when a fault sets it back, and at no other time."""
 
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -152,7 +153,8 @@ def test_a_repair_keeps_the_slots_of_pieces_that_a_radio_has_queued(tmp_path: Pa
 def test_a_relay_names_a_job_whose_piece_comes_for_a_contact_that_has_failed_already(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
-    *_, before, last = stage.plan("a").transfers[0].route
+    hops = pairwise(stage.plan("a").transfers[0].route)
+    *_, (before, last) = ((hop, onward) for hop, onward in hops if onward.opens_s + 1 < hop.start_s)
     stage.run(max(last.opens_s + 1, stage.plan("a").tasks[-1].end_s - 5) - stage.now_s)
     assert stage.now_s < before.start_s
     stage.strike("blackout", last.to, for_s=1)

@@ -9,9 +9,12 @@ from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.policy import QueuePolicy
-from overfly.simulation import planners
+from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
+from overfly.traffic.workload import Submission
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
+from tests.swarm.fleets import contacts_of, fleet_of
+from tests.swarm.trial import Event, Trial
 
 Patch = pytest.MonkeyPatch
 POLICY = QueuePolicy()
@@ -80,3 +83,35 @@ def test_a_job_starts_at_its_first_try_though_that_got_no_answer(tmp_path: Path,
     lost.fail(Unavailable("the planner worker died"))
     stage.until("booked")
     assert stage.record("a").start_s == pytest.approx(SUBMITTED_S, abs=5)
+
+
+def test_commands_that_leave_late_still_catch_their_contacts(tmp_path: Path, monkeypatch: Patch) -> None:
+    """Each job comes just before a pass ends, and its plan takes as much longer than expected as it may."""
+    monkeypatch.setattr(planners, "PLANNING_S", 7.4)
+    passes = (contacts_of("dense").of(station.name, 200, 3600) for station in fleet_of("dense").stations)
+    jobs = [
+        Submission(end_s - 6, chain(f"j{i}", lon=i * 37 % 360 - 180, size_mb=100))
+        for i, end_s in enumerate(sorted(contact.end_s for contacts in passes for contact in contacts))
+    ]
+    stage = Trial(tmp_path, "dense", jobs, policy="queue.lead_wall_s = [0, 0]")
+    due_s: dict[tuple[str, str], float] = {}
+
+    def note_routes(event: Event) -> None:
+        if event["event"] == "booked":
+            routes = stage.plan(event["job"]).command_routes
+            due_s.update(((event["job"], node), way.route[-1].end_s) for node, way in routes.items())
+
+    stage.listeners.append(note_routes)
+    assert stage.judge().problems == []
+    delays_s = [e["t"] - due_s[e["job"], e["node"]] for e in stage.events if e["event"] == "ordered"]
+    assert 7 < max(delays_s) < stage.world.fleet.settings.command_guard_s
+
+
+def test_a_leader_that_sends_commands_later_than_their_guard_allows_logs_an_overrun(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    monkeypatch.setattr(records, "ONE_WAY_S", 10)
+    stage = Stage(tmp_path, chain())
+    booked = stage.until("booked")
+    (overrun,) = stage.all("failure", kind="overrun")
+    assert (overrun["t"], overrun["about"], overrun["jobs"]) == (booked["t"], [booked["node"]], ["a"])

@@ -36,6 +36,16 @@ class _Waiting(NamedTuple):
     came_s: float
 
 
+class _Unsent(NamedTuple):
+    """The times of a plan that is committed, but whose commands have not been sent."""
+
+    asked_s: float
+    leaves_s: float
+    """When the plan has its commands leave."""
+    frozen_s: float
+    """For how long this site had been paused by then, in all."""
+
+
 def workers_wanted(fleet: Fleet) -> int:
     """Return how many planner workers a leader should have. A larger fleet has more jobs and repairs to plan."""
     policy = fleet.policy.queue
@@ -51,8 +61,7 @@ class PlannerQueue:
         self._waiting: list[_Waiting] = []
         self._serial = count()
         self._planning = 0
-        self._asked_s: dict[str, float] = {}
-        """By job: when its plan was requested, for plans that are committed but whose commands have not been sent."""
+        self._unsent: dict[str, _Unsent] = {}
         self._slowest = (0.0, 0.0)
         """The longest recent delay from requesting a plan to sending its commands, and the time when it was measured.
         """
@@ -92,10 +101,14 @@ class PlannerQueue:
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.
 
-        This measures the lead time needed.
+        This measures the lead time needed. If the commands are later than the plan allows for, it logs an overrun.
         """
-        if job in self._asked_s:
-            self._took(self._host.now() - self._asked_s.pop(job))
+        if (unsent := self._unsent.pop(job, None)) is None:
+            return
+        host, lag_s = self._host, self._host.now() - unsent.leaves_s
+        self._took(host.now() - unsent.asked_s)
+        if lag_s - (host.frozen_s - unsent.frozen_s) > self._state.fleet.settings.command_guard_s:
+            host.log("failure", kind="overrun", about=[host.name], jobs=[job], lag_s=round(lag_s, 1))
 
     async def _plan_until_committed(
         self, make_request: MakeRequest, by_s: float, *, commit: bool, may_overbook: bool
@@ -119,12 +132,14 @@ class PlannerQueue:
                 will_be_out |= crossed
             elif not commit:
                 return plan
-            elif self._host.now() > request.now_s + stale_s:  # Its commands would miss their contacts.
+            elif (
+                self._host.now() > request.now_s + stale_s
+            ):  # The rest of the guard is for saving and sending.
                 self._took(1.5 * (self._host.now() - asked_s))
             elif not may_overbook and self._committer.ledger.would_overbook(plan.reservations, request.now_s):
                 return Refusal("its data would take storage that other jobs have reserved")
             elif self._committer.commit(PlanChange((plan,))):
-                self._asked_s[plan.job] = asked_s
+                self._unsent[plan.job] = _Unsent(asked_s, request.now_s, self._host.frozen_s)
                 return plan
         raise Unavailable("the planners could not keep up")
 

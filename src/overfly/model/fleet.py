@@ -136,7 +136,11 @@ class Settings(Table, frozen=True):
     access_guard_s: _Guard = 3
     """A capture is reserved to end this long before its access window does."""
     command_guard_s: _Guard = 15
-    """A command is planned to reach its satellite this long before its first task or transfer starts."""
+    """How late a plan's command may be, anywhere on its way, without harm.
+
+    Each contact on its route stays open this long after it is due, and its first task or transfer starts this long
+    after it is due to arrive.
+    """
     control_share: Annotated[float, Meta(ge=0.0001, le=0.9)] = 0.002
     """The share of each link's capacity that is set aside for control bundles and custody signals.
 

@@ -3,6 +3,9 @@
 A route honours the guard times and never passes through a station. Each hop costs some extra seconds, so that of two
 routes that arrive at about the same time the shorter wins. The next few hours are searched first, and the rest of a
 day only if that fails.
+
+A command may be up to `command_guard_s` late anywhere on its way, and one that missed a contact could be minutes late.
+So a route from the ground uses only contacts that stay open that long after the command is due to cross them.
 """
 
 import math
@@ -20,6 +23,7 @@ from overfly.orbits.kernel import Floats
 from overfly.orbits.search import (
     ANY_STATION,
     ARRIVAL_S,
+    CLOSE_GUARD_S,
     COLUMNS,
     COST_S,
     EVERY_SATELLITE,
@@ -76,7 +80,8 @@ class Router:
         self._index, self._satellites = fleet.index, len(fleet.satellites)
         self._megabits_per_mb = 8 / (1 - settings.control_share)
         guards = (settings.open_guard_s, settings.close_guard_s, settings.hop_guard_s, hop_charge_s)
-        self._guards = np.array(guards, np.float64)
+        self._guards, self._command_guards = np.array(guards, np.float64), np.array(guards, np.float64)
+        self._command_guards[CLOSE_GUARD_S] = max(settings.close_guard_s, settings.command_guard_s)
         self._labels = _shared_labels(len(fleet.names))
         self._near: SearchTable | None = None
 
@@ -138,7 +143,7 @@ class Router:
             by_s = at_s + span_s
             grounded = mark_cone(
                 first, peer, start_s, end_s, longest_s,
-                self._guards, self._satellites, avoided, labels.numbers, labels.times, labels.searches,
+                self._command_guards, self._satellites, avoided, labels.numbers, labels.times, labels.searches,
                 goal, float(at_s), float(by_s),
             )  # fmt: skip
             if not grounded or goal != self._search(
@@ -162,6 +167,7 @@ class Router:
         cone: int = 0,
     ) -> int:
         labels, table = self._labels, self._near_table(at_s)
+        guards = self._command_guards if source == ANY_STATION else self._guards
         until_s = min(until_s, at_s + MAX_LOOKAHEAD_S)
         while True:
             labels.searches += 1
@@ -169,7 +175,7 @@ class Router:
             limit_s, megabits = float(min(until_s, table.until_s)), size_mb * self._megabits_per_mb
             node = search(
                 first, peer, start_s, end_s, mbps, longest_s,
-                self._guards, self._satellites, avoided, labels.numbers, labels.times, labels.frontier,
+                guards, self._satellites, avoided, labels.numbers, labels.times, labels.frontier,
                 labels.searches, source, goal, float(at_s), limit_s, megabits, cone,
             )  # fmt: skip
             if node != UNREACHED or until_s <= table.until_s:

@@ -357,3 +357,16 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     assert "a" in leader.jobs.controllers
     stage.world.timeline.run_until(plan.delivery_s + 1)
     assert "a" not in leader.jobs.controllers
+
+
+def test_a_lost_command_is_blamed_though_its_satellite_has_restarted_since(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
+    stage.until("booked")
+    camera, sites = stage.plan("a").tasks[0].node, stage.world.fleet.sites
+    stations = [station.name for station in stage.world.fleet.stations]
+    stage.strike("reboot", *stations, for_s=3000)  # The command has not left, and nobody sends it again.
+    stage.run(2500)
+    stage.strike("reboot", camera, for_s=20)
+    assert stage.keeps_every_promise().figures["late"] == 1
+    assert not stage.all("ordered", revision=1) or stage.all("ordered")[0]["t"] > 3000
+    assert set(stage.all("replanned")[0]["about"]) & set(sites)

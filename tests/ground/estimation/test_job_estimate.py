@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from msgspec.structs import replace
 
 from overfly.ground.estimation.job_estimate import JobEstimate
@@ -15,7 +16,7 @@ from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, RELAY, 
 class Estimator(Ground):
     def __init__(self) -> None:
         super().__init__()
-        self.telemetry = JobTelemetry()
+        self.telemetry = JobTelemetry(command_paths={1: {CAMERA: (SITE, CAMERA)}})
 
     def hears(self, satellite: str, **report: object) -> None:
         self.telemetry.add(*self.report(satellite, **report))
@@ -75,9 +76,39 @@ def test_a_satellite_that_has_restarted_holds_only_what_it_reports_afterwards() 
 def test_a_piece_that_its_destination_does_not_report_blames_its_whole_route() -> None:
     ground = Estimator()
     ground.at(405)
+    ground.hears(CAMERA, ran=(Run(CAPTURE, 115),), holds=(Holding(CAPTURE, (0, 1)),))
     ground.hears(MERGER, holds=(Holding(CAPTURE, (0,)),))
     estimate = ground.estimate()
     assert estimate.is_delayed and estimate.blamed == {CAMERA, RELAY, MERGER}
+
+
+def test_a_product_that_never_came_blames_all_that_telemetry_has_not_confirmed() -> None:
+    ground = Estimator()
+    ground.at(1100)
+    assert ground.estimate().blamed == {SITE, CAMERA, RELAY, MERGER, STATION}
+    ground.hears(MERGER, ran=(Run(PRODUCT, 450),), holds=(Holding(PRODUCT, (0,)), Holding(CAPTURE, (0, 1))))
+    assert ground.estimate().blamed == {MERGER, STATION}
+
+
+@pytest.mark.parametrize(("boot_s", "blamed"), [(90, {CAMERA}), (2000, {SITE, CAMERA})])
+def test_only_a_restart_before_its_slot_explains_a_capture_that_was_never_reported(
+    boot_s: float, blamed: set[str]
+) -> None:
+    ground = Estimator()
+    ground.at(boot_s + 10)
+    ground.state.detector.hear(CAMERA, boot_s=boot_s, at_s=boot_s + 10)
+    assert ground.estimate().blamed == blamed
+
+
+def test_a_holder_that_has_restarted_is_blamed_for_the_pieces_that_it_no_longer_has() -> None:
+    ground = Estimator()
+    ground.at(120)
+    ground.hears(CAMERA, ran=(Run(CAPTURE, 115),), holds=(Holding(CAPTURE, (0, 1)),))
+    ground.at(170)
+    ground.state.detector.hear(CAMERA, boot_s=160, at_s=170)
+    ground.hears(CAMERA, revision=0)
+    estimate = JobEstimate(ground.state, replace(PLAN, transfers=()), ground.telemetry)
+    assert estimate.is_delayed and estimate.blamed == {CAMERA}
 
 
 def test_a_detour_counts_until_its_holder_is_lost() -> None:

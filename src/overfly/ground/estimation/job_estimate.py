@@ -30,6 +30,7 @@ class JobEstimate:
         self._sound: set[str] = set()
         self._waiting: set[str] = set()
         self._transfers: list[Transfer] = []
+        self._unconfirmed: set[Output] = set()
         self.blamed: set[str] = set()
         """The nodes that broke the plan. Where the cause is unknown, it has every node involved in the broken part."""
         self._follow_timetable()
@@ -133,7 +134,9 @@ class JobEstimate:
                 or self._detector.down.get(node, math.inf) < end_s
             ):
                 self.blamed.add(node)
-                if output in self._telemetry.dropped and not restarted:
+                # An outage that began only after the slot does not explain why the task has not run.
+                is_refused = output in self._telemetry.dropped and not restarted
+                if is_refused or not self._detector.was_out(node, task.issued_s, task.end_s):
                     self._blame_command(task)
                 return
             if output not in self._telemetry.ends_s:
@@ -155,6 +158,25 @@ class JobEstimate:
         """Blame the nodes that carried the command of a task that had its inputs and still missed its slot."""
         if self._has_inputs(task):
             self.blamed.update(self._telemetry.command_paths.get(task.output.attempt, {}).get(task.node, ()))
+
+    def _blame_unconfirmed(self, output: Output) -> None:
+        """Blame all that a missing output depends on, as far back as telemetry has not shown it to have worked."""
+        if output in self._telemetry.made or output in self._unconfirmed:
+            return
+        self._unconfirmed.add(output)
+        task = next(task for task in self._plan.tasks if task.output == output)
+        self.blamed.add(task.node)
+        if (report := self._telemetry.satellites.get(task.node)) is None:
+            self._blame_command(task)
+        for source in task.inputs:
+            if report is None or len(report.held.get(source, ())) < self._counts[source]:
+                self._blame_unconfirmed(source)
+                for transfer in self._transfers:
+                    if (transfer.output, transfer.destination) == (source, task.node):
+                        self._blame_route(transfer)
+
+    def _blame_route(self, transfer: Transfer) -> None:
+        self.blamed.update((transfer.source, *(hop.to for hop in transfer.route)))
 
     def _has_inputs(self, task: Task) -> bool:
         return all(self._is_whole(source, task.node, task.start_s) for source in task.inputs)
@@ -179,7 +201,8 @@ class JobEstimate:
         on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
         due_s = max(arrival_s + ON_TIME_S, transfer.needed_s)
         if not self._expect(output, on_route, destination, arrival_s, due_s):
-            self.blamed.update((transfer.source, *(hop.to for hop in transfer.route)))
+            self._blame_route(transfer)
+            self._blame_unconfirmed(output)
         elif len(on_route) == len(transfer.pieces):
             self._transfers.append(transfer)
 
@@ -218,7 +241,7 @@ class JobEstimate:
         """Record that `node` holds `pieces` from `ready_s` on, and return whether that is true of all of them.
 
         If the node has reported after `due_s`, or has restarted since `ready_s`, only the pieces that it reported
-        count.
+        count. If it has restarted, it is blamed for the others.
         """
         expected: Collection[int] = pieces
         if node == GROUND:
@@ -228,6 +251,8 @@ class JobEstimate:
             report.at_s > due_s or report.boot_s > ready_s
         ):
             expected = set(report.held.get(output, ())).intersection(pieces)
+            if report.boot_s > ready_s and len(expected) < len(pieces):
+                self.blamed.add(node)
         self._place(output, node, dict.fromkeys(expected, ready_s))
         return len(expected) == len(pieces)
 

@@ -89,3 +89,33 @@ handled as a fault when it comes.
 The p95 wait on the slice above was 72.3 min before, 71.8 min with the new log and the eviction, and 72.9 min once repairs also kept the
 queued slots. Each is one simulation, so we cannot tell that last step from chance. With `main_job`'s own generated day it was 92.3 min
 both before and with the new log and the eviction.
+
+## A command that was late with no fault
+
+On Kestrel, 3 of 5,000 jobs missed a capture in a run without faults (`overfly generate workload --seed 1104 --jobs 5000 --hours 8`,
+simulated with `--seed 1`). The check did not mind, since none of them was late.
+
+A plan's commands may leave up to half of `command_guard_s` after the time that it was planned for, and all three had left 7 to 8 s late.
+That guard was kept only at the end of a command's route, as if a late command arrived just as late. But a route could cross a contact
+4 s before it closed. A command that missed that contact took another way, once 200 s longer. We had suspected full uplinks, and they
+played no part.
+
+Now each contact on a command's route stays open for the whole guard after the command is due. Planning every route from a later
+departure would have covered the leader's delay, but not a queue on the way. A leader that is later than the whole guard logs an
+`overrun`. And the check flags any job that a failure names in a run without faults or overruns.
+
+## Failures that are logged after the deadline
+
+The check took such an event as long as the job was still in orbit, and did not ask whether the fault had come before the deadline.
+We expected sparse fleets to need that, since their telemetry can take hours. In 2,100 swarm seeds, 1,782 jobs were late or failed.
+Of those in seeds without noise, none needed it unless ground control had itself just been out. The reason is that a plan delivers before
+its deadline, so the leader misses the product in time, with or without telemetry.
+
+What the leader then names must include the faulty node, though. Four seeds in 47,300 had shown that it might not:
+
+| seed | what was wrong | the rule now |
+|---|---|---|
+| 32020352, 32042564, 32061692 | A command was lost, and its satellite restarted long after the slot. Only the satellite was named. | An outage explains a task that never ran only if it began before the task's end. |
+| 32082374 | A holder restarted without its pieces, and nobody was named for them. | A holder that has restarted is named for what it no longer reports. |
+
+By the same reasoning, a piece that never came now names all that it depends on, as far back as telemetry has confirmed nothing.

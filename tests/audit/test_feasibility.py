@@ -93,6 +93,38 @@ def test_a_fresh_fault_at_a_holder_is_no_excuse_once_the_product_is_down(draft: 
     draft.breaks(Rule.LATE, "was logged only once the job was late")
 
 
+def keep_in_orbit(draft: Draft) -> None:
+    """The product comes down only at 490 s."""
+    make_late(draft)
+    draft.postpone(300, 170)
+
+
+def test_a_failure_that_is_logged_after_the_deadline_is_no_excuse_though_the_job_is_in_orbit(
+    draft: Draft,
+) -> None:
+    keep_in_orbit(draft)
+    draft.fault(20, "blackout", CAMERA, 20)
+    blame(draft, 450, CAMERA)
+    draft.breaks(Rule.LATE, "was logged only once the job was late")
+    draft.fault(280, "pause", "gamma", 150)  # Ground control may have been unable to log it sooner.
+    draft.passes()
+
+
+def test_a_fault_that_struck_after_the_deadline_is_no_excuse(draft: Draft) -> None:
+    keep_in_orbit(draft)
+    draft.fault(280, "pause", "gamma", 150)
+    draft.fault(420, "blackout", CAMERA, 20)
+    blame(draft, 450, CAMERA)
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
+def test_without_a_fault_or_an_overrun_no_job_is_set_back(draft: Draft) -> None:
+    blame(draft, 100, CAMERA, "missed_access_window")
+    draft.breaks(Rule.SET_BACK, f"missed_access_window about {CAMERA} at 100.0 s, in a run without faults")
+    draft.log(90, "alpha", "failure", kind="overrun", about=["alpha"], jobs=[])
+    draft.passes()
+
+
 def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: Draft) -> None:
     make_late(draft)
     draft.fault(1, "pause", "gamma", 100)

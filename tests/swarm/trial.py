@@ -102,7 +102,7 @@ class Trial:
         write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at))
         verdict = check(folder)
         # Noise is no fault of the contract's, so nothing that it delays can name a faulty node.
-        excused = (Rule.LATE, Rule.FAILED) if self._noise else ()
+        excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._noise else ()
         problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]

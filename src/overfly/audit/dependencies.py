@@ -47,6 +47,8 @@ class Dependencies:
             # On real processes, a fault is logged only once it holds, and a restart takes time.
             from_s -= self._audit.tolerance.store_s
             until_s += self._audit.tolerance.act_s if outage.kind in KILLS else 0
+        if from_s > by_s:
+            return False
         spans = self._held[node] if outage.kind == "corrupt" else self._booked[node] + self._held[node]
         if outage.kind == "isolate":
             # A partition harms the stations on both of its sides.

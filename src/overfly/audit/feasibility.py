@@ -2,13 +2,16 @@
 
 An event excuses a job if all of this holds for one node that it names:
 - The node really had a fault, which had begun by the time of the event.
-- The fault overlapped something that the job had at that node: a reservation, data, or a wait for ground control.
-- The event was logged in time. An event after the deadline counts only if the job was still under way in orbit, or if
-  ground control had just recovered from a fault of its own. So a node cannot excuse a late job by listing faults as
-  the job ends.
+- Before the deadline, the fault overlapped something that the job had at that node: a reservation, data, or a wait for
+  ground control.
+- The event was logged by the deadline. A plan delivers before that, so ground control always knows by then that
+  something is missing. Only if it was itself out may it log the event later, as soon as it has recovered. So no node
+  can excuse a late job by listing faults afterwards.
 
 An overrun of a host may delay a job but must not break it, so it excuses a late job that it affected, but never a
 failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
+
+In a run without faults, no failure event may name a job, unless an overrun or the job's own plug-in is behind it.
 """
 
 import math
@@ -30,18 +33,37 @@ OVERRUN_REACH_S = 600
 A node does not log every lag.
 """
 
+_NEED_NO_FAULT = frozenset({"overrun", "cloudy"})
+
 
 def check_feasibility(audit: Audit, log: JobLog) -> None:
+    if log.ending == "failed" or log.late(by_s=SKEW_S):
+        _check_excuse(audit, log)
+    elif not audit.outages.all and not plug_in_failed(audit, log):
+        _check_never_set_back(audit, log)
+
+
+def _check_never_set_back(audit: Audit, log: JobLog) -> None:
+    """Flag the first failure event that names the job, in a run without faults, unless a host had fallen behind.
+
+    The nodes of a host share its processors, so an overrun of any node counts here.
+    """
+    lagged_s = min((t for t in audit.overruns_s if t >= log.submitted_s - OVERRUN_REACH_S), default=math.inf)
+    for failure in audit.setbacks[log.key]:
+        if failure.kind not in _NEED_NO_FAULT and failure.t < lagged_s - OVERRUN_REACH_S:
+            return audit.flag(Rule.SET_BACK, f"job {log.key}: {_named(failure)}, in a run without faults")
+
+
+def _named(failure: Failure) -> str:
+    return f"{failure.kind} about {', '.join(failure.about) or 'nobody'} at {failure.t:.1f} s"
+
+
+def _check_excuse(audit: Audit, log: JobLog) -> None:
     failed = log.ending == "failed"
-    if not (failed or log.late(by_s=SKEW_S)) or explained(audit, log):
-        return
-    if plug_in_failed(audit, log) if failed else overran(audit, log):
+    if explained(audit, log) or (plug_in_failed(audit, log) if failed else overran(audit, log)):
         return
     dependencies = Dependencies(audit, log)
-    named = [
-        f"{f.kind} about {', '.join(f.about) or 'nobody'} at {f.t:.1f} s {_objection(audit, log, dependencies, f)}"
-        for f in audit.setbacks[log.key]
-    ]
+    named = [f"{_named(f)} {_objection(audit, log, dependencies, f)}" for f in audit.setbacks[log.key]]
     why = f"no failure event excuses it: {'; '.join(named[:4])}" if named else "no failure event names it"
     if failed:
         audit.flag(Rule.FAILED, f"job {log.key}: failed at {log.ended_s:.1f} s, and {why}")
@@ -108,12 +130,17 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     nodes = relied_on(log) | set(audit.fleet.sites)
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
-    if not (
-        faults := [(node, outage) for node, outage in faults if dependencies.hit(node, outage, failure.t)]
-    ):
+    # A job that a slow host has made late may still be broken by a fault afterwards.
+    is_held_up = log.ending == "failed" and overran(audit, log)
+    due_s = max(log.due_s, log.ended_s - 2 * audit.tolerance.act_s) if is_held_up else log.due_s
+    by_s = min(failure.t, due_s)
+    if not (outages := [outage for node, outage in faults if dependencies.hit(node, outage, by_s)]):
         return "names no fault that overlapped anything that the job had reserved or held"
-    if not any(_in_time(audit, log, dependencies, failure, outage) for _, outage in faults):
-        return "was logged only once the job was late and about to end"
+    is_in_time = failure.t <= due_s + SKEW_S or failure.t <= min(
+        due_s + audit.tolerance.act_s, dependencies.left_orbit_s
+    )
+    if not is_in_time and not _ground_was_recovering(audit, failure.t, outages):
+        return "was logged only once the job was late"
     return None
 
 
@@ -127,10 +154,14 @@ def _faults(audit: Audit, failure: Failure) -> Iterator[tuple[str, Outage]]:
                 yield node, outage
 
 
-def _in_time(audit: Audit, log: JobLog, dependencies: Dependencies, failure: Failure, outage: Outage) -> bool:
-    if failure.t <= log.due_s + SKEW_S or failure.t < dependencies.left_orbit_s:
-        return True
+def _ground_was_recovering(audit: Audit, time_s: float, named: list[Outage]) -> bool:
+    """Return whether a control site, or a station with one of the `named` faults, was out shortly before `time_s`."""
     recovery_s = audit.tolerance.recovery_s
-    if outage.nodes[0] not in audit.stations or outage.kind not in STOPS | {"isolate"}:
-        return False
-    return failure.t <= outage.end_s + recovery_s or audit.outages.control_is_out(failure.t, recovery_s)
+    at_sites = (outage for site in audit.fleet.sites for outage in audit.outages.of(site))
+    return audit.outages.control_is_out(time_s, recovery_s) or any(
+        outage.nodes[0] in audit.stations
+        and outage.kind in STOPS | {"isolate"}
+        and outage.begin_s <= time_s + audit.tolerance.act_s
+        and time_s <= outage.end_s + recovery_s
+        for outage in (*named, *(outage for outage in at_sites if not outage.for_good))
+    )

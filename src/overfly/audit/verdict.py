@@ -40,6 +40,7 @@ class Rule(StrEnum):
     STATUS = "promise-4.status"
     LATE = "promise-5.late"
     FAILED = "promise-5.failed"
+    SET_BACK = "promise-5.set-back"
     EVENTS = "record.events"
     CLIENTS = "record.clients"
     FAULTS = "record.faults"

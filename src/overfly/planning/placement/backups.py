@@ -2,6 +2,9 @@
 
 An output that is transferred has two copies after its first hop, because the source keeps its own. An output that
 stays where it was made, or waits long for its first hop, also gets a *backup*: a copy on any neighbour with room.
+
+A backup must gain time to be worth its link time. Only an output that the old plan protected is owed one in any case,
+since its second copy may have been lost.
 """
 
 from overfly.model.artifact import Holders
@@ -33,13 +36,15 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
     placed = {placed.step for placed in draft.steps}
     exports = [step for pipeline in graph.pipelines.values() for step in pipeline.exports if step in placed]
     steps = dict.fromkeys([*work.to_protect, *exports, *([product] if product in placed else [])])
+    progress = draft.problem.request.progress
+    owed = {output.step for output in progress.plan.protected} - placed if progress else set()
     for step in steps:
         by_s = {}
         for piece, holders in enumerate(artifacts[step].holders):
             if (step, piece) in first_hop_s:
                 by_s[piece] = first_hop_s[step, piece] - gain_s
             elif len(holders) == 1 and ground not in holders:
-                by_s[piece] = product_saved_s - gain_s if step in placed else delivery_s
+                by_s[piece] = delivery_s if step in owed else product_saved_s - gain_s
         in_orbit = [
             {node: t for node, t in holders.items() if node != ground} for holders in artifacts[step].holders
         ]

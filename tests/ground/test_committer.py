@@ -49,12 +49,12 @@ def test_a_change_is_void_if_one_of_its_jobs_has_moved_on() -> None:
     committer, *_ = with_two_jobs()
     assert committer.commit(PlanChange((plan("a", 2, 300),)))
     assert not committer.commit(PlanChange((plan("a", 2, 500),)))
-    committer.release("b")
+    committer.release([Reservations("b")])
     assert not committer.commit(PlanChange((plan("b", 2, 700),)))
 
 
 def test_a_leader_that_has_resigned_leaves_the_replicas_to_its_successor() -> None:
     committer, replicas, term = with_two_jobs()
     term.resign()
-    committer.release("a")
+    committer.release([Reservations("a")])
     assert not replicas

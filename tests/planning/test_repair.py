@@ -48,6 +48,23 @@ def test_repairs_book_room_for_each_copy_once() -> None:
     assert first / 2 < stores.sum() <= first
 
 
+def test_a_relay_has_room_for_pieces_that_a_fault_strands_there() -> None:
+    bench = Bench()
+    plan = bench.admit(JOB)
+    relayed = [hop for transfer in plan.transfers for hop in transfer.route[:-1]]
+    assert relayed and all(bench.booked_mb(hop.to, plan.delivery_s + HOUR_S) > 0 for hop in relayed)
+
+
+@pytest.mark.parametrize("has_reported", [False, True])
+def test_a_repair_keeps_the_room_on_a_lost_joiner_until_that_reports_it_free(has_reported: bool) -> None:
+    bench = Bench()
+    plan = bench.admit(JOB)
+    lost, now_s = tasks(plan)["change"].node, plan.tasks[0].end_s
+    progress = replace(bench.after_loss(plan, {lost}, now_s), stored_mb={lost: 0} if has_reported else {})
+    assert isinstance(bench.ask(PlanRequest(JOB, now_s, 0, 9 * HOUR_S, frozenset({lost}), progress)), Plan)
+    assert (bench.booked_mb(lost, 5 * HOUR_S) == 0) == has_reported
+
+
 def test_a_repair_keeps_the_room_that_its_relays_need() -> None:
     bench = Bench()
     plan = bench.mend(JOB, bench.admit(JOB), set(), 1)

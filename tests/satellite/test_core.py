@@ -182,6 +182,30 @@ def test_a_full_store_evicts_for_a_job_on_plan_only_from_a_job_that_is_not(revis
     assert b.until(116) == (["released cap", *CAPTURED] if revision == 2 else ["failure store_full"])
 
 
+@pytest.mark.parametrize("is_confirmed", [False, True], ids=["sent", "saved"])
+def test_a_full_store_never_evicts_an_output_that_has_left_it(is_confirmed: bool) -> None:
+    b, first = Bench(), capture("first", at_s=20, size_mb=STORE_MB - 50)
+    b.is_told(command(first, transfers=(replace(SEND, output=first.output, pieces=(0, 1, 2, 3)),)))
+    assert "sent cap to " + C in b.until(40)
+    assert not is_confirmed or b.is_confirmed_by(C) == ["saved cap"]
+    b.is_told(command(first, revision=2))  # A repair has dropped the transfer.
+    b.is_told(command(CAP))
+    b.until(99)
+    assert b.until(116) == ["failure store_full"]
+
+
+def test_a_full_store_never_evicts_an_output_that_a_spare_copy_has_saved() -> None:
+    b, first = Bench(), capture("first", at_s=20, size_mb=STORE_MB - 50)
+    b.is_told(command(first, revision=2))
+    b.until(40)
+    spare = SourceRoute(B, C, (TO_C,), needed_s=610, issued_s=40, detours=1, spare=True)
+    b.core.custody.send((held, spare) for held in b.core.store.of_job("first"))
+    assert "saved cap" in b.is_confirmed_by(C)
+    b.is_told(command(CAP))
+    b.until(99)
+    assert b.until(116) == ["failure store_full"]
+
+
 def test_a_relay_needs_no_command_and_releases_a_piece_once_the_next_holder_has_it() -> None:
     b = Bench()
     assert b.receives(A, relayed()) == ["stored ortho", f"confirmed to {A}", f"sent ortho to {C}"]
@@ -198,7 +222,7 @@ def test_an_input_is_released_only_once_its_reader_is_saved_and_the_origin_keeps
 
 def test_the_end_of_a_job_releases_its_data_and_later_commands_and_pieces_are_refused() -> None:
     b = after_the_usual_job()
-    assert b.is_told(ended=("port",)) == ["released cap", "released mask"]
+    assert b.is_told(ended=("port",)) == ["released cap", "released mask", "telemetry with no report"]
     assert b.is_told(replace(USUAL, revision=2)) == []
     assert b.receives(A, relayed("port")) == [f"refused {A}"]
     assert b.core.jobs() == []
@@ -208,7 +232,7 @@ def test_the_end_of_a_job_stops_its_running_task() -> None:
     b = Bench()
     b.is_told(USUAL)
     b.until(105)
-    assert b.is_told(ended=("port",)) == []
+    assert b.is_told(ended=("port",)) == ["telemetry with no report"]
     assert b.until(EXPIRES_S) == []
 
 

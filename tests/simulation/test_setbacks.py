@@ -114,7 +114,7 @@ def test_a_new_leader_does_not_name_a_job_whose_delivery_was_logged_long_ago(
     stage = Stage(tmp_path, chain(), shape="dense")
     with monkeypatch.context() as patch:
         # The job stays among the live ones after its end, as one does whose pieces are still under way.
-        patch.setattr(FencedWriter, "close", FencedWriter.mark_logged)
+        patch.setattr(FencedWriter, "close", lambda writer, remaining: writer.mark_logged(remaining.owner))
         stage.until("delivered")
         stage.run(10)
     stage.strike("reboot", stage.leader(), for_s=300)

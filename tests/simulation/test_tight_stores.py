@@ -4,17 +4,23 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.plan import Refusal, Task
+from overfly.dtn.signatures import Signer
+from overfly.model.plan import Refusal, Reservations, Task
 from overfly.model.policy import RepairPolicy
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_outages import take_out
+from tests.swarm.jobs import Json
+
+FITS_MB = 2000
+"""A capture of this size fits beside the first capture of `waiting_job`."""
 
 
-def booked_mb(stage: Stage, node: str) -> float:
-    reservations = stage.ground_control.committer.ledger.describe(stage.plan("a").reservations)
-    now = (r for r in reservations if r.resource == f"{node}/store/0" and r.start_s <= stage.now_s < r.end_s)
+def booked_mb(stage: Stage, node: str, at_s: float | None = None) -> float:
+    ledger, at_s = stage.ground_control.committer.ledger, at_s or stage.now_s
+    reservations = ledger.describe(ledger.held.get("a", Reservations("a")))
+    now = (r for r in reservations if r.resource == f"{node}/store/0" and r.start_s <= at_s < r.end_s)
     return sum(reservation.share for reservation in now) * stage.world.fleet.plannable_storage_mb(node)
 
 
@@ -67,72 +73,104 @@ def test_a_job_outlasts_a_store_that_is_full_for_a_while(
     assert stage.judge().figures["delivered"] == 1
 
 
-def test_data_that_overstays_after_a_fault_does_not_make_an_untouched_job_late(tmp_path: Path) -> None:
+def waiting_job() -> Json:
+    """If it loses its second capture, its first one waits for hours on the satellites that hold it."""
     waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), lon=20)
     waits["steps"][1] |= {"lat": 20, "lon": 80, "size_mb": 300}
-    untouched = chain("b", size_mb=1600, lon=170, not_before_s=2500, deadline_s=700)
-    stage = Stage(tmp_path, waits, untouched, shape="tight", gap_s=10)
+    return waits
+
+
+def beside_a_later_job(folder: Path, later: Json) -> tuple[Stage, Task]:
+    """Job b asks for a satellite that job a should have left by then. Return a's second capture too."""
+    stage = Stage(folder, waiting_job(), later, shape="tight", gap_s=10)
     stage.run(260)
-    far = next(task for task in stage.plan("a").tasks if task.output.step == "far")
-    worker = stage.plan("b").tasks[0].node
-    assert far.node not in stage.plan("b").nodes()
-    stage.run(far.start_s - stage.now_s - 1)
-    stage.strike("dropout", far.node)
-    stage.until("captured", job="b")
-    assert worker in stage.holders("a", "cap")  # It was to be gone long before.
+    return stage, next(task for task in stage.plan("a").tasks if task.output.step == "far")
+
+
+def later_capture(size_mb: float) -> Json:
+    return job("b", ("cap", "capture"), size_mb=size_mb, lon=170, not_before_s=2500, deadline_s=700)
+
+
+def ends(stage: Stage) -> dict[str, str]:
+    """Play to the end, check that job b was left alone, and return how each admitted job ended."""
     assert stage.keeps_every_promise().figures["late"] == 0
-    assert not stage.all("replanned", job="b")
-
-
-def before_a_second_capture(folder: Path, size_mb: float) -> tuple[Stage, Task]:
-    """If job a loses the returned capture, its other one waits where job b later captures this much."""
-    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), lon=20)
-    waits["steps"][1] |= {"lat": 20, "lon": 80, "size_mb": 300}
-    untouched = job("b", ("cap", "capture"), size_mb=size_mb, lon=170, not_before_s=2500, deadline_s=700)
-    stage = Stage(folder, waits, untouched, shape="tight", gap_s=10)
-    stage.run(260)
-    far = next(task for task in stage.plan("a").tasks if task.output.step == "far")
-    assert far.node not in stage.plan("b").nodes()
-    return stage, far
-
-
-def beside_saved_data_that_overstays(folder: Path, size_mb: float) -> Stage:
-    stage, far = before_a_second_capture(folder, size_mb)
-    stage.run(far.start_s - stage.now_s - 1)
-    stage.strike("dropout", far.node)
-    stage.until("replanned", job="a")
-    capture = stage.plan("b").tasks[0]
-    assert stage.all("saved", job="a", step="cap") and capture.node in stage.holders("a", "cap")
-    assert stage.plan("a").delivery_s > capture.end_s
-    return stage
+    assert not stage.all("failure", jobs=["b"]) and not stage.all("replanned", job="b")
+    return {record.key: record.status for record in stage.records()}
 
 
 @pytest.mark.parametrize("leader_changes", [False, True])
-def test_a_job_that_was_set_back_is_given_up_if_its_saved_data_would_make_an_untouched_job_late(
-    tmp_path: Path, leader_changes: bool
+@pytest.mark.parametrize(
+    "later",
+    [later_capture(3000), chain("b", size_mb=1600, lon=170, not_before_s=2500, deadline_s=700)],
+    ids=["capture", "chain"],
+)
+def test_no_job_is_admitted_to_room_in_which_a_fault_could_strand_another(
+    tmp_path: Path, later: Json, leader_changes: bool
 ) -> None:
-    stage = beside_saved_data_that_overstays(tmp_path, size_mb=3000)
-    capture = stage.plan("b").tasks[0]
+    stage, far = beside_a_later_job(tmp_path, later)
+    stage.run(far.start_s - stage.now_s - 1)
+    stage.strike("dropout", far.node)
+    stage.until("replanned", job="a")
+    assert stage.all("saved", job="a", step="cap") and stage.plan("a").delivery_s > 2500 + 700
     if leader_changes:
         stage.strike("reboot", stage.leader(), for_s=60)
-    stage.keeps_every_promise()
-    assert not stage.all("failure", jobs=["b"]) and not stage.all("replanned", job="b")
-    assert stage.record("b").status == "delivered"
-    assert f"storage on {capture.node}" in stage.record("a").reason
-    assert stage.record("a").ended_s > capture.start_s - 900  # It had its chance to finish.
+    assert ends(stage) == {"a": "delivered"}
 
 
-def test_a_job_that_was_set_back_carries_on_if_an_untouched_job_fits_beside_it(tmp_path: Path) -> None:
-    stage = beside_saved_data_that_overstays(tmp_path, size_mb=2300)
-    figures = stage.keeps_every_promise().figures
-    assert (figures["delivered"], figures["late"]) == (2, 0)
+def test_data_that_overstays_after_a_fault_leaves_an_untouched_job_its_room(tmp_path: Path) -> None:
+    stage, far = beside_a_later_job(tmp_path, later_capture(FITS_MB))
+    stage.run(far.start_s - stage.now_s - 1)
+    stage.strike("dropout", far.node)
+    assert stage.until("captured", job="b")["node"] in stage.holders(
+        "a", "cap"
+    )  # It was to be gone long before.
+    assert ends(stage) == {"a": "delivered", "b": "delivered"}
 
 
-def test_a_job_does_not_avoid_an_announced_outage_by_taking_an_untouched_jobs_storage(tmp_path: Path) -> None:
-    stage, far = before_a_second_capture(tmp_path, size_mb=3000)
+@pytest.mark.parametrize("size_mb", [FITS_MB, 3000])
+def test_a_job_that_avoids_an_announced_outage_is_not_given_up_and_takes_no_other_jobs_room(
+    tmp_path: Path, size_mb: float
+) -> None:
+    stage, far = beside_a_later_job(tmp_path, later_capture(size_mb))
     take_out(stage, far.node, far.start_s - 1, for_s=6000)
-    assert stage.keeps_every_promise().figures["late"] == 0
-    assert stage.record("b").status == "delivered" and not stage.all("replanned", job="b")
+    assert ends(stage) == {"a": "delivered"} | ({"b": "delivered"} if size_mb == FITS_MB else {})
+    assert not stage.all("failure", jobs=["a"]) and stage.all("replanned", job="a")
+
+
+@pytest.mark.parametrize("leader_changes", [False, True])
+def test_the_room_of_an_ended_job_stays_reserved_until_its_satellite_says_that_it_is_free(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, leader_changes: bool
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    maker = stage.until("saved")["node"]
+    with monkeypatch.context() as patch:
+        patch.setattr(Signer, "open_telecommand", lambda *_: None)  # Every telecommand is lost.
+        stage.until("delivered")
+        if leader_changes:
+            stage.run(10)
+            stage.strike("reboot", stage.leader(), for_s=60)
+        stage.run(7200)
+        assert booked_mb(stage, maker) >= held_mb(stage, maker) > 0
+    stage.run(1800)
+    assert booked_mb(stage, maker) == held_mb(stage, maker) == 0
+    stage.keeps_every_promise()
+
+
+def test_a_satellite_that_comes_back_with_an_ended_jobs_data_gets_no_work_until_it_has_freed_it(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture")), shape="tight")
+    maker = stage.until("saved")["node"]
+    stage.strike("reboot", maker, for_s=7200)
+    stage.until("delivered")
+    stage.until("kept", node=maker)
+    state = stage.ground_control.state
+    while not state.detector.boot_s(maker):
+        stage.run(1)
+    assert held_mb(stage, maker) > 0 and maker in state.to_avoid()
+    stage.run(3600)
+    assert held_mb(stage, maker) == 0 and maker not in state.to_avoid()
+    stage.keeps_every_promise()
 
 
 def test_the_room_of_data_that_a_repair_gave_up_for_lost_stays_reserved_until_its_holder_reports(

@@ -14,6 +14,7 @@ from overfly.ground.records.schema import (
     LEADER,
     LIVE,
     SEGMENT,
+    VACATING,
     decode_live,
     decode_record,
     head_of,
@@ -114,9 +115,13 @@ class Invariants:
                 if before[key] and plan.revision <= decode_live(before[key].value).plan.revision:
                     self._flag("records", f"revision {plan.revision} of {plan.job} is written twice")
                 self._reserve(plan.reservations)
+            elif key.startswith(VACATING):
+                self._changes += 1
+                self._ledger.apply([Reservations(key.removeprefix(VACATING), value)])
         for key in delete if revision else ():
-            if key.startswith(LIVE):
-                self._reserve(Reservations(key.removeprefix(LIVE)))
+            if key.startswith((LIVE, VACATING)):
+                if VACATING + (job := key.partition("/")[2]) not in put:
+                    self._reserve(Reservations(job))
             elif key.startswith(JOB) and not self.records[key.removeprefix(JOB)].ended:
                 self._flag("archive", f"{key} is archived before it has ended")
             elif key.startswith(SEGMENT) and before[key]:
@@ -151,7 +156,7 @@ def has_intact_segments(archive: Archive) -> bool:
 
 def leftovers(world: World) -> Iterator[str]:
     """Yield all state about jobs outside the archives and products. None may remain after the last fault."""
-    for prefix in (LIVE, JOB, HISTORY, SEGMENT):
+    for prefix in (LIVE, VACATING, JOB, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
             yield f"the records have {entry.key}"
     for site in world.fleet.sites:

@@ -94,7 +94,8 @@ class Custody:
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
-        self._spares: dict[str, Held] = {}
+        self._unreserved: dict[str, Held] = {}
+        """The pieces that came as spare copies or on a detour to another node, by key. Some may have been released."""
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
         """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
@@ -178,7 +179,7 @@ class Custody:
         self._missed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
-        self._spares = {key: held for key, held in self._spares.items() if held.job != job}
+        self._unreserved = {key: held for key, held in self._unreserved.items() if held.job != job}
 
     def review(self) -> None:
         """Send or reroute the waiting pieces whose contact has opened or failed."""
@@ -215,15 +216,17 @@ class Custody:
         onward = (
             None if self._on_ground or is_last_hop else replace(source_route, route=source_route.route[1:])
         )
-        held = None
+        held, is_new = None, piece.index not in self._store.pieces(piece.output)
         if is_intact(piece, data) and self._owner.wants(piece.output.job) and self._has_room(data_bundle):
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer))
         if held is None:
             self._host.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return
         self._host.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
-        if source_route.spare:
-            self._spares[held.key] = held
+        if self._is_reserved(source_route):
+            self._unreserved.pop(held.key, None)
+        elif is_new:
+            self._unreserved[held.key] = held
         if onward is None:
             if not self._on_ground:
                 self._received.setdefault(held.job, []).append((self._host.now(), source_route.origin, held))
@@ -259,24 +262,24 @@ class Custody:
     def _has_room(self, data_bundle: DataBundle) -> bool:
         """Return whether the store has room for the bundle's piece, evicting data if the piece is on its planned route.
 
-        Spare copies and detoured pieces in transit have no storage reserved, so together they may use only
-        `spare_storage_share` of the store.
+        Spare copies, and pieces that a detour brings to a relay, have no storage reserved. So together they may use
+        only `spare_storage_share` of the store, however long they stay.
         """
         piece = data_bundle.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
-        storage_mb, source_route = self._storage_mb, data_bundle.source_route
-        is_full = self._store.used_mb + piece.size_mb > storage_mb
-        if not source_route.detours:
-            return not is_full or self._owner.make_room(piece.output.job, piece.size_mb)
-        if is_full or (source_route.destination == self._host.name and not source_route.spare):
-            return not is_full
-        transits = (*self._waiting, *self._unconfirmed.values())
-        unreserved_mb = sum(
-            t.held.piece.size_mb for t in transits if t.source_route.detours and not t.held.resting
-        )
-        unreserved_mb += sum(held.piece.size_mb for held in self._spares.values() if self._store.holds(held))
-        return unreserved_mb + piece.size_mb <= storage_mb * self._fleet.settings.spare_storage_share
+        is_full = self._store.used_mb + piece.size_mb > self._storage_mb
+        if self._is_reserved(data_bundle.source_route):
+            is_on_plan = not data_bundle.source_route.detours
+            return not is_full or (is_on_plan and self._owner.make_room(piece.output.job, piece.size_mb))
+        self._unreserved = {key: held for key, held in self._unreserved.items() if self._store.holds(held)}
+        unreserved_mb = sum(held.piece.size_mb for held in self._unreserved.values()) + piece.size_mb
+        return not is_full and unreserved_mb <= self._storage_mb * self._fleet.settings.spare_storage_share
+
+    def _is_reserved(self, source_route: SourceRoute) -> bool:
+        """Return whether a plan has reserved storage here for a piece that comes by `source_route`."""
+        is_expected = source_route.destination == self._host.name and not source_route.spare
+        return self._on_ground or not source_route.detours or is_expected
 
     def _is_current(self, transit: Transit) -> bool:
         """Return whether `transit` is still valid: its route is not replaced or cancelled, and its piece is stored."""

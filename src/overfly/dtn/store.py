@@ -93,6 +93,10 @@ class Store:
     def of_job(self, job: str) -> list[Held]:
         return [held for pieces in self.jobs.get(job, {}).values() for held in pieces.values()]
 
+    def size_mb(self, job: str) -> float:
+        outputs = self.jobs.get(job, {}).values()
+        return sum(len(pieces) * next(iter(pieces.values())).piece.size_mb for pieces in outputs)
+
     def everything(self) -> list[Held]:
         return [held for job in self.jobs for held in self.of_job(job)]
 

@@ -39,9 +39,11 @@ class Committer:
         self._revisions.update((plan.job, plan.revision) for plan in plans)
         self._apply([plan.reservations for plan in plans])
 
-    def release(self, job: str) -> None:
-        del self._revisions[job]
-        self._apply([Reservations(job)])
+    def release(self, remaining: Sequence[Reservations]) -> None:
+        """Release the reservations of ended jobs, except the `remaining` ones, which may be empty."""
+        for reservations in remaining:
+            self._revisions.pop(reservations.owner, None)
+        self._apply(remaining)
 
     def _apply(self, change: Sequence[Reservations]) -> None:
         self.ledger.apply(change)

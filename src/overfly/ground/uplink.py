@@ -1,6 +1,5 @@
 """Routes telecommands from ground control to satellites, and predicts when their answers will be back."""
 
-import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -34,11 +33,6 @@ class CommandRouter:
             avoid = avoid.union(crossed)
             way = self._router.to_satellite(satellite, now_s, avoid)
         return way or quickest
-
-    def arrival_s(self, satellite: str, sent_s: float) -> float:
-        """Return when a telecommand sent at `sent_s` would reach `satellite`, or infinity if there is no route."""
-        way = self._router.to_satellite(satellite, sent_s, self._state.to_avoid() - {satellite})
-        return way.route[-1].end_s if way else math.inf
 
     def awaited(self, satellite: str, way: CommandRoute | None) -> Awaited:
         """Predict from the contact plan when the answer to a telecommand sent by the route `way` is due.

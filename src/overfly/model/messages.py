@@ -40,7 +40,7 @@ class Holding(Struct, frozen=True, array_like=True):
 
 
 class Telecommand(Struct, frozen=True, array_like=True):
-    """A message from ground control. An empty one asks for telemetry, as a sign of life."""
+    """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
 
     command: Command | None = None
     ended: tuple[str, ...] = ()
@@ -132,8 +132,10 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
     missed_contacts: tuple[MissedContact, ...]
     damaged_s: float | None = None
     """When the satellite last found damage on its disk, if recently. Every message repeats it, as any may be lost."""
-    crowded: bool = False
-    """Whether the satellite's stored data and its planned outputs together exceed the storage that plans may reserve.
+    stored_mb: dict[str, float] = {}
+    """The storage that each job takes on the satellite, with the outputs that its tasks there are soon to make.
+
+    A job that is not listed has nothing there.
     """
 
 

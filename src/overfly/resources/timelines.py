@@ -31,12 +31,24 @@ RESOURCE, START, END, PARTS, PURPOSE, STEP, FLAGS = range(COLUMNS)
 """The columns of a reservation. PARTS is 0 for an exclusive resource. STEP is the position in the job of the step
 that it serves, or -1."""
 
-PURPOSES = ("capture", "compute", "transmit", "relay", "hold", "hold intermediate", "backup", "command")
-CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND = range(len(PURPOSES))
-"""What a reservation is for. An intermediate output is one that only its own tile pipeline reads."""
+PURPOSES = (
+    "capture",
+    "compute",
+    "transmit",
+    "relay",
+    "hold",
+    "hold intermediate",
+    "backup",
+    "command",
+    "vacate",
+)
+CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND, VACATE = range(len(PURPOSES))
+"""What a reservation is for. An intermediate output is one that only its own tile pipeline reads. VACATE is storage
+that no plan uses any more, but that its satellite has not yet reported free."""
 
 UNTIL_JOB_ENDS = 1
-"""A flag: the reservation lasts until the satellite learns that the job has ended, so its end follows the delivery."""
+"""A flag: the satellite may have to keep this data until it learns that the job has ended. So the storage is reserved
+until the data expires, and is freed sooner only on the satellite's word."""
 SUNK = 2
 """A flag: the data is already stored or on its way, so the reservation is accepted even if it does not fit."""
 
@@ -105,12 +117,24 @@ def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: in
     return NEVER
 
 
+@njit(cache=True, inline="always")
+def _bins(start_s: int, end_s: int) -> tuple[int, int, int]:
+    """Return the time bins of a span: the first, the one after its last, and how many more follow from bin 0."""
+    first = start_s // BIN_S % BINS
+    end = first + min((end_s - 1) // BIN_S + 1 - start_s // BIN_S, BINS)
+    return first, max(first, min(end, BINS)), max(end - BINS, 0)
+
+
 @njit(cache=True)
 def has_room(level: NDArray[np.int32], resource: int, start_s: int, end_s: int, parts: int) -> bool:
-    for at in range(start_s // BIN_S, (end_s - 1) // BIN_S + 1):  # noqa: SIM110 (numba has no generators)
-        if level[resource, at % BINS] + parts > FULL:
-            return False
-    return True
+    # Storage is reserved for hundreds of bins. Loops that only count up, without an exit, are vectorised.
+    first, end, wrapped = _bins(start_s, end_s)
+    most = np.int32(0)
+    for at in range(np.uint64(first), np.uint64(end)):
+        most = max(most, level[resource, at])
+    for at in range(np.uint64(wrapped)):
+        most = max(most, level[resource, at])
+    return bool(most + parts <= FULL)
 
 
 @njit(cache=True)
@@ -119,11 +143,15 @@ def apply(timelines: Timelines, rows: Rows, sign: int) -> None:
     busy, level = timelines.busy, timelines.level
     for i in range(len(rows)):
         resource, start_s, end_s, parts = rows[i, RESOURCE], rows[i, START], rows[i, END], rows[i, PARTS]
-        for at in range(start_s // BIN_S, (end_s - 1) // BIN_S + 1):
-            if parts:
-                level[resource, at % BINS] += sign * parts
-            else:
-                busy[at % BINS, resource] ^= _bits(at, start_s, end_s)
+        if parts:
+            first, end, wrapped = _bins(start_s, end_s)
+            for at in range(np.uint64(first), np.uint64(end)):
+                level[resource, at] += sign * parts
+            for at in range(np.uint64(wrapped)):
+                level[resource, at] += sign * parts
+        else:
+            for word in range(start_s // BIN_S, (end_s - 1) // BIN_S + 1):
+                busy[word % BINS, resource] ^= _bits(word, start_s, end_s)
 
 
 @njit(cache=True)

@@ -99,7 +99,7 @@ class SatelliteCore(Agent):
     # Commands
 
     def read_control_bundle(self, body: bytes) -> None:
-        """Carry out a telecommand. An empty one is answered with telemetry, as a sign of life."""
+        """Carry out a telecommand, and answer it with telemetry."""
         if (telecommand := self._signer.open_telecommand(body)) is None:
             return
         for job in telecommand.ended:
@@ -111,7 +111,7 @@ class SatelliteCore(Agent):
             self._report_soon(telecommand.unneeded[0].job)
         elif telecommand.spare:
             self._spare(telecommand.spare)
-        elif not telecommand.ended:
+        else:
             self._send_telemetry_soon()
 
     def _accept(self, command: Command) -> None:
@@ -263,9 +263,15 @@ class SatelliteCore(Agent):
 
     def _is_crowded(self) -> bool:
         """Return whether the stored data and the outputs of the active jobs' tasks exceed the plannable storage."""
-        active = (self._assignments[job] for job in self._active_jobs())
-        coming_mb = sum(task.size_mb for assignment in active for task in assignment.to_run())
-        return self.store.used_mb + coming_mb > self.fleet.plannable_storage_mb(self.host.name)
+        return sum(self._stored_mb().values()) > self.fleet.plannable_storage_mb(self.host.name)
+
+    def _stored_mb(self) -> dict[str, float]:
+        """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting."""
+        stored_mb = {job: self.store.size_mb(job) for job in self.store.jobs}
+        for job in self._active_jobs():
+            if coming_mb := sum(task.size_mb for task in self._assignments[job].to_run()):
+                stored_mb[job] = stored_mb.get(job, 0.0) + coming_mb
+        return stored_mb
 
     # Pieces
 
@@ -392,7 +398,7 @@ class SatelliteCore(Agent):
             reports,
             tuple(self._missed_contacts),
             self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
-            self._is_crowded(),
+            self._stored_mb(),
         )
         self._telemetry_due, self._to_report, self._missed_contacts = False, {}, []
         self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))

@@ -5,6 +5,7 @@ The leader updates it from telemetry and heartbeats. Everything else only reads 
 
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.outages import Outages
+from overfly.ground.estimation.stores import StoreReports
 from overfly.ground.network.membership import SILENT_WALL_S, Membership
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
@@ -21,6 +22,7 @@ class FleetState:
             fleet.policy.detection, membership.lead.down if membership.lead else {}
         )
         self.outages = Outages()
+        self.stores = StoreReports()
 
     @property
     def now_s(self) -> float:
@@ -56,7 +58,9 @@ class FleetState:
         broken = (
             node for node in self.detector.with_broken_contact(self.now_s) if not self.fleet.is_station(node)
         )
-        return frozenset(self.unreachable_stations().union(self.detector.suspected, broken))
+        return frozenset(
+            self.unreachable_stations().union(self.detector.suspected, broken, self.stores.overfull)
+        )
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the nodes that have restarted, missed a contact or been unreachable since `time_s`.

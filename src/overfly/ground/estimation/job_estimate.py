@@ -82,16 +82,8 @@ class JobEstimate:
                 for output, pieces in report.held.items()
                 if output not in self._counts and report.boot_s >= self._detector.boot_s(node)
             ),
-            self._unheard_s(),
+            dict(self._detector.down),
         )
-
-    def _unheard_s(self) -> dict[str, tuple[float, float]]:
-        unheard_s = {node: (since_s, self._now_s) for node, since_s in self._detector.down.items()}
-        for node in (node for node in self._fleet.names if node not in unheard_s):
-            boot_s, report = self._detector.boot_s(node), self._telemetry.satellites.get(node)
-            if boot_s > (report.boot_s if report else 0):
-                unheard_s[node] = boot_s, boot_s
-        return unheard_s
 
     def _follow_timetable(self) -> None:
         """Walk through the plan's tasks and transfers, and record which will succeed and where their data will be."""

@@ -86,7 +86,7 @@ class MarkLogged(Struct):
 
 
 class Close(Struct):
-    """Delete the job's plan from the records, release its reservations, and forget it."""
+    """Delete the job's plan from the records, release its reservations but for storage still in use, and forget it."""
 
 
 Action = (

@@ -28,7 +28,7 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.history import Revision
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Telecommand
-from overfly.model.plan import Output, Plan, PlanRequest
+from overfly.model.plan import Plan, PlanRequest
 
 
 class State(Enum):
@@ -108,8 +108,6 @@ class JobController:
             fleet_state, self.telemetry, self._attempts, self._setbacks, live.plan, planners_are_behind
         )
         self._is_cancelled = False
-        self._must_vacate: str | None = None
-        """If set, the job must be given up because its data takes storage that another job needs on this satellite."""
         self._has_unreviewed_change = False
         """Whether an event has come since the last evaluation began."""
         self._timer = 0
@@ -124,13 +122,6 @@ class JobController:
     def is_stalled(self) -> bool:
         """Whether the job needs a repair and none has been found."""
         return self._replanner.is_stalled
-
-    @property
-    def is_ending(self) -> bool:
-        return bool(self.record.ended or self._is_cancelled or self._must_vacate)
-
-    def needed_outputs(self) -> set[Output]:
-        return self._attempts.needed(self.live.plan)
 
     def handle(self, event: events.Event) -> list[act.Action]:
         """Take one event, and return the actions to carry out, in order."""
@@ -194,11 +185,6 @@ class JobController:
                 self._replanner.node_changed(event.node)
             case events.OutageAnnounced():
                 self._replanner.check_outages(self.live.plan)
-            case events.StoreOverbooked(must_end=False):
-                self._free_unneeded(event.node)
-                return False
-            case events.StoreOverbooked():
-                self._must_vacate = event.node
             case events.CancelRequested():
                 self._is_cancelled = True
         return True
@@ -210,7 +196,10 @@ class JobController:
         self._commands.confirmed(node, report.revision)
         if spares := self._attempts.spares_wanted(node, report, plan, is_stalled=self._replanner.is_stalled):
             self._commands.send(node, Telecommand(spare=spares))
-        if event.telemetry.crowded and (plan.is_repaired or self.telemetry.missed):
+        plannable_mb = self._fleet_state.fleet.plannable_storage_mb(node)
+        if sum(event.telemetry.stored_mb.values()) > plannable_mb and (
+            plan.is_repaired or self.telemetry.missed
+        ):
             self._free_unneeded(node)
         self._replanner.reported(event, plan)
         return True
@@ -243,8 +232,6 @@ class JobController:
         elif is_on_ground:
             self._collection.pursue()
             self._wait()
-        elif self._must_vacate:
-            self._decide(GiveUp(f"its data took storage on {self._must_vacate} that was another job's"))
         elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
             self._setbacks.log("plug_in_failed", [failed.node], self.live)
             self._end(

@@ -31,14 +31,6 @@ class OutageAnnounced(Struct):
     """An operator has announced an outage of a node that the job depends on."""
 
 
-class StoreOverbooked(Struct):
-    """The job's data overbooks this satellite's store: see `overbooking.py`."""
-
-    node: str
-    must_end: bool
-    """Whether another job will run out of storage on `node` unless this job is given up now."""
-
-
 class CancelRequested(Struct):
     pass
 
@@ -61,7 +53,7 @@ class Saved(Struct):
     live: LiveJob
 
 
-News = Reported | StationReport | NodeChanged | OutageAnnounced | StoreOverbooked | CancelRequested
+News = Reported | StationReport | NodeChanged | OutageAnnounced | CancelRequested
 """The events that come from outside, and so at any time."""
 
 Event = Started | News | TimerFired | Planned | Saved

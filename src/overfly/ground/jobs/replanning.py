@@ -31,7 +31,8 @@ from overfly.ground.jobs.events import Reported
 from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
-from overfly.model.plan import Output, Plan, PlanRequest, Refusal
+from overfly.model.messages import EXPIRY_S
+from overfly.model.plan import Output, Plan, PlanRequest, Progress, Refusal
 
 
 class GiveUp(NamedTuple):
@@ -46,9 +47,8 @@ class _Stall:
     """The state of a period in which the job needs a repair and every search for one has failed."""
 
     since_s: float | None = None
-    extended_s: float = -math.inf
-    """When the job's storage reservations were last extended. `extended` has the copies that this covered."""
     extended: frozenset[tuple[Output, str]] = frozenset()
+    """The copies for which the job's storage reservations were last extended."""
 
 
 class Replanner:
@@ -185,7 +185,7 @@ class Replanner:
         It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
         """
         leaving = self._state.outages.crossing(asked.basis, self._state.now_s)
-        progress = JobEstimate(self._state, asked.basis, self._telemetry, leaving).progress()
+        progress = self._progress(live, asked.basis, leaving)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
@@ -219,21 +219,23 @@ class Replanner:
         if is_broken and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
             return GiveUp(f"no new plan could be found ({refusal.reason})")
         self._wait(self._policy.retry_s, then_review=True)
-        return self._extend_storage(live.plan) if is_broken else None
+        return self._extend_storage(record, live) if is_broken else None
 
-    def _extend_storage(self, plan: Plan) -> ExtendStorage | None:
+    def _extend_storage(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:
         """Return an action that extends the storage reservations for the job's data while it waits for a repair.
 
-        Return None if a recent extension still covers all of that data.
+        Return None if the last extension covers all of that data.
         """
-        now_s = self._state.now_s
-        stall = self._stall
-        progress = JobEstimate(self._state, plan, self._telemetry).progress()
+        progress = self._progress(live, live.plan)
         copies = frozenset((copy.output, copy.node) for copy in (*progress.copies, *progress.leftovers))
-        if now_s < stall.extended_s + self._policy.hold_s and copies <= stall.extended:
+        if copies <= self._stall.extended:
             return None
-        stall.extended_s, stall.extended = now_s, copies
-        return ExtendStorage(progress, max(now_s, plan.delivery_s) + 2 * self._policy.hold_s)
+        self._stall.extended = copies
+        return ExtendStorage(progress, record.due_s + EXPIRY_S)
+
+    def _progress(self, live: LiveJob, basis: Plan, leaving: dict[str, float] | None = None) -> Progress:
+        progress = JobEstimate(self._state, basis, self._telemetry, leaving).progress()
+        return replace(progress, stored_mb=self._state.stores.taken_mb(live))
 
     def _wait(self, seconds: float, *, then_review: bool = False) -> None:
         self._not_before_s = self._state.now_s + seconds

@@ -1,6 +1,5 @@
 """Runs the controllers of all live jobs: passes them their events, and carries out their actions."""
 
-import math
 from functools import partial
 
 from overfly.ground.committer import Committer
@@ -10,7 +9,7 @@ from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.failure_log import FailureLog
-from overfly.ground.jobs.overbooking import first_shortage_s
+from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import FencedWriter
@@ -19,14 +18,14 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import Report, Telemetry
-from overfly.model.ports import Host
-from overfly.planning.problem.residual import extend_storage
+from overfly.model.ports import SiteHost
+from overfly.planning.problem.storage import HeldStorage
 
 
 class JobRunner:
     def __init__(
         self,
-        host: Host,
+        host: SiteHost,
         state: FleetState,
         writer: FencedWriter,
         committer: Committer,
@@ -37,6 +36,7 @@ class JobRunner:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._uplinks, self._failures = planners, uplinks, failures
         self.controllers: dict[str, JobController] = {}
+        self.vacating = Vacating(host, state, writer, committer, uplinks)
         self._dependents = Dependents()
         self._endings: dict[str, Future[JobRecord]] = {}
 
@@ -55,9 +55,6 @@ class JobRunner:
             live,
             is_logged=is_logged,
         )
-        if live.plan.is_repaired:
-            settled_s = self._state.now_s + self._state.wall(self._state.fleet.policy.repair.settle_wall_s)
-            self._host.at(settled_s, partial(self._watch_stores, controller, live))
         return controller
 
     def under_way(self, key: str) -> JobController | None:
@@ -103,9 +100,9 @@ class JobRunner:
                 spawn(partial(self._plan, controller, action))
             case act.ExtendStorage():
                 state, committer = self._state, self._committer
-                plan = extend_storage(
+                plan = HeldStorage(
                     state.fleet, committer.ledger, action.progress, state.now_s, action.until_s
-                )
+                ).extended()
                 committer.adopt([plan])
                 self.handle(controller, events.Planned(plan))
             case act.Save() | act.SaveEnd() | act.MarkLogged():
@@ -141,36 +138,9 @@ class JobRunner:
         if live is not controller.live:
             self._dependents.add(record.key, live.relied_on)
             self._planners.note_saved(record.key)
-            self._host.at(self._state.now_s, partial(self._watch_stores, controller, live))
         self.handle(controller, events.Saved(record, live))
 
-    def _watch_stores(self, controller: JobController, live: LiveJob) -> None:
-        """Send a repaired job a `StoreOverbooked` event for each satellite whose storage its plan overbooks.
-
-        The check repeats until the overbooking ends, the plan is replaced, or the job ends.
-        """
-        state, router = self._state, self._uplinks.router
-        if not state.term.is_open or controller.live is not live or controller.is_ending:
-            return
-        every_s = state.fleet.policy.repair.overbooking_check_s
-        next_s = state.now_s + every_s
-        nodes = self._committer.ledger.overbooked_stores(live.plan.reservations, state.now_s)
-        for node in (state.fleet.names[number] for number in nodes):
-            if node not in state.detector.down:
-                jobs = (self.controllers[key] for key in self._dependents.jobs(node))
-                shortage_s = first_shortage_s(state, node, controller, jobs)
-                # Allow one extra interval, for saving the job's end and for a telecommand that has to be rerouted.
-                is_last_chance = (
-                    shortage_s < math.inf and router.arrival_s(node, next_s + every_s) >= shortage_s
-                )
-                self.handle(
-                    controller, events.StoreOverbooked(node, is_last_chance and controller.is_set_back)
-                )
-        if nodes:
-            self._host.at(next_s, partial(self._watch_stores, controller, live))
-
     async def _close(self, key: str) -> None:
-        await self._writer.close(key)
-        self._committer.release(key)
+        await self.vacating.close(self.controllers[key].live)
         self._dependents.forget(key)
         del self.controllers[key], self._endings[key]

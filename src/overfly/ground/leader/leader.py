@@ -82,6 +82,7 @@ class Leader:
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
             lives.append(decode_live(entry.value))
             self.committer.adopt([lives[-1].plan])
+        await self.jobs.vacating.recover()
         records = await self._registry.records([live.job.key for live in lives])
         unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
@@ -92,6 +93,7 @@ class Leader:
             self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
         self.term.spawn(self._start_inherited_jobs)
         self.term.spawn(self._watch_nodes)
+        self.term.spawn(self.jobs.vacating.watch)
 
     def handle(self, message: msg.Message) -> None:
         match message:
@@ -170,11 +172,11 @@ class Leader:
         changed += [miss.peer for miss in telemetry.missed_contacts if self._suspect(node, miss)]
         if telemetry.damaged_s is not None:
             self.failures.add_damage(node, telemetry.damaged_s)
-        unknown = []
+        unknown = self.jobs.vacating.heard(telemetry, self.jobs.controllers)
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):
                 self.jobs.reported(controller, telemetry, report)
-            else:
+            elif report.job not in unknown:
                 unknown.append(report.job)
         for other in changed:
             self._node_changed(other)

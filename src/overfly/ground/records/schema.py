@@ -5,6 +5,7 @@
     live/KEY     the job and its plan, until its end has been logged. A new leader rebuilds everything from these.
     history/KEY    what happened to it, from its end until it is archived.
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
+    vacating/KEY its storage that satellites have not reported free, once its plan has gone: see `jobs/vacating.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
 
@@ -28,6 +29,7 @@ JOB = "job/"
 LIVE = "live/"
 HISTORY = "history/"
 UNLOGGED = "unlogged/"
+VACATING = "vacating/"
 HEAD = "job.archive"
 SEGMENT = "segment/"
 JOBS_AND_HEAD = "job"
@@ -55,6 +57,11 @@ class LiveJob(Struct, frozen=True):
     """The sites that had a fault during `unseen_s`, and so may have delayed the job's submission."""
     planned_by: str = ""
     """The site that led when this plan was made, and sent its commands."""
+
+    def last_uses_s(self) -> dict[str, float]:
+        """Return, for each node in any revision of the plan, the time after which no more of the job's data is due."""
+        spans, planned_s = self.plan.spans(), self.revisions[-1].at_s
+        return {node: max(spans.get(node, (0, 0))[1], planned_s) for node in sorted(self.relied_on)}
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
         """Return the job's history. `since` holds the step executions reported after the current plan was made."""

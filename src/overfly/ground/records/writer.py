@@ -13,11 +13,22 @@ from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from overfly.ground.records.schema import HISTORY, JOB, LEADER, LIVE, UNLOGGED, LiveJob, encode, pack
+from overfly.ground.records.schema import (
+    HISTORY,
+    JOB,
+    LEADER,
+    LIVE,
+    UNLOGGED,
+    VACATING,
+    LiveJob,
+    encode,
+    pack,
+)
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
+from overfly.model.plan import Reservations
 from overfly.model.ports import Records
 
 BATCH_WRITES, BATCH_BYTES = 40, 1_000_000
@@ -80,9 +91,11 @@ class FencedWriter:
         """
         await self._write(_Write({}, delete=(UNLOGGED + key,)))
 
-    async def close(self, key: str) -> None:
-        """Delete an ended job's plan from the records. Call this once the job no longer needs its reservations."""
-        await self._write(_Write({}, delete=(LIVE + key, UNLOGGED + key)))
+    async def close(self, remaining: Reservations) -> None:
+        """Replace an ended job's plan in the records by the storage that it has yet to vacate, which may be none."""
+        key = remaining.owner
+        put = {VACATING + key: remaining.packed} if remaining.packed else {}
+        await self._write(_Write(put, delete=(LIVE + key, UNLOGGED + key)))
 
     async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
         """Write or delete keys that belong to no job, such as planned outages.

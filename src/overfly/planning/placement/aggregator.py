@@ -13,7 +13,7 @@ def place_best(draft: Draft, work: Work, ranking: Ranking, from_s: int) -> int |
     Return its delivery time, or None if no schedule fits. `from_s` is the earliest time at which any input exists,
     and so when the aggregator may first need storage.
     """
-    problem, policy, near = draft.problem, draft.problem.policy, draft.tier.range**2
+    policy, near = draft.problem.policy, draft.tier.range**2
     trials = ranking.breadth * int(
         near * (policy.search.trials + policy.search.trials_per_tile * len(work.pipelines))
     )
@@ -32,7 +32,6 @@ def place_best(draft: Draft, work: Work, ranking: Ranking, from_s: int) -> int |
     if best is None:
         return None
     draft.redo(best[2])
-    draft.hold_until_s = max(best[1], problem.now_s) + problem.linger_s
     return best[1]
 
 
@@ -45,8 +44,6 @@ def _place(
     was added.
     """
     problem, node, product, mark = draft.problem, candidate.aggregator, draft.graph.job.product, draft.mark()
-    latest_s = min(draft.tier.limit_s, candidate.delivery_s + problem.policy.search.gather_slack_s)
-    draft.hold_until_s = latest_s + problem.linger_s
     # Reserve the aggregator's storage first. Otherwise the tiles that it captures itself might fill its store.
     sizes_mb = (_incoming_mb(work, node), draft.graph.total_mb(work.merge)) if work.merge else ()
     if not all(draft.hold(product, node, size_mb, from_s) for size_mb in sizes_mb):
@@ -57,8 +54,7 @@ def _place(
     ):
         return None
     if not work.merge:
-        delivery_s = here_s[product] - problem.hop_guard_s
-        return delivery_s if draft.extend_holds(delivery_s, mark) else None
+        return here_s[product] - problem.hop_guard_s
     if not draft.compute((step.id for step in work.merge), node, here_s):
         return None
     inputs_row, outputs_row = mark.rows, mark.rows + 1
@@ -67,7 +63,7 @@ def _place(
     draft.postpone(outputs_row, min(placed.start_s for placed in draft.steps[-len(work.merge) :]))
     pieces = draft.graph.artifacts[product].pieces
     downlink = draft.send(product, pieces, {node: here_s[product]}, problem.ground, by_s=by_s)
-    return downlink.arrival_s if downlink and draft.extend_holds(downlink.arrival_s, mark) else None
+    return downlink.arrival_s if downlink else None
 
 
 def _incoming_mb(work: Work, aggregator: int) -> float:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from overfly.model.artifact import Holders
 from overfly.model.fleet import Fleet
+from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import PlanRequest
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.routes import Reach
@@ -51,10 +52,8 @@ class Problem:
             np.int64
         )
         """For each satellite, the earliest time at which it can act on a command from this plan."""
-        # The command that ends the job will take about as long to arrive as a command does now.
-        delays_s = np.sort(arrival_s[np.isfinite(arrival_s)]) - self.now_s
-        slow_s = delays_s[len(delays_s) * 19 // 20] if len(delays_s) else 0
-        self.linger_s = max(self.policy.transfers.linger_s, int(1.5 * slow_s))
+        self.hold_until_s = math.ceil(request.start_s + request.job.deadline_s + EXPIRY_S)
+        """When the job's data expires. Storage for what a fault could strand on a satellite is reserved until then."""
         self.smallest_store = int(ledger.resources.parts_per_mb.argmax())
         """The satellite that has the least storage."""
         link, settings = fleet.crosslink, fleet.settings

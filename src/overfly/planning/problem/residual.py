@@ -5,29 +5,31 @@
   later step could combine data from two different attempts of the same step.
 - All other tasks, and the transfers of their outputs, stay exactly as they are reserved.
 - Whatever a satellite may do before a new command reaches it stays reserved too.
+- A job's storage on a satellite never shrinks, unless that satellite has reported needing less.
 """
 
 import math
 from collections import Counter
 from collections.abc import Iterable
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
 
 from overfly.model.artifact import Artifact, Holders
-from overfly.model.fleet import GROUND, Fleet
+from overfly.model.fleet import GROUND
 from overfly.model.job import CAPTURE
-from overfly.model.plan import Copy, Output, Plan, Progress, Transfer
+from overfly.model.plan import Copy, Output, Progress, Transfer
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
+from overfly.planning.problem.storage import HeldStorage
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import STORE, parts_of
-from overfly.resources.ledger import Ledger
+from overfly.resources.catalog import STORE
 from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Row, Rows
 
 _Use = tuple[int, int, int, int]
-"""Identifies a reservation by its purpose, its step, its node and its time: the start, or for a relay the end."""
+"""Identifies a reservation by its purpose, its step, its node and its start."""
 
 
 class ResidualPlan:
@@ -36,6 +38,7 @@ class ResidualPlan:
         self._graph = problem.graph
         self._fleet = problem.fleet
         self._progress = progress
+        self._held = HeldStorage(problem.fleet, problem.ledger, progress, problem.now_s, problem.hold_until_s)
         self.plan = progress.plan
         self.tasks = {task.output.step: task for task in progress.plan.tasks}
         self._artifacts = self._with_holders()
@@ -76,17 +79,25 @@ class ResidualPlan:
             old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
         )
 
-    def reservations(self, hold_until_s: int, new_transfers: Iterable[Transfer] = ()) -> Rows:
-        """Return the reservations that carry over from the old plan, with stored outputs held until `hold_until_s`.
+    def reservations(self, new_transfers: Iterable[Transfer] = ()) -> Rows:
+        """Return the reservations that carry over from the old plan. They always fit in the ledger in its place.
 
-        They always fit in the ledger in place of the old plan's. If `new_transfers` give a tile's outputs a second
-        copy sooner, the storage of its intermediate outputs is released sooner.
+        If `new_transfers` give a tile's outputs a second copy sooner, the storage of its intermediate outputs is
+        released sooner.
         """
-        problem, leftovers = self._problem, self._progress.leftovers
-        stores = self._storage(hold_until_s, [*self.transfers, *new_transfers])
-        stores += _storage_for(leftovers, self._fleet, problem.ledger, self.plan, problem.now_s, hold_until_s)
-        unheard = _storage_of_unheard(self._progress, self._fleet, problem.ledger, hold_until_s)
-        return np.concatenate((self._kept, tl.to_array(stores), unheard))
+        relayed = [
+            Copy(transfer.output, transfer.pieces, hop.to, hop.opens_s)
+            for transfer in self.transfers
+            for hop, onward in pairwise(transfer.route)
+            if onward.end_s > self._problem.now_s
+        ]
+        stores = self._storage([*self.transfers, *new_transfers])
+        stores += self._held.rows_for((*self._progress.leftovers, *relayed))
+        return np.concatenate((self._kept, tl.to_array(stores)))
+
+    def joined_with(self, rows: Rows, transfers: Iterable[Transfer]) -> Rows:
+        """Return all the reservations of a repair that adds `rows`, and whose transfers are `transfers`."""
+        return self._held.with_unvacated(np.concatenate((self.reservations(transfers), rows)))
 
     def copies(self) -> list[Copy]:
         """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
@@ -166,7 +177,7 @@ class ResidualPlan:
     @cached_property
     def _kept(self) -> Rows:
         """The old reservations that are still needed, but for the storage of copies, which `_storage` makes anew."""
-        old, uses = _timed_rows(self._problem.ledger, self.plan), self._remaining_uses()
+        old, uses = self._held.timed_rows(), self._remaining_uses()
         old = old[old[:, tl.END] > self._problem.now_s]
         nodes = self._problem.ledger.resources.node[old[:, tl.RESOURCE]].tolist()
         rows = zip(tl.from_array(old), nodes, strict=True)
@@ -177,8 +188,6 @@ class ResidualPlan:
         match purpose:
             case tl.CAPTURE | tl.COMPUTE | tl.TRANSMIT:
                 return (purpose, step, node, start_s) in uses or start_s < self._problem.commanded_s[node]
-            case tl.RELAY:
-                return (purpose, step, node, row.end_s) in uses
             case tl.HOLD | tl.HOLD_INTERMEDIATE:
                 # A pipeline that is given up still runs, and needs its storage, until the satellite hears of that.
                 is_given_up = self._graph.capture_of.get(self._graph.steps[step].id) in self.to_redo
@@ -197,17 +206,14 @@ class ResidualPlan:
             step, sender = position[transfer.output.step], transfer.source
             for hop in transfer.route:
                 uses.add((tl.TRANSMIT, step, index[sender], int(hop.start_s)))
-                uses.add(
-                    (tl.RELAY, step, index[sender], int(hop.end_s) + self._problem.policy.transfers.release_s)
-                )
                 sender = hop.to
         return uses
 
-    def _storage(self, hold_until_s: int, transfers: list[Transfer]) -> list[Row]:
+    def _storage(self, transfers: list[Transfer]) -> list[Row]:
         """Return a storage reservation for each copy of each output.
 
-        It starts with the step's task, or with the capture for a step of a tile pipeline. It lasts until the output
-        is deleted, or else until `hold_until_s`.
+        It starts with the step's task, or with the capture for a step of a large tile pipeline. It lasts until the
+        output is deleted, or else until it expires.
         """
         problem, graph = self._problem, self._graph
         first_hop_s: dict[tuple[Output, int], int] = {}
@@ -215,10 +221,12 @@ class ResidualPlan:
             first_hop_s.update(((transfer.output, p), int(transfer.route[0].end_s)) for p in transfer.pieces)
         rows: list[Row] = []
         for step, artifact in self._artifacts.items():
-            first = self.tasks[graph.capture_of.get(step) or step]
+            capture = graph.capture_of.get(step)
+            is_large = capture is not None and problem.is_large(graph.pipelines[capture].size_mb)
+            first = self.tasks[capture if capture and is_large else step]
             ready_s = min((time_s for holders in artifact.holders for time_s in holders.values()), default=0)
             from_s = max(problem.now_s, min(int(first.start_s), ready_s))
-            until_s, flags = hold_until_s, SUNK | UNTIL_JOB_ENDS
+            until_s, flags = problem.hold_until_s, SUNK | UNTIL_JOB_ENDS
             if freed_s := self._freed_s(step, first_hop_s):
                 until_s, flags = max(freed_s, from_s + 1), SUNK
             counts = Counter(
@@ -252,66 +260,3 @@ class ResidualPlan:
         return (
             saved_s + self._problem.policy.transfers.release_s if saved_s < NEVER and has_one_holder else None
         )
-
-
-def extend_storage(fleet: Fleet, ledger: Ledger, progress: Progress, now_s: float, until_s: float) -> Plan:
-    """Return a new revision of the job's plan that reserves storage for all its copies of data until `until_s`.
-
-    It is for a job that cannot be repaired yet, whose data stays on the satellites longer than planned. The revision
-    sends no commands, and always fits in the ledger in place of the old one.
-    """
-    plan = progress.plan
-    stores = _storage_for(
-        (*progress.copies, *progress.leftovers), fleet, ledger, plan, int(now_s), int(until_s)
-    )
-    unheard = _storage_of_unheard(progress, fleet, ledger, int(until_s))
-    reservations = ledger.pack(
-        plan.job, np.concatenate((_timed_rows(ledger, plan), tl.to_array(stores), unheard))
-    )
-    return replace(
-        plan, revision=plan.revision + 1, command_routes={}, reservations=reservations, is_repaired=True
-    )
-
-
-def _timed_rows(ledger: Ledger, plan: Plan) -> Rows:
-    """Return the plan's reservations that have a fixed end.
-
-    Those of storage and queues are flagged `SUNK`, to always fit.
-    """
-    rows = ledger.unpack(plan.reservations)
-    timed: Rows = rows[rows[:, tl.FLAGS] & UNTIL_JOB_ENDS == 0]
-    timed[timed[:, tl.PARTS] > 0, tl.FLAGS] = SUNK
-    return timed
-
-
-def _storage_of_unheard(progress: Progress, fleet: Fleet, ledger: Ledger, until_s: int) -> Rows:
-    """Return the storage that the job had on each node when that went down, reserved until the job ends.
-
-    No repair relies on that data. But most nodes come back with it, and other jobs must not count on its room.
-    """
-    rows = ledger.unpack(progress.plan.reservations)
-    rows = rows[np.isin(rows[:, tl.PURPOSE], (tl.HOLD, tl.HOLD_INTERMEDIATE, tl.BACKUP))]
-    nodes = ledger.resources.node[rows[:, tl.RESOURCE]].tolist()
-    spans_s = [progress.unheard_s.get(fleet.names[node], (0, 0)) for node in nodes]
-    earliest_s, latest_s = np.array(spans_s).reshape(-1, 2).T
-    held: Rows = rows[(rows[:, tl.START] < latest_s) & (earliest_s <= rows[:, tl.END])]
-    held[:, tl.END], held[:, tl.FLAGS] = np.maximum(held[:, tl.END], until_s), SUNK | UNTIL_JOB_ENDS
-    return held
-
-
-def _storage_for(
-    copies: Iterable[Copy], fleet: Fleet, ledger: Ledger, plan: Plan, from_s: int, until_s: int
-) -> list[Row]:
-    """Return storage reservations from `from_s` to `until_s` for those of `copies` that are on satellites."""
-    position = {task.output.step: i for i, task in enumerate(plan.tasks)}
-    rows: list[Row] = []
-    for copy in copies:
-        if copy.node != GROUND:
-            step, node = position[copy.output.step], fleet.index[copy.node]
-            size_mb = fleet.artifact(plan.tasks[step].size_mb).size_of(len(copy.pieces))
-            store = ledger.resources.first[STORE, node]
-            parts = parts_of(size_mb, ledger.resources.parts_per_mb[node])
-            rows.append(
-                Row(store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, step, SUNK | UNTIL_JOB_ENDS)
-            )
-    return rows

@@ -6,8 +6,8 @@ link time used. So a route that uses more links is chosen only if the time that 
 
 - All stations are one node, numbered after the satellites. A route never leaves that node.
 - A route never passes through a source, because the sources hold the data already.
-- A relay needs storage from when the batch could first arrive, which may be before its reserved link time, until it
-  has left.
+- A relay needs storage from when the batch could first arrive, which may be before its reserved link time. It needs
+  that until the job ends, since a fault could strand the batch there.
 """
 
 import math
@@ -50,7 +50,6 @@ class Network(NamedTuple):
     open_guard_s: int
     close_guard_s: int
     hop_guard_s: int
-    release_s: int
     stall_s: int
     mb_per_mbit: float
     """The MB of job data that a link carries per megabit of capacity, after the share set aside for control traffic."""
@@ -77,7 +76,6 @@ def network_for(problem: Problem, start_s: int, end_s: int, max_nodes: int) -> N
         open_guard_s=math.ceil(settings.open_guard_s),
         close_guard_s=math.ceil(settings.close_guard_s),
         hop_guard_s=problem.hop_guard_s,
-        release_s=policy.transfers.release_s,
         stall_s=policy.transfers.stall_s,
         mb_per_mbit=(1 - settings.control_share) / 8,
         hop_cost_s=policy.costs.hop_s,
@@ -132,6 +130,8 @@ def search(
         is_relay = tree[node, CONTACT] >= 0
         transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]
         parts = parts_of(size_mb, parts_per_mb[node]) + timelines.headroom
+        if is_relay and not has_room(level, store, tree[node, SINCE], hold_until_s, parts):
+            continue
         paid_s = key - tree[node, ARRIVAL] + net.hop_cost_s
         free_s = tree[node, ARRIVAL] + (net.hop_guard_s if is_relay else 0)
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
@@ -154,8 +154,6 @@ def search(
             if start_s == NEVER:
                 continue
             end_s, since_s = start_s + air_s, max(tree[node, SINCE], int(opens_s[c]))
-            if is_relay and not has_room(level, store, tree[node, SINCE], end_s + net.release_s, parts):
-                continue
             if goal == ANY_NEIGHBOUR:
                 needs = parts_of(size_mb, parts_per_mb[peer]) + timelines.headroom
                 if not has_room(level, resources[STORE, peer], since_s, hold_until_s, needs):

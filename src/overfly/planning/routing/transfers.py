@@ -144,7 +144,7 @@ def _reserve(
             return False
         store, parts = net.resources[STORE, node], parts_of(size_mb, net.parts_per_mb[node])
         if i and not try_reserve(
-            timelines, store, since_s, hop[ENDS] + net.release_s, parts, tl.RELAY, step, 0
+            timelines, store, since_s, until_s, parts, tl.RELAY, step, tl.UNTIL_JOB_ENDS
         ):
             return False
         since_s = max(since_s, hop[OPENS])

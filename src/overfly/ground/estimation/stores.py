@@ -1,0 +1,38 @@
+"""How much of each satellite's store each job takes, by the satellite's own latest word."""
+
+from typing import NamedTuple
+
+from overfly.ground.records.schema import LiveJob
+from overfly.model.messages import Telemetry
+
+
+class _StoreReport(NamedTuple):
+    at_s: float
+    stored_mb: dict[str, float]
+
+
+class StoreReports:
+    """The latest report of each satellite on its store. Every message of telemetry has one."""
+
+    def __init__(self) -> None:
+        self._latest: dict[str, _StoreReport] = {}
+        self.overfull: set[str] = set()
+        """The satellites that hold much data for which nothing is reserved: see `jobs/vacating.py`."""
+
+    def add(self, telemetry: Telemetry) -> bool:
+        """Take in a report. Return False, and ignore it, if a later one has overtaken it."""
+        last = self._latest.get(telemetry.node)
+        if last is not None and last.at_s >= telemetry.at_s:
+            return False
+        self._latest[telemetry.node] = _StoreReport(telemetry.at_s, telemetry.stored_mb)
+        return True
+
+    def since(self, satellite: str, job: str, time_s: float) -> float | None:
+        """Return how many MB the job takes on the satellite, or None if that has not reported since `time_s`."""
+        report = self._latest.get(satellite)
+        return report.stored_mb.get(job, 0.0) if report and report.at_s > time_s else None
+
+    def taken_mb(self, live: LiveJob) -> dict[str, float]:
+        """Return how many MB the job takes on each satellite that has reported since its plan last used it."""
+        found = {node: self.since(node, live.job.key, time_s) for node, time_s in live.last_uses_s().items()}
+        return {node: size_mb for node, size_mb in found.items() if size_mb is not None}

@@ -1,0 +1,146 @@
+"""Keeps an ended job's storage reserved until each satellite has said that it is free.
+
+A satellite may not delete saved data before it hears that the job has ended, and a fault can keep it from hearing.
+So a plan reserves its storage until the data expires. When the job is closed, its plan goes and that storage stays, in
+the ledger and in the records. It is freed satellite by satellite, as their telemetry stops listing the job.
+
+Most satellites report often enough anyway. The others, and those that still list the job, are told again that it has
+ended, and they answer that.
+
+A satellite that is down may never answer. No plan uses it, so its reservations are dropped. If it comes back, or is
+rolled back, with more such data than its spare storage holds, it is kept out of new plans until it has freed that.
+"""
+
+from collections.abc import Container, Iterable
+from typing import NamedTuple
+
+from overfly.ground.committer import Committer
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.records.schema import VACATING, LiveJob, read_all
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.uplink import Uplinks
+from overfly.model.messages import Telecommand, Telemetry
+from overfly.model.plan import Reservations
+from overfly.model.ports import SiteHost, sleep
+from overfly.resources import timelines as tl
+from overfly.resources.timelines import Rows
+
+JOBS_PER_WRITE = 100
+"""It stays within etcd's 128 operations per transaction."""
+JOBS_PER_READ = 2000
+
+
+class _Unvacated(NamedTuple):
+    """The storage that one ended job still has reserved."""
+
+    rows: Rows
+    since_s: dict[str, float]
+    """The satellites concerned. Only a report after the time given can free the room, as data was still due."""
+
+
+class Vacating:
+    """The ended jobs that still have storage reserved."""
+
+    def __init__(
+        self, host: SiteHost, state: FleetState, writer: FencedWriter, committer: Committer, uplinks: Uplinks
+    ) -> None:
+        self._host, self._state, self._committer, self._uplinks = host, state, committer, uplinks
+        self._writer, self._ledger = writer, committer.ledger
+        self._jobs: dict[str, _Unvacated] = {}
+        self._answers_due_s: dict[str, float] = {}
+
+    async def recover(self) -> None:
+        """Reserve the storage that the records say was not yet vacated under the last leader."""
+        async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
+            reservations = Reservations(entry.key.removeprefix(VACATING), entry.value)
+            rows = self._ledger.unpack(reservations)
+            self._jobs[reservations.owner] = _Unvacated(
+                rows, dict.fromkeys(self._nodes(rows), self._state.now_s)
+            )
+            self._committer.release([reservations])
+
+    async def close(self, live: LiveJob) -> None:
+        """Take an ended job's plan out of the records and the ledger, except for the storage that may be in use."""
+        key, now_s, last_uses_s = live.job.key, self._state.now_s, live.last_uses_s()
+        rows = self._ledger.unpack(live.plan.reservations)
+        rows = rows[rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0]
+        since_s = {node: min(last_uses_s.get(node, now_s), now_s) for node in self._nodes(rows)}
+        left = self._left(key, _Unvacated(rows, since_s))
+        remaining = self._pack(key, left)
+        await self._writer.close(remaining)
+        self._committer.release([remaining])
+        if left.since_s:
+            self._jobs[key] = left
+
+    def heard(self, telemetry: Telemetry, open_jobs: Container[str]) -> list[str]:
+        """Take in a satellite's report on its store. Return the closed jobs that it holds without a reservation."""
+        state, node = self._state, telemetry.node
+        if not state.stores.add(telemetry):
+            return []
+        strays = [
+            key
+            for key in telemetry.stored_mb
+            if key not in open_jobs and not (key in self._jobs and node in self._jobs[key].since_s)
+        ]
+        spare_mb = state.fleet.capabilities[node].storage_mb - state.fleet.plannable_storage_mb(node)
+        state.stores.overfull.discard(node)
+        if sum(telemetry.stored_mb[key] for key in strays) > spare_mb:
+            state.stores.overfull.add(node)
+        return strays
+
+    async def watch(self) -> None:
+        """For as long as this site leads, free the storage that has been vacated and ask about the rest."""
+        while self._state.term.is_open:
+            await sleep(self._host, self._state.fleet.policy.transfers.vacate_check_s)
+            lefts = {key: self._left(key, old) for key, old in self._jobs.items()}
+            changed = [key for key, left in lefts.items() if left is not self._jobs[key]]
+            self._ask(lefts.items())
+            for first in range(0, len(changed), JOBS_PER_WRITE):
+                await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
+
+    def _left(self, key: str, old: _Unvacated) -> _Unvacated:
+        """Return `old` without the satellites that are down or free of the job, or nothing once the data expires."""
+        state, has_expired = self._state, self._state.now_s > old.rows[:, tl.END].max(initial=0)
+        since_s = {
+            node: time_s
+            for node, time_s in old.since_s.items()
+            if not has_expired
+            and node not in state.detector.down
+            and state.stores.since(node, key, time_s) != 0
+        }
+        if len(since_s) == len(old.since_s):
+            return old
+        return _Unvacated(old.rows[[node in since_s for node in self._nodes(old.rows)]], since_s)
+
+    async def _free(self, lefts: dict[str, _Unvacated]) -> None:
+        remaining = [self._pack(key, left) for key, left in lefts.items()]
+        await self._writer.write(
+            {VACATING + r.owner: r.packed for r in remaining if r.packed},
+            tuple(VACATING + r.owner for r in remaining if not r.packed),
+        )
+        self._committer.release(remaining)
+        self._jobs = {key: left for key, left in (self._jobs | lefts).items() if left.since_s}
+
+    def _ask(self, lefts: Iterable[tuple[str, _Unvacated]]) -> None:
+        """Tell each satellite that has owed an answer for a while which of its jobs have ended."""
+        state, ended = self._state, dict[str, list[str]]()
+        before_s = state.now_s - 2 * state.fleet.policy.transfers.vacate_check_s
+        overdue = set()
+        for key, left in lefts:
+            for node, since_s in left.since_s.items():
+                ended.setdefault(node, []).append(key)
+                if since_s < before_s:
+                    overdue.add(node)
+        for node in sorted(overdue):
+            if self._answers_due_s.get(node, 0) <= state.now_s and state.term.is_open:
+                way = self._uplinks.send(node, Telecommand(ended=tuple(ended[node])))
+                self._answers_due_s[node] = self._uplinks.router.awaited(node, way).answer_due_s
+
+    def _nodes(self, rows: Rows) -> list[str]:
+        return [
+            self._state.fleet.names[node]
+            for node in self._ledger.resources.node[rows[:, tl.RESOURCE]].tolist()
+        ]
+
+    def _pack(self, key: str, left: _Unvacated) -> Reservations:
+        return self._ledger.pack(key, left.rows) if left.since_s else Reservations(key)

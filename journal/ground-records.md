@@ -64,3 +64,14 @@ mostly etcd's log files of 64 MB each. Longer runs have not been measured.
 | 12 | 5 | 3.4.23 | 57,032 | 43 | 18 | 0 | 8.1 s |
 | 13 | 3 | 3.4.23 | 28,787 | 39 | 37 | 0 | 4.9 s |
 | 15 | 5 | 3.5.16 | 83,076 | 46 | 13 | 0 | 11.3 s |
+
+## Writes that are too large
+
+A leader resigns after any write that fails, since it cannot know whether the write happened. One valid job, with two layers
+of 125 steps and a key of 1 KB, had a plan of 16.7 MB where etcd takes 10 MiB, and so deposed a leader at each try. A plan
+repeats the key for every input: with a key of one letter the same plan takes 146 kB, and one for 60 tiles takes 61 kB.
+
+Telling that error from the others in the writer would come too late, since the plan is in the ledger by then and later
+writes may rest on it. Compressing the plan would leave it as large in the leader's memory and in its commands. So a plan's size
+is checked before it enters the ledger. Two neighbours had the same flaw. A new leader read 250 jobs at a time whatever their
+size, and a segment of the archive counted its jobs' histories but not their records.

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.records.schema import refusal_for_size
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
@@ -124,6 +125,8 @@ class PlannerQueue:
             plan = await self._host.planners.plan(request)
             if isinstance(plan, Refusal):
                 return plan
+            if too_large := refusal_for_size(plan):
+                return too_large
             if plan.delivery_s > by_s:
                 return Refusal("no sooner plan could be found")
             if crossed := outages.crossing(plan, request.now_s).keys() - request.avoid:

@@ -3,7 +3,7 @@
 A core is single-threaded. The driver never calls into it from inside one of the core's own calls.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Protocol
 
 from msgspec import Struct
@@ -154,6 +154,20 @@ class Entry(Struct, frozen=True):
     """The revision of the commit that last wrote the entry. Revisions rise across the whole store."""
 
 
+PAGE_BYTES = 4_000_000
+"""A scan of the records stops once its values come to this size, so that it ends in time however large they are."""
+
+
+def first_page(entries: Iterable[Entry]) -> list[Entry]:
+    """Return as many of the first `entries` as one scan gives."""
+    page, size_bytes = [], 0
+    for entry in entries:
+        page.append(entry)
+        if (size_bytes := size_bytes + len(entry.value)) >= PAGE_BYTES:
+            break
+    return page
+
+
 class Records(Protocol):
     """The replicated store. Calls are linearizable, and fail with `Unavailable` after a bounded time."""
 
@@ -166,7 +180,10 @@ class Records(Protocol):
         """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
-        """Return the first `limit` entries under `prefix` whose keys are greater than `after`, in order of key."""
+        """Return the first `limit` entries under `prefix` whose keys are greater than `after`, in order of key.
+
+        Return fewer if their values reach `PAGE_BYTES`.
+        """
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()

@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry
+from overfly.model.ports import Entry, first_page
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness
 from overfly.simulation.terrestrial import Terrestrial
@@ -69,7 +69,7 @@ class Cluster:
 
     def scan(self, prefix: str, after: str, limit: int) -> list[Entry]:
         keys = sorted(key for key in self._entries if key.startswith(prefix))
-        return [self._entries[key] for key in keys[bisect_right(keys, after) :][:limit]]
+        return first_page(self._entries[key] for key in keys[bisect_right(keys, after) :][:limit])
 
     def get_many(self, keys: Sequence[str]) -> list[Entry | None]:
         return [self._entries.get(key) for key in keys]

@@ -262,8 +262,7 @@ class JobController:
     def _planned(self, event: events.Planned) -> None:
         asked, plan, live = self._asked, event.outcome, self.live
         if not isinstance(plan, Plan):
-            assert asked is not None, "storage can always be extended"
-            return self._decide(self._replanner.refused(asked, plan, self.record, live))
+            return self._decide(self._replanner.refused(asked, plan, self.record, live) if asked else None)
         if asked:
             self._replanner.planned(asked, plan)
         chosen, cause = {task.output for task in plan.tasks}, asked.cause if asked else "plan_broken"

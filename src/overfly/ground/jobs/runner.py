@@ -11,7 +11,7 @@ from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.failure_log import FailureLog
 from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.planner_queue import PlannerQueue, Priority
-from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.schema import LiveJob, refusal_for_size
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
 from overfly.model.errors import Unavailable
@@ -103,8 +103,9 @@ class JobRunner:
                 plan = HeldStorage(
                     state.fleet, committer.ledger, action.progress, state.now_s, action.until_s
                 ).extended()
-                committer.adopt([plan])
-                self.handle(controller, events.Planned(plan))
+                if (too_large := refusal_for_size(plan)) is None:
+                    committer.adopt([plan])
+                self.handle(controller, events.Planned(too_large or plan))
             case act.Save() | act.SaveEnd() | act.MarkLogged():
                 spawn(partial(self._write, controller, action))
             case act.Close():

@@ -119,7 +119,7 @@ class Archiver:
             jobs.append(
                 ArchivedJob(head_of(head).cursor(entry.revision), decode_record(entry.value), history.value)
             )
-            size += len(history.value)
+            size += len(entry.value) + len(history.value)
         if not jobs:
             raise Unavailable("the oldest job still has a plan, or another site has sealed it")
         segment = Segment(head_of(head).count + 1, tuple(jobs))

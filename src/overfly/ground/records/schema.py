@@ -21,8 +21,8 @@ from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
-from overfly.model.plan import Plan
-from overfly.model.ports import Entry, Records
+from overfly.model.plan import Plan, Refusal
+from overfly.model.ports import PAGE_BYTES, Entry, Records
 
 LEADER = "leader"
 JOB = "job/"
@@ -36,6 +36,12 @@ JOBS_AND_HEAD = "job"
 """A key prefix that matches both `JOB` and `HEAD`.
 
 One read of it shows each job either in the records or, by the head's count, in the archive.
+"""
+MAX_PLAN_BYTES = 4_000_000
+"""The largest plan that is written to the records. A first plan may take half of this, so that repairs can add to it.
+
+A leader must resign after a write that fails, so it must never ask for one that is too large. The rest of a job's
+entries take under 4 MB, since a request's body and a job's steps are limited, and etcd takes 10 MiB in one commit.
 """
 
 
@@ -86,6 +92,17 @@ decode_record = msgpack.Decoder(JobRecord).decode
 decode_live = msgpack.Decoder(LiveJob).decode
 
 
+def refusal_for_size(plan: Plan) -> Refusal | None:
+    """Return a refusal if `plan` is too large for the records. No plan may enter the ledger without this check."""
+    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.revision == 1 else 1)
+    if size_bytes <= most_bytes:
+        return None
+    return Refusal(
+        f"its plan would take {size_bytes:,} bytes of the job records, and may take {most_bytes:,}. A plan repeats the "
+        "job's `key` and a step's `id` for every input and every transfer, so shorten those, or split the job"
+    )
+
+
 def head_of(entry: Entry | None) -> Head:
     return msgpack.decode(entry.value, type=Head) if entry else Head()
 
@@ -105,6 +122,6 @@ async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncI
         page = await records.scan(prefix, after, per_page)
         for entry in page:
             yield entry
-        if len(page) < per_page:
+        if len(page) < per_page and sum(len(entry.value) for entry in page) < PAGE_BYTES:
             return
         after = page[-1].key

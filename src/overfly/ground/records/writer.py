@@ -32,7 +32,7 @@ from overfly.model.plan import Reservations
 from overfly.model.ports import Records
 
 BATCH_WRITES, BATCH_BYTES = 40, 1_000_000
-"""The limits of one batch of writes. They stay within etcd's 128 operations and 1.5 MB per transaction."""
+"""The limits of one batch of writes. A larger write goes alone, and `MAX_PLAN_BYTES` keeps it within etcd's limit."""
 
 
 class Deposed(Exception):

@@ -12,7 +12,7 @@ from itertools import takewhile
 
 from msgspec import Struct, msgpack
 
-from overfly.model.ports import Entry
+from overfly.model.ports import Entry, first_page
 from overfly.runtime.etcd.checksums import checksum_of, verified, with_checksum
 
 _MSGPACK_ARRAY = b"\xdd"
@@ -102,7 +102,9 @@ class State:
 
     def scan(self, prefix: str, after: str, limit: int) -> list[Entry]:
         start = bisect_left(self._keys, max(prefix, after + "\0"))
-        return [self._entries[key] for key in self._keys[start : start + limit] if key.startswith(prefix)]
+        return first_page(
+            self._entries[key] for key in self._keys[start : start + limit] if key.startswith(prefix)
+        )
 
     def _revision_of(self, key: str) -> int:
         return entry.revision if (entry := self._entries.get(key)) else 0

@@ -60,7 +60,8 @@ def overfly(checkout: Path, *words: object) -> subprocess.CompletedProcess[str]:
     """Run a command of this checkout. Its progress goes straight to the terminal."""
     own = checkout / ".venv/bin/python"
     command = [str(own) if own.exists() else sys.executable, "-m", "overfly", *map(str, words)]
-    environment = os.environ | {"PYTHONPATH": str(checkout.absolute() / "src")}
+    paths = [str(checkout.absolute() / "src"), *filter(None, [os.environ.get("PYTHONPATH")])]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(paths)}
     return subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=False)
 
 

@@ -30,6 +30,14 @@ def outlive_parent() -> None:
     _libc.prctl(_PR_SET_PDEATHSIG, 0, 0, 0, 0)
 
 
+def how_it_ended(code: int) -> str:
+    """Describe a child's exit code, in which a negative number stands for a signal, as the end of a sentence."""
+    if code >= 0:
+        return f"ended with code {code}"
+    names = {known.value: known.name for known in signal.Signals}
+    return f"was killed by {names.get(-code, 'a real-time signal')} (signal {-code})"
+
+
 def fork(title: str, main: Callable[[], None]) -> int:
     """Run `main` in a child process that `top` shows under this title. Return the child's process id."""
     parent = os.getpid()

@@ -1,20 +1,16 @@
 """Runs independent tasks on all the cores that this process may use."""
 
-import multiprocessing
 import os
 import sys
+import traceback
 from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
-from typing import Any, TypeVar
+from contextlib import ExitStack, closing
+from typing import TypeVar
 
 from overfly.model.errors import OverflyError
-from overfly.processes.forks import die_with
+from overfly.processes.worker import Worker
 
 T = TypeVar("T")
-
-_tasks: list[Callable[[], Any]] = []
-"""The tasks of the pool, which a worker process inherits when it is forked. The list is empty in the parent."""
 
 
 def usable_cores() -> int:
@@ -25,25 +21,30 @@ def usable_cores() -> int:
 def side_by_side(tasks: Sequence[Callable[[], T]]) -> list[T]:
     """Run `tasks` in parallel in forked processes, and return their results in the same order.
 
-    Only the results need to be picklable. With one core or one task, or in a daemon process, which may not have
-    children, the tasks run one after another in this process.
+    Only the results need to be picklable. If tasks raise exceptions, the first task's is raised here. With one core or
+    one task, the tasks run one after another in this process.
     """
-    workers = min(len(tasks), usable_cores())
-    if workers <= 1 or multiprocessing.current_process().daemon:
+    count = min(len(tasks), usable_cores())
+    if count <= 1:
         return [task() for task in tasks]
-    context = multiprocessing.get_context("fork")
-    try:
-        with ProcessPoolExecutor(workers, context, _start_worker, (tasks, os.getpid())) as pool:
-            return list(pool.map(_run, range(len(tasks))))
-    except BrokenProcessPool:
-        raise OverflyError("a worker process was killed, perhaps for lack of memory; try again") from None
 
+    def attempt(number: int) -> T | Exception:
+        try:
+            return tasks[number]()
+        except Exception as error:
+            error.add_note(traceback.format_exc())  # A traceback does not survive pickling.
+            return error
 
-def _start_worker(tasks: Sequence[Callable[[], Any]], parent: int) -> None:
-    # A worker that outlived its parent would hold that parent's pipes open, and so hide its death from an outer pool.
-    die_with(parent)
-    _tasks[:] = tasks
-
-
-def _run(number: int) -> Any:
-    return _tasks[number]()
+    with ExitStack() as forked:
+        workers = [forked.enter_context(closing(Worker("the pool", attempt))) for _ in range(count)]
+        try:
+            answers = [Worker.first_free(workers).ask(number) for number in range(len(tasks))]
+            outcomes = [answer() for answer in answers]
+        except OverflyError:
+            raise OverflyError("a worker process was killed, perhaps for lack of memory; try again") from None
+    results = []
+    for outcome in outcomes:
+        if isinstance(outcome, Exception):
+            raise outcome
+        results.append(outcome)
+    return results

@@ -5,15 +5,14 @@ The nodes of one process form a partition. A node's events do not depend on whic
 file. A partition consists of whole shards, so the event files are identical byte for byte on any number of cores.
 """
 
-import os
 from collections.abc import Mapping
 from functools import partial
 
 from overfly.model.fleet import Fleet
+from overfly.processes.worker import Worker
 from overfly.simulation.exchange import SharedExchange
 from overfly.simulation.injector import Injector
 from overfly.simulation.radios import ContactKey
-from overfly.simulation.worker import Worker
 from overfly.simulation.world import World
 from overfly.traffic.record import Record
 
@@ -52,12 +51,14 @@ class Partitions:
     """The worker processes that simulate the satellites. Create this before `world.start()`, since it forks them."""
 
     def __init__(self, world: World, injector: Injector, record: Record, count: int, spins: int) -> None:
-        self._world, self._injector, self._record, self._parent = world, injector, record, os.getpid()
+        self._world, self._injector, self._record = world, injector, record
         self._partition_of = {
             node: shard and 1 + (shard - 1) % count for node, shard in shards(world.fleet).items()
         }
         world.radios.exchange = self._exchange = SharedExchange(self._partition_of, spins)
-        self._workers = [Worker(partial(self._serve, partition)) for partition in range(1, count + 1)]
+        self._workers = [
+            Worker("the simulation", partial(self._serve, partition)) for partition in range(1, count + 1)
+        ]
         self._join(0)
 
     def run_until(self, end_s: float) -> bool:
@@ -80,7 +81,7 @@ class Partitions:
 
     def _join(self, partition: int) -> None:
         self._world.nodes = [node for node, owner in self._partition_of.items() if owner == partition]
-        self._exchange.join(partition, self._check_parent if partition else self._check_workers)
+        self._exchange.join(partition, (lambda: None) if partition else self._check_workers)
 
     def _serve(self, partition: int, end_s: float | None) -> bool | Mapping[ContactKey, int]:
         world = self._world
@@ -92,10 +93,6 @@ class Partitions:
             return world.radios.control_bytes
         world.timeline.run_until(end_s)
         return self._injector.stores_are_empty()
-
-    def _check_parent(self) -> None:
-        if os.getppid() != self._parent:
-            raise SystemExit
 
     def _check_workers(self) -> None:
         for worker in self._workers:

@@ -16,7 +16,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
-from overfly.simulation.worker import Worker
+from overfly.processes.worker import Worker
 
 
 class Change(Struct, array_like=True):
@@ -93,7 +93,7 @@ class ForkedReplicas:
     def __init__(self, fleet: Fleet, contacts: ContactPlan, processes: int) -> None:
         answer = InlineReplicas(fleet, contacts).answer
         self._missed: dict[Worker[bytes, bytes], list[Change]] = {
-            Worker(answer): [] for _ in range(processes)
+            Worker("the simulation", answer): [] for _ in range(processes)
         }
 
     def change(self, change: Change) -> None:

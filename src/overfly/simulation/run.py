@@ -23,11 +23,11 @@ from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
 from overfly.processes.parallel import usable_cores
+from overfly.processes.worker import Worker
 from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
-from overfly.simulation.worker import Worker
 from overfly.simulation.world import World
 from overfly.traffic.analysts import Analysts
 from overfly.traffic.faults import read_faults
@@ -141,7 +141,9 @@ class Simulation:
         """
         world, forked = self.world, self._forked
         if processes.planners:
-            contact_worker = forked.enter_context(closing(Worker(partial(_plan_contacts, world.contacts))))
+            contact_worker = forked.enter_context(
+                closing(Worker("the simulation", partial(_plan_contacts, world.contacts)))
+            )
             contact_worker.ask(self.limit_s - MAX_TAIL_S + CONTACTS_AHEAD_S)
             warm_up()
             replicas = ForkedReplicas(world.fleet, world.contacts, processes.planners)

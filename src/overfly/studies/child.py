@@ -16,7 +16,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
-from overfly.processes.forks import die_with
+from overfly.processes.forks import how_it_ended
+from overfly.processes.spawn import spawn
 from overfly.studies.version import code_version
 
 _POLL_S = 0.5
@@ -53,11 +54,10 @@ def call_in_child(call: Call, scratch: str, abandoned: Callable[[], bool]) -> by
     with TemporaryDirectory(dir=scratch, ignore_cleanup_errors=True) as name:
         folder = Path(name)
         (folder / "call").write_bytes(pickle.dumps(call))
-        environment = os.environ | {"TMPDIR": name, "OPENBLAS_NUM_THREADS": "1"}
+        environment = os.environ | {"TMPDIR": name}
         environment.pop("MALLOC_TRIM_THRESHOLD_", None)  # Dask tunes this for its own workers.
-        command = [sys.executable, "-c", f"from {__name__} import main; main({name!r}, {os.getpid()})"]
         # The child has its own session so that Ctrl-C does not kill it, which would be reported as a crash.
-        child = subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, start_new_session=True)
+        child = spawn(_main, name, environment=environment, own_session=True)
         try:
             while child.poll() is None and not abandoned():
                 with suppress(subprocess.TimeoutExpired):
@@ -66,16 +66,15 @@ def call_in_child(call: Call, scratch: str, abandoned: Callable[[], bool]) -> by
             child.kill()
             child.wait()
         if child.returncode:
-            how = (
-                f"by signal {-child.returncode}" if child.returncode < 0 else f"with code {child.returncode}"
-            )
-            return pickle.dumps(Failure(f"its process ended {how}; if memory ran out, use fewer cores", True))
+            how = how_it_ended(child.returncode)
+            return pickle.dumps(Failure(f"its process {how}; if memory ran out, use fewer cores", True))
         return (folder / "answer").read_bytes()
 
 
-def main(folder: str, parent: int) -> None:
-    if sys.platform == "linux":
-        die_with(parent)
+def _main(folder: str) -> None:
+    sys.path.insert(
+        0, ""
+    )  # The swarm's function is imported from the checkout that the worker was started in.
     answer = _answer(pickle.loads((Path(folder) / "call").read_bytes()))
     (Path(folder) / "answer").write_bytes(pickle.dumps(answer))
 

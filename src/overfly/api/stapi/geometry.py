@@ -20,7 +20,7 @@ import psutil
 
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model.errors import InputError, Unavailable
-from overfly.processes.forks import die_with
+from overfly.processes.spawn import spawn
 from overfly.products.areas import Tile, footprint, tiles_of
 
 
@@ -99,15 +99,13 @@ class GeometryWorker:
     async def _start(self) -> tuple["subprocess.Popen[bytes]", Channel[_Answer]]:
         ours, theirs = socket.socketpair()
         with theirs:
-            command = [sys.executable, "-P", "-m", __name__, *map(str, self._limits)]
-            environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-            process = subprocess.Popen(command, stdin=theirs.fileno(), env=environment)
+            process = spawn(_work, *map(str, self._limits), stdin=theirs.fileno())
         return process, await Channel.open(ours, _Answer, _ANSWER_BYTES)
 
 
-def _work(limits: Limits) -> None:
+def _work(cpu_s: str, memory_mb: str) -> None:
     """Answer requests, in the worker process, until the site closes the socket."""
-    die_with(os.getppid())
+    limits = Limits(float(cpu_s), float(memory_mb))
     os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind ground control.
     max_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
     resource.setrlimit(resource.RLIMIT_AS, (max_bytes, max_bytes))
@@ -126,7 +124,3 @@ def _work(limits: Limits) -> None:
             if isinstance(error, MemoryError) or "bad_alloc" in str(error):
                 os._exit(3)
             raise
-
-
-if __name__ == "__main__":
-    _work(Limits(*map(float, sys.argv[1:])))

@@ -1,33 +1,33 @@
-"""A forked process that evaluates a function on request, while the simulation continues.
+"""A forked process that evaluates a function on request, while its parent continues. Linux only.
 
 A worker is sent a new request only after its last answer has been read, so the two processes cannot deadlock on a full
-pipe. A worker exits when its pipe closes, which happens however the simulation ends. Each worker inherits the pipes of
-the workers forked before it, so the newest exits first and the others follow in turn.
+pipe. A worker ends with its parent, and also if its function raises an exception.
 """
 
 import gc
 import multiprocessing
+import os
 import signal
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from multiprocessing.connection import Connection, wait
 from typing import Generic, TypeVar
 
 from overfly.model.errors import OverflyError
+from overfly.processes.forks import fork, how_it_ended
 
 Q = TypeVar("Q")
 A = TypeVar("A")
 
-_EXIT_WALL_S = 10
-"""How long a process whose pipe has closed is given to exit."""
-
 
 class Worker(Generic[Q, A]):
-    def __init__(self, answer: Callable[[Q], A]) -> None:
+    """A process that answers each question by calling `answer`. Errors call it a process of `task`."""
+
+    def __init__(self, task: str, answer: Callable[[Q], A]) -> None:
         self._pipe, theirs = multiprocessing.Pipe()
-        context = multiprocessing.get_context("fork")
-        self._process = context.Process(target=self._serve, args=(answer, theirs), daemon=True)
-        self._process.start()
+        self._task, self._pid = task, fork("overfly worker", partial(self._serve, answer, theirs))
+        self._exit_code: int | None = None
         theirs.close()
         self._collect: Callable[[], object] = lambda: None
         self._is_busy = False
@@ -64,14 +64,21 @@ class Worker(Generic[Q, A]):
 
     def check(self) -> None:
         """Raise `OverflyError` if the worker's process has exited."""
-        if (code := self._process.exitcode) is not None:
-            how = f"was killed by {signal.Signals(-code).name}" if code < 0 else "has failed"
-            raise OverflyError(f"process {self._process.pid} of the simulation {how}")
+        if (code := self._wait(os.WNOHANG)) is not None:
+            raise OverflyError(f"process {self._pid} of {self._task} {how_it_ended(code)}")
 
     def close(self) -> None:
-        self._process.kill()
-        self._process.join()
+        if self._wait(os.WNOHANG) is None:
+            os.kill(self._pid, signal.SIGKILL)
+            self._wait()
         self._pipe.close()
+
+    def _wait(self, options: int = 0) -> int | None:
+        """Wait for the process to end, and return its exit code. With `os.WNOHANG`, return None if it still runs."""
+        if self._exit_code is None:
+            pid, status = os.waitpid(self._pid, options)
+            self._exit_code = os.waitstatus_to_exitcode(status) if pid else None
+        return self._exit_code
 
     @contextmanager
     def _reporting_death(self) -> Iterator[None]:
@@ -79,7 +86,7 @@ class Worker(Generic[Q, A]):
         try:
             yield
         except (EOFError, OSError):
-            self._process.join(_EXIT_WALL_S)
+            self._wait()
             self.check()
             raise
 

@@ -54,7 +54,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |
 | [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
-| [input formats](input-formats.md) | one way to check input, and how it was compared with the old one |
+| [input formats](input-formats.md) | one way to check input, what fuzzing found, and what ties a data folder to a fleet |
 | [RPC](rpc.md) | one typed way for processes to call each other, and why it is not gRPC |
 | [benchmarks](benchmarks.md) | which are kept, and the commit that has the rest |
 | [simulation speed](simulation-speed.md) | how a simulation is spread over cores, what limits it, and what did not help |

@@ -30,6 +30,28 @@ the tables.
 The first table said "refused: 0.0 to 0.0" from two seeds, which claims a certainty that two seeds cannot give. Seeds
 that agree now get no interval. An infinite percentile is never dropped, since the worst variant would gain most by that.
 
+## Seeds that varied too little
+
+With a workload file and no churn, the seeds differed only in the simulator's small delays. Any change to the orbits gives
+another contact plan, whose luck was then the same in every seed, and looked certain. This is the change of the p95 in minutes,
+with its 95% interval from five seeds, for `overfly generate workload --seed 1 --jobs 60 --hours 3` on `examples/small.toml`:
+
+| shell `a` is raised by | one phase for all seeds | a phase for each seed |
+|---|---|---|
+| 1 km | +0.5 (+0.5 to +0.5) | -1.5 (-5.4 to +2.4) |
+| 2 km | +0.5 (+0.5 to +0.5) | +0.9 (-6.2 to +7.9) |
+| 4 km | -3.7 (-3.7 to -3.7) | -2.9 (-7.6 to +1.9) |
+| 8 km | -0.7 (-0.7 to -0.7) | +0.3 (-1.9 to +2.5) |
+
+A seed now lets the orbits run on for a random time before the mission starts. We did not try the two other ways. Turning each shell
+by a random angle would also scramble shells that keep their relative place in reality, and does nothing for an element file. Moving
+the epoch would change the season, and so the question. The price is that a variant with another altitude is at an unrelated phase
+from its baseline, so pairing helps it less.
+
+Churn was drawn as one sequence for the fleet, so one more satellite changed every fault. A study now draws it for each satellite
+by name. `overfly generate churn` is as it was, so that a seed still gives the faults that tests and benchmarks were measured with.
+The other figures on this page are from before both changes.
+
 ## On paper against simulated
 
 Of the 15 runs, with 60 jobs each and no faults, the p95 on paper was 0.07% over the simulated one at the median, and

@@ -53,6 +53,7 @@ class Bench:
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._serial = count()
         self._transcript: list[str] = []
+        self.events: list[tuple[float, str, dict[str, Any]]] = []
         self._unanswered: list[tuple[str, int]] = []
         self.core = SatelliteCore(self, FLEET, FixedContacts())
         self.core.start()
@@ -105,6 +106,7 @@ class Bench:
         return math.inf
 
     def log(self, event: str, **fields: Any) -> None:
+        self.events.append((self._now_s, event, fields))
         what = fields.get("kind") or fields.get("step") or fields.get("job")
         self._transcript.append(f"{event} {what}" if what else event)
 

@@ -3,6 +3,8 @@
 The usual job captures at 100 s, masks the clouds at 120 s, and sends the result to the ground by way of C.
 """
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
@@ -129,6 +131,66 @@ def test_only_the_latest_revision_of_a_command_is_run(is_overtaken: bool) -> Non
         assert b.is_told(later) == ["ordered port", "reported port at revision 2: on plan"]
     assert b.until(314) == []
     assert b.until(316) == CAPTURED
+
+
+def long_mask(job: str, *, captured_s: float, masked_s: float, booked_s: float, revision: int = 1) -> Command:
+    """Return the command of a job that has not been repaired, and whose mask takes 30 s."""
+    cap = capture(job, at_s=captured_s, size_mb=300)
+    mask = Task(
+        Output(job, "mask", 1), "cloud_mask", B, masked_s, masked_s + 30, 150, 0, inputs=(cap.output,)
+    )
+    return replace(command(cap, mask), revision=revision, booked_s={"cap": 0, "mask": booked_s})
+
+
+ROUTINE = long_mask("routine", captured_s=50, masked_s=200, booked_s=0)
+URGENT = long_mask("urgent", captured_s=100, masked_s=215, booked_s=5)
+MOVED = long_mask("routine", captured_s=50, masked_s=300, booked_s=5, revision=2)
+
+
+def masks_end_s(b: Bench) -> dict[str, float]:
+    b.until(400)
+    return {fields["job"]: time_s for time_s, event, fields in b.events if event == "computed"}
+
+
+@pytest.mark.parametrize("order", list(permutations((ROUTINE, URGENT, MOVED))))
+def test_a_moved_step_runs_in_its_new_slot_and_on_plan_in_whatever_order_the_commands_come(
+    order: tuple[Command, ...],
+) -> None:
+    b = Bench()
+    transcript = [line for told in (*order, *order) for line in b.is_told(told)] + b.until(400)
+    assert masks_end_s(b) == {"urgent": 245, "routine": 330}
+    assert not any("off plan" in line or "failure" in line for line in transcript)
+
+
+@pytest.mark.parametrize("order", list(permutations((ROUTINE, URGENT))))
+def test_if_word_of_a_move_is_lost_the_later_booking_has_the_slot_and_the_other_step_the_next_gap(
+    order: tuple[Command, ...],
+) -> None:
+    b = Bench()
+    for told in order:
+        b.is_told(told)
+    assert masks_end_s(b) == {"urgent": 245, "routine": 275}
+
+
+@pytest.mark.parametrize(("late", "end_s"), [((), 275), ((MOVED,), 330)], ids=["never told", "told too late"])
+def test_a_step_that_has_begun_in_a_withdrawn_slot_gives_way(late: tuple[Command, ...], end_s: float) -> None:
+    b = Bench()
+    b.is_told(ROUTINE)
+    b.is_told(replace(URGENT, tasks=URGENT.tasks[:1]))
+    b.until(201)
+    for told in (*late, replace(URGENT, revision=2)):
+        b.is_told(told)
+    assert masks_end_s(b) == {"urgent": 245, "routine": end_s}
+
+
+def test_of_two_captures_in_one_slot_the_one_booked_later_is_taken() -> None:
+    b = Bench()
+    b.is_told(replace(command(capture("urgent", at_s=102)), booked_s={"cap": 5}))
+    b.is_told(replace(command(capture("routine", at_s=100)), booked_s={"cap": 0}))
+    b.until(200)
+    assert [(time_s, fields["job"]) for time_s, event, fields in b.events if event == "captured"] == [
+        (117, "urgent")
+    ]
 
 
 def test_a_capture_whose_command_comes_too_late_is_missed() -> None:

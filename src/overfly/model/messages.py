@@ -32,6 +32,8 @@ class Command(Struct, frozen=True, array_like=True):
     """
     is_repaired: bool = False
     """As in `Plan.is_repaired`."""
+    booked_s: dict[str, float] = {}
+    """For each step in `tasks`, when ground control booked its slot. Of two bookings that overlap, the later stands."""
 
 
 class Holding(Struct, frozen=True, array_like=True):

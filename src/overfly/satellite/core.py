@@ -131,19 +131,18 @@ class SatelliteCore(Agent):
         self.custody.cancel(
             command.job, lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route) not in wanted
         )
-        self._assign(command.job, assignment.to_run())
+        tasks = assignment.to_run()
+        self._camera.assign(command, [task for task in tasks if task.target is not None])
+        self._processor.assign(command, [task for task in tasks if task.target is None])
         self._send_ready(assignment, *assignment.to_send)
-
-    def _assign(self, job: str, tasks: list[Task]) -> None:
-        self._camera.assign(job, [task for task in tasks if task.target is not None])
-        self._processor.assign(job, [task for task in tasks if task.target is None])
 
     def _end(self, job: str) -> None:
         """Stop the job's tasks, and release all its pieces."""
         self._ended_s[job] = self.host.now()
         self._assignments.pop(job, None)
         self._to_report.pop(job, None)
-        self._assign(job, [])
+        self._camera.cancel(job)
+        self._processor.cancel(job)
         self.custody.forget(job)
         self.store.release(self.store.of_job(job))
 

@@ -4,6 +4,10 @@ A task does not start before its slot, because a command for that time may still
 missed its slot, or whose slot a repair has postponed, runs as soon as there is a gap. It is interrupted if the gap
 turns out to be reserved, so a job in trouble takes nothing from a job that is on plan.
 
+Ground control never books one slot for two jobs at once. So if the tasks of two jobs overlap, the earlier booking has
+been withdrawn, and word of that is late or lost. The task that was booked later has the slot, in whatever order their
+commands came, and the other is treated like one that has missed its slot.
+
 Time for which the satellite was frozen does not count as work. It postpones the task's end, and marks it as stalled.
 
 A plug-in runs in another process, and may need longer than its task's slot. The task then frees the unit for the
@@ -11,11 +15,11 @@ next one, and ends when the plug-in does.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Protocol
 
 from overfly.model.future import Future
-from overfly.model.messages import ON_TIME_S, Run
+from overfly.model.messages import ON_TIME_S, Command, Run
 from overfly.model.plan import Output, Task
 from overfly.model.ports import Host
 
@@ -56,11 +60,9 @@ class Work(Protocol):
         """Stop whatever `prepare` has started."""
 
 
-def _is_in_slot(task: Task, time_s: float) -> bool:
-    return task.start_s <= time_s <= task.start_s + ON_TIME_S
-
-
 class Unit:
+    """A camera or a processor, with the tasks that wait for it and the one that it is running."""
+
     def __init__(self, host: Host, work: Work) -> None:
         self._host = host
         self._work = work
@@ -72,29 +74,33 @@ class Unit:
         """The executions whose planned duration has passed, but whose plug-in is still running."""
         self._postponed: set[Output] = set()
         """The tasks that a repair has given a later slot. They may run sooner if a detour brings their inputs."""
+        self._commands: dict[str, Command] = {}
+        """The latest command of each job."""
 
-    def assign(self, job: str, tasks: list[Task]) -> None:
-        """Replace the job's tasks on this unit with these."""
-        wanted = {task.output: task for task in tasks}
-        for execution in self._under_way(job):
-            if wanted.pop(execution.task.output, None) is None:
-                self.abandon(execution)
-        for output in [o for o in self.pending if o.job == job and o not in wanted]:
-            del self.pending[output]
-        for task in wanted.values():
-            if self.pending.get(task.output) != task:
-                if task.output in self.pending:
+    def assign(self, command: Command, tasks: list[Task]) -> None:
+        """Replace the tasks of the command's job on this unit with `tasks`."""
+        self._withdraw(command.job, keep={task.output for task in tasks})
+        self._commands[command.job] = command
+        under_way = {execution.task.output for execution in self._under_way(command.job)}
+        for task in tasks:
+            if task.output not in under_way and self.pending.get(task.output) != task:
+                if task.output in self.pending and command.is_repaired:
                     self._postponed.add(task.output)
                 self._schedule(task)
-        self._postponed.intersection_update(self.pending)
+        self.advance()
+
+    def cancel(self, job: str) -> None:
+        """Stop and forget all of the job's tasks."""
+        self._withdraw(job, keep=())
+        self._commands.pop(job, None)
         self.advance()
 
     def interrupt(self) -> None:
         """Stop the running task and queue it again. It has produced no output, so this does not repeat an attempt."""
         if self.running is not None:
-            task = self.running.task
+            output = self.running.task.output
             self.abandon(self.running)
-            self._schedule(task)
+            self._schedule(next(task for task in self._commands[output.job].tasks if task.output == output))
 
     def is_idle_for(self, job: str) -> bool:
         return not self._under_way(job) and all(output.job != job for output in self.pending)
@@ -140,6 +146,33 @@ class Unit:
                     self._work.overdue(task)
                 return
 
+    def _withdraw(self, job: str, keep: Collection[Output]) -> None:
+        for execution in self._under_way(job):
+            if execution.task.output not in keep:
+                self.abandon(execution)
+        for output in [o for o in self.pending if o.job == job and o not in keep]:
+            del self.pending[output]
+        self._postponed.intersection_update(self.pending)
+
+    def _has_slot(self, task: Task) -> bool:
+        """Return whether no part of the task's slot has since been booked for another job."""
+        known = (*self.pending.values(), self.running.task) if self.running else self.pending.values()
+        return not any(
+            other.start_s < task.end_s
+            and task.start_s < other.end_s
+            and other.output.job != task.output.job
+            and self._booked_s(other) > self._booked_s(task)
+            for other in known
+        )
+
+    def _booked_s(self, task: Task) -> float:
+        """Return when the task's slot was booked. A running task that has since been given another slot ranks last."""
+        command = self._commands[task.output.job]
+        return command.booked_s.get(task.output.step, task.issued_s) if task in command.tasks else -math.inf
+
+    def _is_in_slot(self, task: Task, time_s: float) -> bool:
+        return task.start_s <= time_s <= task.start_s + ON_TIME_S and self._has_slot(task)
+
     def _under_way(self, job: str) -> list[Execution]:
         return [e for e in (self.running, *self.overrunning.values()) if e and e.task.output.job == job]
 
@@ -173,14 +206,16 @@ class Unit:
         if (
             running is None
             or running.task.output.job == task.output.job
-            or _is_in_slot(running.task, running.start_s)
+            or self._is_in_slot(running.task, running.start_s)
         ):
             return False
-        return _is_in_slot(task, self._host.now()) and running.end_s > task.start_s + ON_TIME_S
+        return self._is_in_slot(task, self._host.now()) and running.end_s > task.start_s + ON_TIME_S
 
     def _may_run(self, task: Task, now_s: float, end_s: float) -> bool:
-        return _is_in_slot(task, now_s) or not any(
-            other.output.job != task.output.job and now_s <= other.start_s + ON_TIME_S < end_s
+        return self._is_in_slot(task, now_s) or not any(
+            other.output.job != task.output.job
+            and now_s <= other.start_s + ON_TIME_S < end_s
+            and self._has_slot(other)
             for other in self.pending.values()
         )
 

@@ -93,6 +93,16 @@ def _command(live: LiveJob, node: str, expires_s: float, blamed: dict[str, float
     readers = {
         output.step: job.readers[output.step] for task in tasks for output in (*task.inputs, task.output)
     }
+    booked_s = {task.output.step: live.booked_s(task.output.step) for task in tasks}
     return Command(
-        job.key, plan.revision, tasks, transfers, readers, job.product, expires_s, blamed, plan.is_repaired
+        job.key,
+        plan.revision,
+        tasks,
+        transfers,
+        readers,
+        job.product,
+        expires_s,
+        blamed,
+        plan.is_repaired,
+        booked_s,
     )

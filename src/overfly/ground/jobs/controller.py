@@ -267,6 +267,7 @@ class JobController:
             self._replanner.planned(asked, plan)
         chosen, cause = {task.output for task in plan.tasks}, asked.cause if asked else "plan_broken"
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
+        before = set(live.plan.tasks)
         revision = Revision(
             plan.revision, self._fleet_state.now_s, plan.delivery_s, cause, tuple(self._replanner.blamed)
         )
@@ -278,6 +279,8 @@ class JobController:
             revisions=(*live.revisions, revision),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,
+            rebooked_s=live.rebooked_s
+            | {task.output.step: revision.at_s for task in plan.tasks if task not in before},
         )
         record = replace(self.record, expected_s=plan.delivery_s, setback=self._setbacks.latest)
         self._enter(State.SAVING_PLAN, act.Save(record, live))

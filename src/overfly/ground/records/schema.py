@@ -63,6 +63,11 @@ class LiveJob(Struct, frozen=True):
     """The sites that had a fault during `unseen_s`, and so may have delayed the job's submission."""
     planned_by: str = ""
     """The site that led when this plan was made, and sent its commands."""
+    rebooked_s: dict[str, float] = {}
+    """For each step whose task has changed since the first plan, when its present slot was booked."""
+
+    def booked_s(self, step: str) -> float:
+        return self.rebooked_s.get(step, self.revisions[0].at_s)
 
     def last_uses_s(self) -> dict[str, float]:
         """Return, for each node in any revision of the plan, the time after which no more of the job's data is due."""

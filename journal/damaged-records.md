@@ -51,7 +51,24 @@ and loading it 0.24 s.
 - **A leader can run for long on a database that kills every joiner.** After such a join it hands over the lead.
 - **Compaction first waited until there was no learner.** A site that kept failing to join would have let every
   database grow to its quota. It now holds back only what the present learner may need.
-- **With no good copy anywhere, the sites wait.** Starting empty, as they do when every disk is blank, would deny jobs.
+
+## Past the limit
+
+At first the sites waited only if no copy at all was left. With three logs damaged or erased while the other two sites lagged,
+they elected an old log: delivered jobs answered 404, and a revoked token worked. Now they count whole copies (rule 9).
+
+- **The count must outlast a restart.** A damaged copy that is set aside for an older one leaves a mark in the one that is kept.
+  The folder `damaged/` could not serve, since it stays after the repair.
+- **Blank disks are a loss too.** Only `overfly host` on a new data folder marks its site as new, and the site drops the mark
+  before it first serves. The mark is no flag that can be left on, and losing it only makes the sites wait.
+- **The price** is that three erased sites stop the fleet even if the other two had everything. They cannot know that.
+- **Going on from the old records as they are would have been wrong,** which we saw on paper. The archive would reuse the numbers of
+  segments that the disks already hold, a job that had been delivered would run again, and a revoked token would work. So the
+  winner first asks every site for its segments and products, and `ground/records/loss.py` mends the records in one step.
+- **Readiness** had only asked whether a leader was heard, so replacing the sites in turn lost every product. It now waits for a
+  complete round of the product scrubber among the sites that are up. That makes all sites unready after one fails, so load
+  balancers got `/servingz`. Counting only a site's usual share would have kept them ready, but then the operator could take
+  a second site while the products of the first had one copy.
 
 ## Measured
 

@@ -15,7 +15,8 @@ from its own folder. A replaced machine has an empty folder too. Three ways were
 
 We took the last. Recovery after a lost quorum already asks all sites for their newest log, and a first start is that
 recovery when every log is empty. So there is no new code to get wrong. In `tests/cluster/test_hosts.py`, two empty
-machines out of three answer nothing until the one that remembers is back.
+machines out of three answer nothing until the one that remembers is back, and an operator has
+[accepted](damaged-records.md#past-the-limit) that it may have lagged.
 
 **Mission time is the wall clock's.** A time master would be one more thing to fail over. The price is that no host
 can slow the clock for the others, and that speed is bounded by skew. Our machines were 2 to 19 ms off a reference,

@@ -259,6 +259,15 @@ class Client:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
         self._call("DELETE", f"/v1/outages?{_query_string(node=node, from_s=from_s)}")
 
+    def accept_loss(self) -> bool:
+        """Let a fleet whose job records are lost go on with what is left, and wait until it serves.
+
+        Return False, and change nothing, if no records are lost. This needs the fleet's first token.
+        """
+        accepted = bool(self._call("POST", "/v1/records/accept-loss").json()["accepted"])
+        self.token_holders()
+        return accepted
+
     def snapshot(self) -> Snapshot:
         """Return a snapshot of the job records, for a backup. This needs an operator's token."""
         return self._ask(Snapshot, "GET", "/v1/backup")

@@ -1,7 +1,8 @@
 """A control site with nothing but its etcd member and clients that write and read without end.
 
 Run as `python -m tests.cluster.etcd_site FOLDER NAME [founding]`. What its clients were told goes to a
-journal outside its disk, with times from the host's monotonic clock. On SIGUSR1 it also lists all its records there.
+journal outside its disk, with times from the host's monotonic clock. On SIGUSR1 it also lists all its records there,
+and on SIGUSR2 it accepts a loss of the records.
 """
 
 import asyncio
@@ -67,6 +68,7 @@ async def main(root: Path, name: str, founding: bool) -> None:
         name, setup.members, root / name, binary, founding=founding, log=log, identity=identity, cut=cut
     )
     records = EtcdRecords(member)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, member.accept_loss)
 
     counts = itertools.count()
 

@@ -156,6 +156,24 @@ class Sites:
 
             wait_until(enough, f"writes at site {name}")
 
+    def wait_for_loss(self, since_s: float) -> list[str]:
+        """Until every site has reported the records lost. None may have answered. Returns the sites that are blamed."""
+
+        def alarms(name: str) -> list[dict[str, Any]]:
+            return [e for e in self.events(name, "failure", since_s=since_s) if e["kind"] == "records_lost"]
+
+        def answered() -> bool:
+            return any(call["sent"] > since_s for call in self.events(self.names, "wrote", "read"))
+
+        wait_until(lambda: answered() or all(map(alarms, self.names)), "the alarm")
+        time.sleep(2)
+        assert not answered() and not self.events(self.names, "etcd_recovering", since_s=since_s)
+        return list(alarms(self.names[0])[-1]["about"])
+
+    def accept_loss(self) -> None:
+        self.processes[self.names[-1]].send_signal(signal.SIGUSR2)
+        self.wait_for_writes(self.names)
+
     def records(self, name: str) -> dict[str, tuple[int, str]]:
         """What a site that serves says is under `job/` and `w/`: each key's revision and value."""
         asked_s = time.monotonic()

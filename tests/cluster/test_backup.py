@@ -249,6 +249,7 @@ def test_a_restored_site_that_loses_its_records_before_its_first_start_gets_them
     shutil.rmtree(erased)
     next(garbled.glob("etcd/*/checkpoint")).write_bytes(b"garbled")
     with up(loss.fleet, data) as client:
+        assert client.accept_loss()  # Two of three sites is past the limit.
         assert client.status("ada's") == loss.records["ada's"]
 
 

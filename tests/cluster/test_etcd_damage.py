@@ -1,6 +1,7 @@
 """Promise 1 on damaged disks: no answer changes, nothing spreads, and a damaged site heals by itself."""
 
 import os
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -135,8 +136,10 @@ def test_running_sites_find_damage_that_nothing_has_read(five: Sites) -> None:
     wait_until(lambda: alarmed(five) == "ab" and (five.root / "b/damaged").is_dir(), "both to notice")
     five.kill(five.names)
     five.erase("cde")  # Only what the two have mended is left.
+    struck_s = time.monotonic()
     five.start(five.names)
-    five.wait_for_writes(five.names)
+    assert five.wait_for_loss(struck_s) == list("cde")
+    five.accept_loss()
     assert [five.records(name)["job/port-17"][1] for name in "ab"] == ["delivered", "delivered"]
 
 
@@ -179,6 +182,53 @@ def test_a_site_that_is_far_behind_does_not_catch_a_damaged_leaders_database(thr
     assert_all_is_well(three)
     kept = {idle["index"] for idle in three.events("a", "etcd_idle")}
     assert min(kept) > 0  # It had its own copy all along.
+
+
+def spoil(sites: Sites, name: str, how: str) -> None:
+    if how == "erased":
+        sites.erase(name)
+    elif how == "flipped":
+        assert miswrite(sites, name, b"job/port-17", b"job/qort-17", "*.wal")
+    for path in files(sites, name, "*.wal"):
+        if how == "log erased":
+            shutil.rmtree(path.parent, ignore_errors=True)
+        elif how == "log blank":
+            size = path.stat().st_size
+            os.truncate(path, 0)
+            os.truncate(path, size)
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [("erased",) * 3, ("log erased", "log blank", "flipped"), ("flipped",) * 5],
+    ids=["three erased", "three damaged", "five flipped"],
+)
+def test_past_the_limit_nothing_is_answered_until_the_loss_is_accepted(
+    tmp_path: Path, harm: tuple[str, ...]
+) -> None:
+    with Sites(tmp_path, 5, write_gap_s=0.2, jobs=JOBS) as five:
+        five.wait_for_writes(five.names, 2)
+        five.isolate("de")
+        five.wait_for_writes("abc", 3)
+        five.kill(five.names)
+        five.isolate("")
+        for name, how in zip(five.names, harm, strict=False):
+            spoil(five, name, how)
+        for _ in range(2):  # A restart does not make the sites forget.
+            five.kill(list(five.processes))
+            struck_s = time.monotonic()
+            five.start(five.names)
+            assert five.wait_for_loss(struck_s) == list(five.names[: len(harm)])
+        highest = max(call["revision"] for call in five.events(five.names, "wrote"))
+        five.accept_loss()
+        assert all(call["revision"] > highest for call in five.events("a", "wrote", since_s=struck_s))
+        assert ("job/port-17" in five.records("a")) == (len(harm) == 3)
+
+        # The damage is repaired and no longer counts, so two more disks may go.
+        five.kill(five.names)
+        five.erase("de")
+        five.start(five.names)
+        five.wait_for_writes(five.names, 2)
 
 
 def test_a_lone_site_with_no_good_copy_answers_nothing_rather_than_start_empty(tmp_path: Path) -> None:

@@ -117,13 +117,17 @@ def test_a_dead_etcd_is_reported_and_replaced(tmp_path: Path, count: int) -> Non
         ]
 
 
-def test_losing_every_disk_is_reported_and_the_site_starts_empty(tmp_path: Path) -> None:
+def test_losing_every_disk_is_reported_and_the_site_starts_empty_only_once_that_is_accepted(
+    tmp_path: Path,
+) -> None:
     with Sites(tmp_path, 1) as sites:
         sites.wait_for_writes("a")
         sites.kill("a")
         sites.erase("a")
+        struck_s = time.monotonic()
         sites.start("a")
-        sites.wait_for_writes("a")
+        sites.wait_for_loss(struck_s)
+        sites.accept_loss()
         assert [event["kind"] for event in sites.events("a", "failure")] == ["records_lost"]
         with pytest.raises(AssertionError, match="acknowledged writes"):
             sites.check()

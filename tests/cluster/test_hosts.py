@@ -68,6 +68,7 @@ def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts,
         client.status("first")
     hosts.start("h0")
     with hosts.client() as client:
+        assert client.accept_loss()  # The one that remembers may have lagged.
         assert client.status("first").status == "delivered"
 
     hosts.stop(*NAMES)

@@ -1,5 +1,6 @@
 """`overfly up` with control sites that lose their disks: one at a time, and more at once than the promises cover."""
 
+import json
 import shutil
 from contextlib import suppress
 from pathlib import Path
@@ -7,8 +8,14 @@ from typing import Any
 
 import httpx
 import psutil
+import pytest
 
-from tests.cluster.fleets import eventually, survivors, three_site_fleet
+from overfly.client import Client
+from overfly.model.ports import PRODUCTS
+from overfly.model.principal import Principal
+from overfly.runtime.node.disk import DiskReader
+from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, survivors, three_site_fleet
+from tests.cluster.test_damaged_nodes import running
 from tests.cluster.test_up import JOB, Up, up
 
 SITES = ("svalbard", "oregon", "puertollano")
@@ -55,3 +62,80 @@ def test_replacing_each_site_once_the_last_is_ready_loses_no_product(tmp_path: P
             fetched += readiness(fleet, url)["repair"]["products_fetched"]
         assert fetched >= 2 * len(products)
         assert {key: fleet.product(key) for key in products} == products
+
+
+def accept_loss(fleet: Up, data: Path, *keys: str) -> None:
+    """See that every site has raised the alarm and answers 503, and then run the operator's command."""
+    for url in fleet.urls:
+        eventually(
+            lambda url=url: readiness(fleet, url).get("status") or "accept-loss" in str(readiness(fleet, url))
+        )
+        answers = [fleet.http.get(f"{url}/v1/jobs/{key}") for key in keys]
+        answers += [fleet.http.post(f"{url}/v1/jobs", json=JOB | {"key": key}) for key in keys]
+        assert {answer.status_code for answer in answers} == {503}
+    log = [json.loads(line) for line in (data / "overfly.log").read_text().split("\n")[:-1]]
+    assert "error" in {line["level"] for line in log if line.get("kind") == "records_lost"}
+    stranger = {"Authorization": "Bearer wrong"}
+    assert not fleet.http.post(f"{fleet.urls[0]}/v1/records/accept-loss", headers=stranger).is_success
+    for _ in range(2):  # The second time there is nothing to accept.
+        with overfly("accept-loss", "--data", data) as command:
+            assert command.wait(PATIENCE_WALL_S) == 0, command.communicate()[1]
+    assert len(events(data, "loss_accepted")) == 1
+    for url in fleet.urls:
+        eventually(lambda url=url: readiness(fleet, url).get("status") == "ready", fleet.launcher)
+
+
+@pytest.mark.parametrize("archive_after_h", [0.01, 1000], ids=["archived", "recent"])
+@pytest.mark.parametrize("lagging", [True, False], ids=["one site lagged", "no records are left"])
+def test_past_the_limit_a_fleet_answers_503_and_then_goes_on_with_what_is_left(
+    tmp_path: Path, archive_after_h: float, lagging: bool
+) -> None:
+    file, data = three_site_fleet(tmp_path, f"archive_after_h = {archive_after_h}"), tmp_path / "data"
+    waiting = JOB | {"key": "waiting", "not_before_s": 200_000}
+    records = [data / "disks/nodes" / site / "etcd" for site in SITES]
+    with running(file, data) as fleet:
+        with Client.from_folder(data) as client:
+            token = client.add_token(Principal("ada", "operator"))
+        assert fleet.ask("POST", "", JOB | {"key": "early"}).is_success
+        assert fleet.ask("POST", "", waiting).is_success
+    shutil.copytree(records[0], tmp_path / "old")
+    with running(file, data) as fleet:
+        with Client.from_folder(data) as client:
+            client.revoke_token("ada")
+        products = deliver(fleet, "early", "late")
+        if archive_after_h < 1:
+            eventually(lambda: sum(event["jobs"] for event in events(data, "archived")) == 2)
+        eventually(lambda: all(len(holders(data, key)) >= 2 for key in products))
+    for folder in records:
+        shutil.rmtree(folder)
+    if lagging:
+        shutil.copytree(tmp_path / "old", records[0])
+
+    with running(file, data) as fleet:
+        accept_loss(fleet, data, *products)
+        assert {key: fleet.product(key) for key in products} == products
+        assert fleet.ask("POST", "", JOB | {"key": "late"}).status_code in (200, 409)
+        assert fleet.ask("GET", "/waiting").json().get("status") == ("failed" if lagging else None)
+        revoked = {"Authorization": f"Bearer {token}"}
+        assert fleet.http.get(f"{fleet.urls[0]}/v1/jobs", headers=revoked).status_code == 401
+        assert deliver(fleet, "new")
+        listed = [job["key"] for job in fleet.ask("GET", "").json()["jobs"]]
+        assert sorted(listed) == ["early", "late", "new", "waiting"][: 3 + lagging]
+    assert [event for event in events(data, "failure") if event["kind"] == "crash"] == []
+
+
+def holders(data: Path, key: str) -> list[str]:
+    return [site for site in SITES if DiskReader(data / "disks/nodes" / site).label(PRODUCTS, key)]
+
+
+def test_a_running_fleet_that_loses_most_of_its_sites_waits_for_the_operator(tmp_path: Path) -> None:
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        deliver(fleet, "a")
+        eventually(lambda: len(holders(data, "a")) >= 2)
+        product = fleet.product("a")
+        erase(fleet, data, *SITES[:2])
+        eventually(lambda: readiness(fleet, fleet.urls[2]).get("reason"))
+        accept_loss(fleet, data, "a")
+        assert fleet.product("a") == product
+        assert deliver(fleet, "b")

@@ -1,4 +1,4 @@
-"""Commands that back a running fleet up, and make a new fleet from a backup."""
+"""Commands that back a running fleet up, make a new fleet from a backup, and go on without one."""
 
 import textwrap
 from collections.abc import Iterable, Iterator, Sequence
@@ -82,6 +82,27 @@ def restore(
     _print_section("Restored:", [*_contents(source), *_what_was_done(restored)])
     _print_section("\nWhat a restore cannot undo:", _what_is_lost(restored, had_logs=bool(events)))
     _print_section("\nNext:", _next_steps(restored, data, fleet, bundles))
+
+
+def accept_loss(address: FleetAddress, as_json: AsJson = False) -> None:
+    """Go on with the job records that are left, after most control sites have lost theirs. This cannot be undone."""
+    with address.connect() as client:
+        accepted = client.accept_loss()
+    if as_json:
+        return print_json({"accepted": accepted})
+    if not accepted:
+        return print("The fleet has its job records, so nothing was changed.")
+    _print_section(
+        "The loss is accepted, and the fleet serves again.",
+        [
+            "Every job that is archived, or whose product is on a disk, is still known.",
+            "Other jobs that were under way are now failed. Those that the records no longer have are forgotten, "
+            "and answer 404. Tell your clients to use new keys.",
+            "Only the fleet's first token works, since any other may have been revoked. `overfly token add NAME` "
+            "makes a new one that owns the same jobs.",
+            "The latest changes to planned outages may be forgotten: see `overfly outage list`.",
+        ],
+    )
 
 
 def _show_verified(verified: "Backup", as_json: bool) -> None:

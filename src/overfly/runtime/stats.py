@@ -22,6 +22,8 @@ class Stat(IntEnum):
     """
     JOBS = 5
     """How many jobs the node has work or data for."""
+    RECORDS_LOST = 6
+    """1 once a control site has reported that the job records are lost. It then starts without them."""
 
 
 class NodeStats:

@@ -188,6 +188,9 @@ def test_an_older_good_copy_is_kept_and_a_newer_damaged_one_set_aside(
     assert copies.keep_newest()[0] == Position(0, 1, 1)
     assert len(alarms) == 2
     assert sorted(path.name for path in tmp_path.iterdir()) == ["damaged", "member-first"]
+    restarted = Copies(tmp_path, alarms.append)
+    restarted.keep_newest()
+    assert not restarted.is_whole, "the copies that were set aside may have had later commits"
 
 
 def test_a_damaged_generation_is_not_believed(tmp_path: Path, copies: Copies, alarms: list[Damaged]) -> None:

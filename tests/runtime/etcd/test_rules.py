@@ -21,6 +21,9 @@ def voter(label: str, *, quorate: bool = False) -> MemberStatus:
     return MemberStatus(Phase.VOTING, label, quorate=quorate, members=members("a1 b1 c1"))
 
 
+NEW = replace(idle(), new=True)
+
+
 @pytest.mark.parametrize(
     ("statuses", "moves"),
     [
@@ -34,9 +37,16 @@ def voter(label: str, *, quorate: bool = False) -> MemberStatus:
         ({"a": idle(900, 900), "b": idle(), "c": idle(1, 5, of=2)}, {"c": "recover"}),
         ({"a": idle(2, 5), "b": idle(2, 5), "c": idle()}, {"b": "recover"}),
         ({"a": idle(2, 5), "b": idle(2, 5), "c": idle(generation=1)}, {"a": "recover"}),
-        ({"a": idle(), "b": idle(), "c": idle()}, {"b": "recover"}),
+        ({"a": NEW, "b": NEW, "c": NEW}, {"b": "recover"}),
+        ({"a": NEW, "b": NEW, "c": idle()}, {}),
+        ({"a": NEW, "b": NEW, "c": idle(2, 5)}, {}),
+        ({"a": idle(), "b": idle(), "c": idle()}, {}),
         ({"a": idle(), "b": idle(), "c": replace(idle(), damaged=True)}, {}),
-        ({"a": idle(2, 5), "b": idle(), "c": replace(idle(), damaged=True)}, {"a": "recover"}),
+        ({"a": idle(2, 5), "b": idle(), "c": replace(idle(), damaged=True)}, {}),
+        ({"a": idle(2, 5), "b": idle(2, 4), "c": replace(idle(2, 9), damaged=True)}, {"c": "recover"}),
+        ({"a": idle(2, 5), "b": idle(), "c": replace(idle(2, 9), damaged=True)}, {}),
+        ({"a": idle(2, 5), "b": idle(), "c": replace(idle(), accepted=frozenset({"x2"}))}, {"a": "recover"}),
+        ({"a": idle(2, 5), "b": idle(label="b3"), "c": replace(idle(), accepted=frozenset({"x2"}))}, {}),
     ],
 )
 def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(

@@ -10,7 +10,7 @@ is unknown.
 
 import hashlib
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from msgspec import Struct, msgpack
@@ -213,6 +213,16 @@ def record_in(label_of: Callable[[str, str], bytes | None], key: str) -> JobReco
     """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does."""
     label = label_of(_BY_KEY, key)
     return _decode_entry(label).record if label else None
+
+
+def keys_by_segment(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, tuple[str, ...]]:
+    """Return the keys of the jobs in each segment on a disk. `labels` lists a bucket, as `Disk.labels` does."""
+    return {int(name): _decode_summary(label).keys for name, label in labels(_SEGMENTS)}
+
+
+def keys_in(encoded: bytes) -> list[str]:
+    """Return the keys of the jobs in a segment that is still in the records."""
+    return [job.record.key for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]
 
 
 def _verified(encoded: bytes | None, number: int) -> Segment | None:

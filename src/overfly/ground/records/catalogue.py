@@ -99,6 +99,10 @@ class Catalogue:
             try:
                 entries = await self._records.changed(JOBS_AND_HEAD, self._revision)
                 head = next((entry for entry in entries if entry.key == HEAD), None)
+                if head and head_of(head).lost_s != self._head.lost_s:
+                    entries = await self._records.changed(JOBS_AND_HEAD, 0)
+                    head = next(entry for entry in entries if entry.key == HEAD)
+                    self._latest, self._places, self._revision = {}, [], 0
                 self._head = head_of(head) if head else self._head
                 await self._archive.catch_up(self._head.count)
             except Unavailable as error:

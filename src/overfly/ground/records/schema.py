@@ -87,6 +87,8 @@ class Head(Struct, frozen=True):
 
     Revisions restart when a fleet is restored from a backup, and this offset keeps new cursors above the old ones.
     """
+    lost_s: float | None = None
+    """When an operator last accepted a loss of the records. A mirror from before may hold jobs that they lack."""
 
     def cursor(self, revision: int) -> int:
         return self.cursor_base + revision

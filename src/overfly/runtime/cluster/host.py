@@ -2,7 +2,7 @@
 
 - A host never initialises the job records by itself. An empty disk may belong to a new fleet or to a replaced machine,
   and nothing on the machine can tell which. So even a first start goes through the recovery in `etcd/rules.py`: it
-  waits for every control site, and the records start empty only if no site has any.
+  waits for every control site, and the records start empty only if all of them are new.
 - Mission time is read from the wall clock. If the wall clock steps back, mission time stops until the wall clock
   catches up.
 - One host cannot slow the clock for the other hosts, so a node that falls behind the clock only reports an overrun.
@@ -27,6 +27,7 @@ from overfly.runtime.cluster.bundles import HostBundle
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.data_format import check_format, mark_format
 from overfly.runtime.durable import mend_from_spare, write_with_spare
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
@@ -83,6 +84,9 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         claim(data, folders, held)
         check_format(data, folders)
         start_s = max(_left_at_s(data / STATUS, bundle), bundle.cluster.mission_s(time.time()))
+        for site in set(names) & set(bundle.fleet.sites):
+            if not (data / STATUS).exists() and not folders.node(site).exists():
+                mark_new(folders.node(site) / RECORDS_FOLDER)
         deployment = _deploy(bundle, folders, names)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))

@@ -26,6 +26,10 @@ RECORDS_FOLDER = "etcd"
 _CHECKPOINT = "checkpoint"
 _JOINING = "joining"
 """The name of an empty marker file, which shows that a copy's checkpoint is not written yet, and has not been lost."""
+_OUTDATED = "outdated"
+"""The name of an empty marker file in a copy that was kept in place of a damaged one, which may have been newer."""
+_NEW = "new"
+"""The name of an empty marker file beside the copies, from a new host's first start until its site first serves."""
 
 
 class Copy:
@@ -51,7 +55,7 @@ class Copy:
         start = msgpack.decode(body[2 : 2 + size], type=Bookmark)
         state = State(Snapshot.decode(body[2 + size :]))
         entries: list[tuple[Bookmark, bytes | None]] = []
-        damage = None
+        damage = None if start.file else Damaged("etcd's log was given up as damaged")
         try:
             for place, commit in read_entries(self._log, start) if start.file else ():
                 kept = max(0, place.entry - start.entry - 1)
@@ -125,6 +129,8 @@ class Copies:
         self._folder, self._alarm = folder, alarm
         self._scrap, self._aside, self._note = folder / "scrap", folder / "damaged", folder / "generation"
         self._damaged: set[Path] = set()
+        self.is_whole = True
+        """False if `keep_newest` has found that damage may have taken commits which this site had acknowledged."""
         self._make_folder()
 
     def __getitem__(self, label: str) -> Copy:
@@ -134,8 +140,14 @@ class Copies:
         return sorted(path.name.removeprefix("member-") for path in self._folder.glob("member-*"))
 
     @property
-    def has_damage(self) -> bool:
-        return bool(self._damaged) or self._aside.exists()
+    def is_new(self) -> bool:
+        return (self._folder / _NEW).exists()
+
+    def note_serving(self) -> None:
+        """Note that this site has served, so that it never again takes the fleet for a new one."""
+        if self.is_new:
+            (self._folder / _NEW).unlink()
+            sync_folder(self._folder)
 
     def report(self, copy: Copy, damage: Damaged) -> None:
         """Raise the alarm for `damage`, once for each copy, and mark `copy` to be set aside instead of deleted."""
@@ -148,16 +160,22 @@ class Copies:
 
         Call this only while the site's etcd is not running.
         """
-        found = {}
+        found, damaged = {}, set()
         for label in self.labels():
             position, snapshot, damage = self[label].read()
             found[label] = position, snapshot
             if damage is not None:
                 self.report(self[label], damage)
+            if damage is not None or (self[label].folder / _OUTDATED).exists():
+                damaged.add(label)
+        self.is_whole = not damaged
         if not found:
             return Position(), Snapshot()
         newest = max(found, key=lambda label: (found[label][0], self[label].folder in self._damaged))
-        self.keep_only(newest)
+        with suppress(OSError):  # On a full disk all copies stay, and show their damage again.
+            if damaged - {newest}:
+                write_durably(self[newest].folder / _OUTDATED, b"")
+            self.keep_only(newest)
         return found[newest]
 
     def keep_only(self, label: str) -> None:
@@ -217,6 +235,12 @@ class Copies:
 
     def _make_folder(self) -> None:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+
+def mark_new(folder: Path) -> None:
+    """Let the site whose copies go into `folder` start a new fleet with no records, if all other sites are new too."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    write_durably(folder / _NEW, b"")
 
 
 def write_first_copy(folder: Path, records: Mapping[str, bytes]) -> None:

@@ -36,6 +36,9 @@ class _AskStatus(Message, frozen=True):
 class _AskRecords(Message, frozen=True):
     """Asks a site for all the job records. The answer is a series of byte strings, ended by an empty one."""
 
+    remains: bool = False
+    """Whether to send, in place of the records, what else the site knows about jobs: see `member.AfterLoss`."""
+
 
 _Request = _AskStatus | _AskRecords
 
@@ -46,7 +49,7 @@ class StatusExchange:
         me: MemberAddress,
         others: Sequence[MemberAddress],
         answer: Callable[[int], MemberStatus],
-        share: Callable[[], Awaitable[bytes]],
+        share: Callable[[bool], Awaitable[bytes]],
         cut: Callable[[str], bool],
         identity: Identity,
     ) -> None:
@@ -69,14 +72,14 @@ class StatusExchange:
         listener = socket.create_server((self._me.host, self._me.status_port))
         await self._identity.answer(_SERVICE, listener, self._others, self._serve)
 
-    async def fetch_records(self, site: str) -> bytes:
-        """Fetch the encoded job records from `site`. Raises `Unavailable` if the transfer fails or stalls.
+    async def fetch_records(self, site: str, *, remains: bool = False) -> bytes:
+        """Fetch the encoded job records from `site`, or its remains. Raises `Unavailable` if that fails or stalls.
 
         The transfer has its own connection, so that it does not delay status requests.
         """
         parts = []
         with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes)) as channel:
-            channel.send(_AskRecords())
+            channel.send(_AskRecords(remains))
             while (
                 part := await asyncio.wait_for(channel.receive(), FETCH_STALLED_AFTER_S)
             ) and not self._cut(site):
@@ -132,7 +135,7 @@ class StatusExchange:
                 if isinstance(request, _AskStatus):
                     await channel.send_and_drain(self._answer(request.generation))
                     continue
-                records = await self._share()
+                records = await self._share(request.remains)
                 for at in range(0, len(records), _PART_BYTES):
                     await channel.send_and_drain(records[at : at + _PART_BYTES])
                     await asyncio.sleep(0)  # Let the event loop serve clients and links meanwhile.

@@ -8,9 +8,10 @@ import asyncio
 import random
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -56,6 +57,18 @@ REFUSE_AFTER_S = 3.0
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
 
 
+class AfterLoss(NamedTuple):
+    """How to go on once an operator has accepted a loss of the records. Both calls may block."""
+
+    remains: Callable[[], bytes] = lambda: b""
+    """Return what this site knows about jobs apart from the records. It may raise `Unavailable`."""
+    mend: Callable[[Mapping[str, bytes], Sequence[bytes]], Mapping[str, bytes]] = lambda records, _: records
+    """Return the records with which to go on, from the newest that are left and the remains at every site."""
+
+
+_AS_THEY_ARE = AfterLoss()
+
+
 class Member:
     def __init__(
         self,
@@ -68,6 +81,7 @@ class Member:
         log: Callable[..., None],
         identity: Identity,
         cut: Callable[[str, str], bool] = lambda a, b: False,
+        after_loss: AfterLoss = _AS_THEY_ARE,
     ) -> None:
         self.replica: Replica | None = None
         """The job records in memory, while this site may serve reads and writes of them. Otherwise None."""
@@ -75,6 +89,7 @@ class Member:
         self._others = [member for member in members if member.name != name]
         self._sites = [member.name for member in members]
         self._binary, self._log, self._identity = binary.absolute(), log, identity
+        self._after_loss = after_loss
         self._cut: Callable[[str], bool] = lambda other: cut(name, other)
         self._copies = Copies(folder.absolute(), self._alarm)
         self._founding = founding and not self._copies.labels()
@@ -116,6 +131,26 @@ class Member:
             self._etcd.kill()
         shutil.rmtree(self._sockets, ignore_errors=True)
 
+    def is_lost(self) -> bool:
+        """Return whether the records are lost, and the sites wait for an operator (rule 9)."""
+        return rules.awaits_operator(self._statuses, len(self._sites))
+
+    def accept_loss(self) -> bool:
+        """Let the sites go on from the newest records that are left. Return False if none are lost.
+
+        Raises `Unavailable` if this site cannot tell yet.
+        """
+        if self._status.quorate:
+            return False
+        if silent := sorted(set(self._sites) - self._statuses.keys()):
+            raise Unavailable(
+                f"{', '.join(silent)} may have the job records, and must first be started or replaced"
+            )
+        if not rules.is_lost(self._statuses, len(self._sites)):
+            raise Unavailable("the control sites are still comparing their job records")
+        self._status = replace(self._status, accepted=rules.labels_of(self._statuses))
+        return True
+
     @property
     def _statuses(self) -> Statuses:
         return {**self._exchange.statuses, self._me.name: self._status}
@@ -126,7 +161,9 @@ class Member:
             self._status = replace(self._status, generation=generation)
         return self._status
 
-    async def _share(self) -> bytes:
+    async def _share(self, remains: bool) -> bytes:
+        if remains:
+            return await asyncio.to_thread(self._after_loss.remains)
         if self._incarnation is None:
             raise Unavailable("this site has no member")
         return await self._incarnation.share()
@@ -152,19 +189,31 @@ class Member:
         while True:
             self._retire_member()
             newest, records = await asyncio.to_thread(self._copies.keep_newest)
-            self._status = replace(
-                self._status, phase=Phase.IDLE, newest=newest, damaged=self._copies.has_damage
-            )
+            damaged = not self._copies.is_whole
+            new = self._copies.is_new and not damaged
+            self._status = replace(self._status, phase=Phase.IDLE, newest=newest, damaged=damaged, new=new)
             self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
-            while (move := rules.next_move(self._me.name, self._statuses, len(self._sites))) == "wait":
-                await asyncio.sleep(STEP_S)
-            if move == "join":
+            if await self._next_move() == "join":
                 # A site that joins fetches newer records, and need not keep these in memory too.
                 del records
                 await self._join()
             else:
                 await self._recover(records)
             await asyncio.sleep(STEP_S)
+
+    async def _next_move(self) -> str:
+        """Wait until this idle site must join or recover. Meanwhile, raise the alarm if the records are lost."""
+        reported: list[str] = []
+        while (move := rules.next_move(self._me.name, self._statuses, len(self._sites))) == "wait":
+            if self.is_lost() and (bad := rules.without_whole_copy(self._statuses)) != reported:
+                reported = bad
+                reason = (
+                    f"the job records of {', '.join(bad)} are missing or damaged, so the latest may be lost. Clients "
+                    "get 503 until you bring those disks back, restore a backup, or run `overfly accept-loss`"
+                )
+                self._log("failure", kind="records_lost", about=bad, jobs=[], reason=reason)
+            await asyncio.sleep(STEP_S)
+        return move
 
     async def _join(self) -> None:
         self._status = replace(self._status, phase=Phase.JOINING)
@@ -178,12 +227,18 @@ class Member:
 
     async def _recover(self, records: Snapshot) -> None:
         before, label = self._statuses, self._status.label
-        generation = rules.next_generation(before)
+        generation, is_lost = rules.next_generation(before), rules.is_lost(before, len(self._sites))
         self._status = replace(self._answer(generation), phase=Phase.CLAIMING)
         if not rules.claim_holds(self._me.name, before, await self._exchange.ask(self._sites, generation)):
             return
-        if self._status.newest == Position():
-            self._failure("records_lost", "no control site has any records, so they start empty")
+        if is_lost:
+            try:
+                records = await self._after_accepted_loss(records)
+            except Unavailable as error:
+                return self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
+            self._log("loss_accepted", about=rules.without_whole_copy(before))
+        elif self._status.newest == Position():
+            self._log("records_created")
         self._log("etcd_recovering", generation=generation, logs={s: c.newest for s, c in before.items()})
         self._status = replace(self._status, phase=Phase.VOTING)
         progress = Progress(generation, revision=records.progress.revision)
@@ -192,6 +247,18 @@ class Member:
         # newest.
         if not self._status.members:
             await asyncio.to_thread(self._copies.drop, label)
+
+    async def _after_accepted_loss(self, old: Snapshot) -> Snapshot:
+        """Return the records with which to go on.
+
+        Any revision may have been handed out, as a term or a cursor. The new ones start from the Unix time in
+        microseconds, which exceeds them all, since no fleet makes a million commits a second.
+        """
+        remains = [await self._exchange.fetch_records(other.name, remains=True) for other in self._others]
+        remains.append(await self._share(remains=True))
+        records = {entry.key: entry.value for entry in old.entries}
+        mended = await asyncio.to_thread(self._after_loss.mend, records, remains)
+        return old.changed_to(mended, after=time.time_ns() // 1000)
 
     async def _run_member(self, labels: Sequence[str], start: Snapshot | None) -> None:
         """Run an etcd member in a cluster with the members `labels`, until it dies or must be stopped.
@@ -250,6 +317,8 @@ class Member:
             serving = enough and now_s - quorate_s < REFUSE_AFTER_S
             if serving != (self.replica is not None):
                 self._log("etcd_serving" if serving else "etcd_not_serving")
+                if serving:
+                    await in_thread(self._copies.note_serving)
             self.replica = incarnation.replica if serving else None
             if (latest := rules.outlook(self._me.name, self._statuses, len(self._sites))) != outlook:
                 outlook, since_s = latest, now_s

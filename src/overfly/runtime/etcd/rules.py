@@ -33,6 +33,11 @@ never forgets, so:
    checks that its own etcd has their last commit at the right revision, finds that commit in its own log and writes a
    checkpoint. Only then is it promoted, and only later does it drop its old copy. A member that is offered the database
    after that refuses it and stands down.
+9. **Past the limit, only an operator decides.** Rule 4 holds while at most two of five sites lack a whole copy, for
+   then a whole one has any acknowledged write. Otherwise the records count as *lost*, and the sites wait. An operator
+   may accept the loss, and rule 4 then goes ahead. That consent names the sites' present labels, so it is good for one
+   recovery. The only sites that need no copy are those of a new fleet, all of which say that they have never served.
+   A disk that was rolled back as a whole looks like that of a site that lagged, so this rule cannot count it.
 
 Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
 linearizable read of the membership. If it were frozen between the read and the removal, and woke during another site's
@@ -93,7 +98,11 @@ class MemberStatus(Struct, frozen=True):
     members: tuple[MemberEntry, ...] = ()
     """The membership as the site last saw it."""
     damaged: bool = False
-    """Whether the site has found a damaged copy on its disk. It is set while the site is idle."""
+    """Whether damage may have taken commits from the site's newest copy. It is set while the site is idle."""
+    new: bool = False
+    """Whether the site was started on a new host, and has never served. It is set while the site is idle."""
+    accepted: frozenset[str] = frozenset()
+    """The labels that all the sites had when an operator accepted a loss of the records at this site."""
     bad_snapshot: bool = False
     """Whether the site's last member took the leader's database, and could not catch up from it."""
 
@@ -120,20 +129,43 @@ def next_generation(statuses: Statuses) -> int:
     return 1 + max(max(status.generation, status.newest.generation) for status in statuses.values())
 
 
+def labels_of(statuses: Statuses) -> frozenset[str]:
+    return frozenset(status.label for status in statuses.values())
+
+
+def without_whole_copy(statuses: Statuses) -> list[str]:
+    """Return the idle sites whose copy is missing or damaged."""
+    return sorted(site for site, status in statuses.items() if status.damaged or status.newest == Position())
+
+
+def is_lost(statuses: Statuses, sites: int) -> bool:
+    """Return whether all sites are idle, and too few have a whole copy to be sure of every commit (rule 9)."""
+    return (
+        _all_idle(statuses, sites)
+        and len(without_whole_copy(statuses)) > sites // 2
+        and not all(status.new for status in statuses.values())
+    )
+
+
+def awaits_operator(statuses: Statuses, sites: int) -> bool:
+    """Return whether the records are lost, and no operator has accepted this loss."""
+    return is_lost(statuses, sites) and all(s.accepted != labels_of(statuses) for s in statuses.values())
+
+
+def _all_idle(statuses: Statuses, sites: int) -> bool:
+    return len(statuses) == sites and all(status.phase is Phase.IDLE for status in statuses.values())
+
+
 def next_move(me: str, statuses: Statuses, sites: int) -> Literal["join", "recover", "wait"]:
     """Decide whether the idle site `me` joins a running etcd cluster, recovers by starting a new one, or waits.
 
-    See rules 1 and 4.
+    See rules 1, 4 and 9.
     """
     if any(status.quorate for status in statuses.values()):
         return "join"
-    if len(statuses) < sites or any(status.phase is not Phase.IDLE for status in statuses.values()):
+    if not _all_idle(statuses, sites) or awaits_operator(statuses, sites):
         return "wait"
     newest = max(status.newest for status in statuses.values())
-    if newest == Position() and any(status.damaged for status in statuses.values()):
-        # Records existed, but every copy is damaged. Starting empty would lose every job, so wait for an operator to
-        # restore them.
-        return "wait"
     winners = sorted(site for site, status in statuses.items() if status.newest == newest)
     # Sites with equally new logs take turns, so that one whose etcd cannot start does not block the rest.
     return "recover" if winners[next_generation(statuses) % len(winners)] == me else "wait"
@@ -150,7 +182,7 @@ def claim_holds(me: str, before: Statuses, after: Statuses) -> bool:
 
 def is_steady(statuses: Statuses, sites: int) -> bool:
     """Return whether every site answers, has a quorum, and sees a membership of exactly the sites' current members."""
-    labels = {status.label for status in statuses.values()}
+    labels = labels_of(statuses)
     return len(statuses) == sites and all(
         status.quorate and {member.label for member in status.members} == labels
         for status in statuses.values()
@@ -171,7 +203,7 @@ def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtfu
         return "doubtful" if listed else "hopeless"
     if len(statuses) < sites:
         return "fine"  # The silent sites may bring a quorum back, and no recovery can start without them.
-    running = {status.label for status in statuses.values()}
+    running = labels_of(statuses)
     views = [status.members for status in statuses.values() if status.members]
     if not views:
         return "doubtful" if any(status.phase is Phase.VOTING for status in statuses.values()) else "hopeless"

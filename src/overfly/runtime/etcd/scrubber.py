@@ -43,6 +43,8 @@ class Scrubber:
         """Prepare to scrub a copy whose checkpoint is at `place` and holds the replica's present state."""
         self._copy, self._replica, self._alarm = copy, replica, alarm
         self._place, self._applied, self._applied_bytes = place, replica.state.progress.applied, 0
+        self._verified = place
+        """How far the log had been applied at the last scrub that found it intact."""
 
     async def run(self) -> None:
         """Scrub until the log is found to be damaged, and then raise `Damaged`. Only a new member can repair that."""
@@ -67,12 +69,13 @@ class Scrubber:
         progress, place = snapshot.progress, self._place
         if progress.applied > self._applied:
             try:
-                place = await in_thread(lambda: self._copy.find(progress.last, self._place))
+                place = self._verified = await in_thread(lambda: self._copy.find(progress.last, self._place))
             except Damaged:
                 # The log is damaged, so write the records in memory as a checkpoint that refers to no log file. They
-                # are at least as new as the old checkpoint, so it is safe to give them its position.
+                # are at least as new as the log was at the last scrub, so it is safe to give them that position.
+                last = self._verified._replace(file="")
                 with suppress(OSError):
-                    await in_thread(lambda: self._copy.write_checkpoint(snapshot, place._replace(file="")))
+                    await in_thread(lambda: self._copy.write_checkpoint(snapshot, last))
                 raise
         due = (
             progress.applied - self._applied > CHECKPOINT_AFTER_COMMITS

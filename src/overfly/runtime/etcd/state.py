@@ -48,6 +48,14 @@ class Snapshot(Struct, frozen=True):
     entries: tuple[Entry, ...] = ()
     """The records, in order of revision."""
 
+    def changed_to(self, records: Mapping[str, bytes], after: int) -> "Snapshot":
+        """Return a snapshot of `records`. Each that is new or has changed gets a revision of its own, above `after`."""
+        kept = {entry.key: entry for entry in self.entries if records.get(entry.key) == entry.value}
+        revision, entries = max(after, self.progress.revision), list(kept.values())
+        for key in (key for key in records if key not in kept):
+            entries.append(Entry(key, records[key], revision := revision + 1))
+        return Snapshot(Progress(revision=revision), tuple(entries))
+
     def encode(self) -> bytes:
         """Return the snapshot as MessagePack.
 

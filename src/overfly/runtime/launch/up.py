@@ -11,6 +11,7 @@
 import asyncio
 import shutil
 import statistics
+import sys
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -37,6 +38,10 @@ from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 _STATE = "state.json"
 _FLEET = "fleet.toml"
 _RESUME = "resume_s"
+_LOST = (
+    "Most control sites have lost their job records, so clients get 503: see {data}/overfly.log. Bring those disks "
+    "back, restore a backup, or run `overfly accept-loss --data {data}`."
+)
 _RENEW_WALL_S = 0.5
 _LEAD_WALL_S = 1.5
 _LONGEST_UNWATCHED_S = 365 * 86400
@@ -135,14 +140,20 @@ async def _stay_up(
                 _save_state(data, deployment, world)
             resume_from(clock.now() + _LEAD_WALL_S * speed)
             supervisor.run_clock()
-            announced = False
+            announced = warned = False
             while True:
                 await asyncio.sleep(_RENEW_WALL_S)
                 resume_from(clock.now() + _LEAD_WALL_S * speed)
                 sites = [site for site in deployment.fleet.sites if not supervisor.cannot_start(site)]
-                if not announced and sites and all(supervisor.stats[site, Stat.SERVING] for site in sites):
+                serving = sites and all(supervisor.stats[site, Stat.SERVING] for site in sites)
+                lost = any(supervisor.stats.of_all(Stat.RECORDS_LOST))
+                # The operator needs the endpoints to accept a loss.
+                if not announced and (serving or lost):
                     on_ready(write_endpoints(deployment, data))
                     announced = True
+                if lost and not warned:
+                    print(_LOST.format(data=data), file=sys.stderr, flush=True)
+                    warned = True
     finally:
         resume_from(clock.now())
         deployment.folders.stats.unlink()

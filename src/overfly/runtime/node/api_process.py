@@ -11,22 +11,29 @@ import asyncio
 import os
 import socket
 import traceback
+from collections.abc import Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec import msgpack
+
 from overfly.api import make_front, relay_to, serve
+from overfly.api.loss import explaining_loss, with_acceptance
 from overfly.ground.records.archive import record_in
+from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
-from overfly.runtime.etcd.member import Member
+from overfly.runtime.etcd.member import AfterLoss, Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
-from overfly.runtime.node.disk import DiskReader
+from overfly.runtime.node.disk import DiskReader, read_labels
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.node.records_proxy import RecordsServer
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
+from overfly.security.tokens import KEY as TOKENS
 from overfly.security.tokens import Tokens
 
 
@@ -56,15 +63,30 @@ async def run_api_process(
         log=site.log,
         cut=LinkFaults(deployment.folders.link_faults, deployment.fleet).cut,
         identity=identity,
+        after_loss=_after_loss(deployment, folder),
     )
     records = EtcdRecords(member)
     archived = partial(record_in, DiskReader(folder).label)
-    front = make_front(relay_to(relay), records, archived, Tokens(records, deployment.token), reject)
-    api = serve(front, listener, _crash, identity if deployment.tls else None)
+    behind = with_acceptance(relay_to(relay), member.accept_loss)
+    front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
+    api = serve(
+        explaining_loss(front, member.is_lost), listener, _crash, identity if deployment.tls else None
+    )
     try:
         await asyncio.gather(member.run(), site.run(records), api)
     except Exception as error:
         _crash(error)
+
+
+def _after_loss(deployment: Deployment, folder: Path) -> AfterLoss:
+    def mend(old: Mapping[str, bytes], sent: Sequence[bytes]) -> dict[str, bytes]:
+        remains = [msgpack.decode(encoded, type=Remains) for encoded in sent]
+        now_s = MissionClock.open(deployment.folders.clock).now()
+        records = records_after_loss(old, remains, deployment.fleet, now_s)
+        records.pop(TOKENS, None)  # Any of them may have been revoked since.
+        return records
+
+    return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend)
 
 
 def _crash(error: BaseException) -> NoReturn:

@@ -27,6 +27,7 @@ from itertools import islice
 from pathlib import Path
 from typing import NoReturn
 
+from overfly.model.errors import Unavailable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
 from overfly.runtime.durable import read_if_there, sync_folder, write_durably
 from overfly.runtime.node.database import (
@@ -378,6 +379,16 @@ class DiskReader:
             self._db = None  # The node will put a new database in its place.
             return None
         return row.label if row else None
+
+
+def read_labels(folder: Path, bucket: str) -> list[tuple[str, bytes]]:
+    """Return the synced keys and labels in a bucket of a running node's disk. Raises `Unavailable` if it cannot."""
+    try:
+        with closing(open_from_outside(folder, timeout_s=1)) as db:
+            keys = db.execute("SELECT key FROM blobs WHERE bucket = ?", (bucket,)).fetchall()
+            return [(row.key, row.label) for (key,) in keys if (row := _row_at(db, bucket, key))]
+    except (Damaged, *ERRORS) as error:
+        raise Unavailable(f"the disk in {folder} cannot be read ({error})") from None
 
 
 def holds(folder: Path, bucket: str) -> bool:

@@ -23,9 +23,10 @@ _LEVELS = {
     ),
     **dict.fromkeys(("planner_borrowed", "planner_returned"), "info"),
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
+    **dict.fromkeys(("records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
-_ERROR_KINDS = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
+_ERROR_KINDS = ("crash", "product_lost", "archive_lost", "records_lost", "damaged", "cannot_start")
 
 
 class OperatorLog:

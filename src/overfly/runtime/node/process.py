@@ -7,7 +7,7 @@ being killed, and every restart is a crash recovery (Candea and Fox, "Crash-Only
 import asyncio
 import itertools
 import socket
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Mapping
 from functools import partial
 from typing import Any
 
@@ -108,6 +108,7 @@ class NodeProcess:
         deployment, name = self._deployment, self._name
         host = SiteProcessHost(deployment, name, self._contacts)
         host.records = proxy = RecordsProxy(await asyncio.open_unix_connection(sock=api_process))
+        host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         is_cut_from = partial(host.link_faults.cut, name)
         lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
@@ -119,9 +120,13 @@ class NodeProcess:
             self._control(host, pool, relay),
         )
 
+    def _note_loss(self, event: str, fields: Mapping[str, Any]) -> None:
+        if event == "failure" and fields["kind"] == "records_lost":
+            self._stats[self._name, Stat.RECORDS_LOST] = 1
+
     async def _control(self, host: SiteProcessHost, pool: PlannerPool, relay: socket.socket) -> None:
         # When the whole fleet starts, the clock waits for etcd. A site that restarts serves as a station at once.
-        while not host.clock.running:
+        while not (host.clock.running or self._stats[self._name, Stat.RECORDS_LOST]):
             try:
                 await awaited(host.records.get("ready"))
                 break

@@ -1,0 +1,47 @@
+"""Answers in a site's API process while the job records are lost, and lets an operator accept that loss.
+
+Tokens are in the records, so only the fleet's first token works then.
+"""
+
+from collections.abc import Callable
+
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.api.replies import as_json
+from overfly.model.errors import Unavailable
+
+ACCEPT_LOSS = "/v1/records/accept-loss"
+_LOST = (
+    "most control sites have lost their job records, so no site can be sure of any job. An operator must bring "
+    "their disks back, restore a backup, or run `overfly accept-loss`"
+)
+
+
+def explaining_loss(front: ASGIApp, is_lost: Callable[[], bool]) -> ASGIApp:
+    """Wrap `front` so that, while the records are lost, a request that needs them gets a 503 that says so."""
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        path = scope["raw_path"].decode("latin-1")
+        needs_records = path == "/readyz" or (path.startswith("/v1") and path != ACCEPT_LOSS)
+        answer = as_json(503, {"reason": _LOST}) if needs_records and is_lost() else front
+        await answer(scope, receive, send)
+
+    return route
+
+
+def with_acceptance(site: ASGIApp, accept_loss: Callable[[], bool]) -> ASGIApp:
+    """Wrap `site` with the call that accepts a loss. `accept_loss` returns whether there was one."""
+
+    def accept(scope: Scope) -> ASGIApp:
+        if not scope["holder"].is_operator:
+            return as_json(403, {"reason": "only an operator's token may do this"})
+        try:
+            return as_json(200, {"accepted": accept_loss()})
+        except Unavailable as error:
+            return as_json(503, {"reason": str(error)})
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        answer = accept(scope) if (scope["method"], scope["path"]) == ("POST", ACCEPT_LOSS) else site
+        await answer(scope, receive, send)
+
+    return route

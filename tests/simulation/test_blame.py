@@ -370,3 +370,14 @@ def test_a_lost_command_is_blamed_though_its_satellite_has_restarted_since(tmp_p
     assert stage.keeps_every_promise().figures["late"] == 1
     assert not stage.all("ordered", revision=1) or stage.all("ordered")[0]["t"] > 3000
     assert set(stage.all("replanned")[0]["about"]) & set(sites)
+
+
+def test_a_station_is_relied_on_for_as_long_as_it_holds_a_command(tmp_path: Path) -> None:
+    jobs = (chain(f"j{i}", deadline_s=30_000) for i in range(8))
+    stage = Stage(tmp_path, *jobs, shape="sparse", gap_s=400)
+    while True:
+        booked = stage.until("booked")
+        way = max(stage.plan(booked["job"]).command_routes.values(), key=lambda way: way.route[0].opens_s)
+        if way.route[0].opens_s > booked["t"] + 10:
+            break
+    assert booked["spans"][way.station][0] <= booked["t"]

@@ -307,7 +307,7 @@ class JobController:
             "nodes": nodes,
             "revision": plan.revision,
             "expected_s": plan.delivery_s,
-            "spans": plan.spans(),
+            "spans": plan.spans(self.live.revisions[-1].at_s),
         }
         self._actions.append(act.Log("booked", fields))
         self.telemetry.command_paths[plan.revision] = {

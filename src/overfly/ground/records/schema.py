@@ -71,7 +71,8 @@ class LiveJob(Struct, frozen=True):
 
     def last_uses_s(self) -> dict[str, float]:
         """Return, for each node in any revision of the plan, the time after which no more of the job's data is due."""
-        spans, planned_s = self.plan.spans(), self.revisions[-1].at_s
+        planned_s = self.revisions[-1].at_s
+        spans = self.plan.spans(planned_s)
         return {node: max(spans.get(node, (0, 0))[1], planned_s) for node in sorted(self.relied_on)}
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:

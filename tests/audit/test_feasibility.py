@@ -2,6 +2,7 @@
 
 import pytest
 
+from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 
@@ -134,6 +135,19 @@ def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: D
     draft.workload[0]["at"] = 9
     draft.summary |= dict.fromkeys(("wait_p50_s", "wait_p95_s", "wait_p99_s"), 316)
     draft.passes()
+
+
+def test_a_job_that_is_admitted_only_after_its_deadline_may_be_named_then(draft: Draft) -> None:
+    make_late(draft)
+    draft.postpone(5, 1000)
+    draft.fault(1, "pause", "gamma", 100)
+    for row in draft.contacts:
+        row[2:4] = row[2] + 1000, row[3] + 1000
+    draft.call(10, "submit", None, site="gamma")
+    blame(draft, 1010.5, "gamma", "admission_held_up")
+    assert not check(draft.write()).counts[Rule.LATE]
+    draft.event("failure")["t"] += 100
+    assert check(draft.write()).counts[Rule.LATE]
 
 
 def test_a_site_has_only_so_long_to_recover_and_say_what_it_held_up(draft: Draft) -> None:

@@ -5,8 +5,8 @@ An event excuses a job if all of this holds for one node that it names:
 - Before the deadline, the fault overlapped something that the job had at that node: a reservation, data, or a wait for
   ground control.
 - The event was logged by the deadline. A plan delivers before that, so ground control always knows by then that
-  something is missing. Only if it was itself out may it log the event later, as soon as it has recovered. So no node
-  can excuse a late job by listing faults afterwards.
+  something is missing. Only if it was itself out may it log the event later, as soon as it has recovered or has
+  admitted the job. So no node can excuse a late job by listing faults afterwards.
 
 An overrun of a host may delay a job but must not break it, so it excuses a late job that it affected, but never a
 failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
@@ -136,10 +136,10 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     by_s = min(failure.t, due_s)
     if not (outages := [outage for node, outage in faults if dependencies.hit(node, outage, by_s)]):
         return "names no fault that overlapped anything that the job had reserved or held"
-    is_in_time = failure.t <= due_s + SKEW_S or failure.t <= min(
-        due_s + audit.tolerance.act_s, dependencies.left_orbit_s
-    )
-    if not is_in_time and not _ground_was_recovering(audit, failure.t, outages):
+    # Ground control cannot name a job of which it has not heard yet.
+    known_s = max([due_s, *(booked.t for booked in log.all(Booked)[:1])])
+    in_time_s = max(known_s + SKEW_S, min(due_s + audit.tolerance.act_s, dependencies.left_orbit_s))
+    if failure.t > in_time_s and not _ground_was_recovering(audit, failure.t, outages):
         return "was logged only once the job was late"
     return None
 
@@ -157,11 +157,15 @@ def _faults(audit: Audit, failure: Failure) -> Iterator[tuple[str, Outage]]:
 def _ground_was_recovering(audit: Audit, time_s: float, named: list[Outage]) -> bool:
     """Return whether a control site, or a station with one of the `named` faults, was out shortly before `time_s`."""
     recovery_s = audit.tolerance.recovery_s
-    at_sites = (outage for site in audit.fleet.sites for outage in audit.outages.of(site))
+    # If a site is lost for good, the others recover without it.
+    spells = [
+        (o, o.begin_s if o.for_good else o.end_s)
+        for site in audit.fleet.sites
+        for o in audit.outages.of(site)
+    ]
+    spells += [(outage, outage.end_s) for outage in named if outage.nodes[0] in audit.stations]
     return audit.outages.control_is_out(time_s, recovery_s) or any(
-        outage.nodes[0] in audit.stations
-        and outage.kind in STOPS | {"isolate"}
-        and outage.begin_s <= time_s + audit.tolerance.act_s
-        and time_s <= outage.end_s + recovery_s
-        for outage in (*named, *(outage for outage in at_sites if not outage.for_good))
+        outage.kind in STOPS | {"isolate"}
+        and outage.begin_s - audit.tolerance.act_s <= time_s <= end_s + recovery_s
+        for outage, end_s in spells
     )

@@ -30,6 +30,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.history import JobHistory
+from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, JobRecord, Quote
 from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
@@ -247,6 +248,10 @@ class Client:
 
     def revoke_token(self, name: str) -> None:
         self._call("DELETE", f"/v1/tokens/{_segment(name)}")
+
+    def incidents(self, *, node: str | None = None, job: str | None = None, limit: int = 50) -> Incidents:
+        """Return the latest incidents, or those about `node` or that set back `job`. This needs an operator's token."""
+        return self._ask(Incidents, "GET", f"/v1/incidents?{_query_string(node=node, job=job, limit=limit)}")
 
     def outages(self) -> PlannedOutages:
         """Return the planned outages that are not over yet. Only an operator may read or change them."""

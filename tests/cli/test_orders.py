@@ -7,18 +7,23 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import unquote
 
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.client import Client
 from overfly.model.errors import NoAnswer
+from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
 JOB = str(EXAMPLES / "job.json")
 ORDER = ("order", "change", "--aoi", EXAMPLES / "port.geojson")
+MISSED = Failure("missed_contact", ("a-003", "a-004"), "a-004", 100, 130)
+DOWN = Incident("i", "outage", ("a-003",), "open", 80, None, {"missed_contact": 9}, (MISSED,), 1, ("k",))
+INCIDENTS = msgspec.to_builtins(Incidents(200, 0, (DOWN,)))
 QUOTE = dict.fromkeys(Quote.__struct_fields__, 600) | {"satellites": ["a-007"]}
 DELIVERY = {"step": "ortho", "attempts": {}, "sha256": hashlib.sha256(b"pixels").hexdigest(), "size_mb": 1}
 
@@ -107,6 +112,8 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         (("cancel", "k"), (200, record("cancelled")), 0, "cancelled"),
         (("cancel", "k"), (409, {"reason": "already delivered"}), 3, "already delivered"),
         (("token", "revoke", "ada"), (200, {}), 0, "ada"),
+        (("incidents", "--full"), (200, INCIDENTS), 0, "a-003"),
+        (("incidents", "--node", "x"), (422, {"reason": "node: the fleet has no 'x'"}), 2, "has no"),
         (("outage", "remove", "a-003"), (200, {}), 0, "a-003"),
     ],
 )

@@ -63,7 +63,7 @@ def sign_in(page: Page, token: str) -> None:
     page.get_by_role("button", name="Open the console").click()
 
 
-def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
+def test_an_operator_follows_a_job_and_a_failure(fleet: Up, data: Path, page: Page) -> None:
     sign_in(page, "guess")
     expect(page.get_by_role("alert")).to_contain_text("no such token")
     sign_in(page, fleet.token)
@@ -76,9 +76,11 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, page: Page) -> None:
     (satellite,) = fleet.named("b-007")
     satellite.suspend()
     try:
-        expect(
-            page.locator("li.failure", has_text="Node down").filter(has_text="b-007").first
-        ).to_be_attached()
+        incident = page.locator("#incidents details", has=page.locator("summary", has_text="b-007Down"))
+        incident.locator("summary").click()
+        expect(incident.get_by_text("Missed contact").first).to_be_visible()
+        told = command(data, "incidents", "--node", "b-007", "--full").stdout
+        assert told.count("b-007 is down") == 1 and "missed contact, noticed by" in told
         expect(page.locator("[data-figure='Nodes down'] b")).not_to_have_text("0")
         expect(page.locator("[data-figure='Nodes down'] small")).to_contain_text("b-007")
     finally:
@@ -110,7 +112,7 @@ def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: 
     sign_in(page, token)
     expect(page.locator("#list")).to_contain_text("No jobs yet")
     expect(page.locator("#globe")).to_be_hidden()
-    for path in ("/v1/fleet/overview", "/v1/fleet/sky/0", "/v1/outages", "/metrics"):
+    for path in ("/v1/fleet/overview", "/v1/fleet/sky/0", "/v1/incidents", "/v1/outages", "/metrics"):
         assert (
             fleet.http.get(fleet.urls[-1] + path, headers={"Authorization": f"Bearer {token}"}).status_code
             == 403

@@ -5,6 +5,7 @@ from pathlib import Path
 from overfly.dtn.signatures import Signer
 from overfly.ground.leader.leader import Leader
 from overfly.ground.network.messages import Downlinked
+from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
 from overfly.model.messages import Telemetry
 from overfly.traffic.calls import Call
@@ -89,6 +90,10 @@ class Stage(Trial):
     @property
     def ground_control(self) -> Leader:
         return self.world.machines[self.leader()].core.leader
+
+    def incidents(self) -> tuple[Incident, ...]:
+        """What the leader would show an operator."""
+        return self.ground_control.incidents.listed(MAX_LISTED).incidents
 
     def downlink(self, telemetry: Telemetry) -> None:
         """Hand the leader telemetry that the test has made up."""

@@ -24,8 +24,7 @@ def restart_without(stage: Stage, node: str, bucket: str) -> None:
 
 
 def alarms_at_the_leader(stage: Stage) -> list[tuple[str, ...]]:
-    failures = stage.ground_control.failures
-    return [entry.about for entry in failures.entries if entry.kind == "damaged"]
+    return [i.about for i in stage.incidents() for _ in range(i.failures.get("damaged", 0))]
 
 
 @pytest.mark.parametrize("bucket", ["archived by key", "archived by place", "segments", PRODUCTS])

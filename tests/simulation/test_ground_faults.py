@@ -118,8 +118,7 @@ def test_the_operator_and_the_client_are_told_of_a_product_without_a_copy(
     assert not any(
         core.scrubber.incomplete_segments for core in cores
     )  # or the rest of the archive is never read
-    entries = stage.ground_control.failures.entries
-    assert [entry.jobs for entry in entries if entry.kind == kind] == [("a",)]
+    assert [(i.jobs, i.failures) for i in stage.incidents() if i.kind == kind] == [(("a",), {kind: 1})]
     answer = stage.ask(site, "product", "a")
     assert answer.code == 503
     assert all(words in answer.reason for words in (["is lost"] if for_s else holders))

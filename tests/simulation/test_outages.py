@@ -8,6 +8,7 @@ import pytest
 
 from overfly.ground.service.operators import OperatorService
 from overfly.model.future import Future
+from overfly.model.incident import Incidents
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.traffic.faults import Fault
@@ -115,7 +116,7 @@ def test_an_announcement_alone_makes_no_job_late(tmp_path: Path) -> None:
     assert stage.record("a").ended_s <= stage.record("a").due_s
 
 
-def test_the_overview_has_what_satellites_reported(tmp_path: Path) -> None:
+def test_the_overview_and_the_incidents_have_what_satellites_reported(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=2400, deadline_s=20000))
     stage.until("booked")
     camera = stage.plan("a").tasks[0]
@@ -124,9 +125,12 @@ def test_the_overview_has_what_satellites_reported(tmp_path: Path) -> None:
     stage.until("replanned")
     overview = msgspec.json.decode(answer(stage, service(stage).overview()).body, type=Overview)
     assert camera.node in overview.down
-    entries = {failure.kind: failure for failure in overview.failures if camera.node in failure.about}
-    assert entries["plan_broken"].jobs == ("a",)
-    from_orbit = [f for f in overview.failures if not stage.world.fleet.is_station(f.witness)]
+    listed = msgspec.json.decode(answer(stage, service(stage).incidents(9, None, "a")).body, type=Incidents)
+    (incident,) = listed.incidents
+    assert (incident.about, incident.jobs) == ((camera.node,), ("a",)) and incident.failures[
+        "plan_broken"
+    ] == 1
+    from_orbit = [f for f in incident.evidence if not stage.world.fleet.is_station(f.witness)]
     assert from_orbit
     for failure in from_orbit:
         noticed_s = [event["t"] for event in stage.all("failure", node=failure.witness)]

@@ -14,6 +14,7 @@ from fastapi_offline import FastAPIOffline
 
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.history import JobHistory
+from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.listing import Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
@@ -47,6 +48,7 @@ _CALLS = {
     "get /v1/tokens": _Call(list[Principal], (200, 403)),
     "patch /v1/tokens/{name}/quota": _Call(Principal, (200, 403, 404, 409, 413, 422), QuotaChange),
     "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
+    "get /v1/incidents": _Call(Incidents, (200, 403, 422)),
     "get /v1/outages": _Call(PlannedOutages, (200, 403)),
     "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
     "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),

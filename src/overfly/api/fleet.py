@@ -56,9 +56,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("/overview", dependencies=[OPERATORS_ONLY])
     async def overview() -> Response:
-        """Get the nodes that are taken to be down, each node's telemetry age, the fullest resources and the failure
-        log.
-        """
+        """Get the nodes that are taken to be down, each node's telemetry age, and the fullest resources."""
         answer = await awaited(site.operators.overview())
         return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
 

@@ -30,6 +30,7 @@ class Metrics:
         self._ended = Counter("jobs_ended", "Jobs that have ended.", ["status"], **own)
         self._repairs = Counter("repairs", "Plans changed after admission.", **own)
         self._failures = Counter("failures", "Failures that this site noticed.", ["kind"], **own)
+        self._incidents = Counter("incidents", "Incidents that this site has opened.", ["kind"], **own)
         self._elections = Counter("elections", "Terms that this site has begun.", **own)
         self._latencies = Histogram(
             "wait_seconds", "Start to delivery, in mission time.", ["priority"], buckets=_LATENCIES_S, **own
@@ -97,6 +98,8 @@ class Metrics:
                 self._repairs.inc()
             case "failure":
                 self._failures.labels(fields["kind"]).inc()
+            case "incident" if fields["is_new"]:
+                self._incidents.labels(fields["kind"]).inc()
             case "elected":
                 self._elections.inc()
 

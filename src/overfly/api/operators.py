@@ -4,6 +4,7 @@ from fastapi import APIRouter
 
 from overfly.api.console import console_routes
 from overfly.api.fleet import fleet_routes
+from overfly.api.incidents import incident_routes
 from overfly.api.metrics import Metrics
 from overfly.api.monitoring import monitoring_routes
 from overfly.api.outages import outage_routes
@@ -13,4 +14,10 @@ from overfly.orbits.contacts import ContactPlan
 
 def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> list[APIRouter]:
     fleet, outages = fleet_routes(site, contacts), outage_routes(site.operators)
-    return [fleet, outages, monitoring_routes(site, metrics), console_routes()]
+    return [
+        fleet,
+        outages,
+        incident_routes(site.operators),
+        monitoring_routes(site, metrics),
+        console_routes(),
+    ]

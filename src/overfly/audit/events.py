@@ -49,6 +49,20 @@ class Failure(Logged):
     """For an overrun, how far the node had fallen behind the clock."""
 
 
+class Incident(Logged):
+    """The state of an incident, as the leader tells it to operators. No promise rests on it."""
+
+    id: str
+    kind: str
+    about: tuple[str, ...]
+    state: str
+    since_s: float
+    until_s: float | None
+    failures: dict[str, int]
+    jobs: tuple[str, ...]
+    """The jobs that it has set back since its last event."""
+
+
 class Fault(Logged):
     kind: str
     at: float
@@ -136,7 +150,7 @@ class Released(PieceEvent):
 
 
 Event = (
-    Started | Failure | Fault | Booked | Ordered | Replanned | Delivered | Failed
+    Started | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released
 )  # fmt: skip
 

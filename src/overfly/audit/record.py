@@ -19,6 +19,7 @@ from overfly.audit.events import (
     Event,
     Failure,
     Fault,
+    Incident,
     JobEvent,
     Started,
     read_calls,
@@ -79,6 +80,7 @@ class Record:
     job_events: defaultdict[str, list[JobEvent]] = field(default_factory=lambda: defaultdict(list))
     starts: list[Started] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
+    incidents: list[Incident] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     end_s: float = 0.0
     """The time of the last event or call."""
@@ -90,6 +92,8 @@ class Record:
             self.starts.append(event)
         elif isinstance(event, Failure):
             self.failures.append(event)
+        elif isinstance(event, Incident):
+            self.incidents.append(event)
         else:
             self.faults.append(event)
         if event.t > self.end_s:
@@ -129,7 +133,13 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     for path in sorted([*folder.glob("events/*.jsonl"), *folder.glob("events/*.jsonl.gz")]):
         for event in read_events(path, only):
             record.add(event)
-    logs: list[list[Any]] = [*record.job_events.values(), record.starts, record.failures, record.faults]
+    logs: list[list[Any]] = [
+        *record.job_events.values(),
+        record.starts,
+        record.failures,
+        record.incidents,
+        record.faults,
+    ]
     for events in logs:
         events.sort(key=attrgetter("t"))
     return record

@@ -12,6 +12,7 @@ from overfly.cli import (
     demo,
     fleet,
     generate,
+    incidents,
     jobs,
     order,
     outages,
@@ -70,7 +71,15 @@ _add(app, study.study, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
 _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
-_add(app, reports.explain, reports.report, contacts.contacts, contacts.route, panel=_LOOKING)
+_add(
+    app,
+    incidents.incidents,
+    reports.explain,
+    reports.report,
+    contacts.contacts,
+    contacts.route,
+    panel=_LOOKING,
+)
 _add(app, cluster.host, cluster.play, cluster.merge, panel=_SPREADING)
 _add_group(
     "generate", "Make a workload or churn from a seed.", generate.workload, generate.churn, panel=_RUNNING

@@ -3,9 +3,10 @@
 import { get, repeat } from "./api.js";
 import { $, figure, show } from "./dom.js";
 import { Globe } from "./globe.js";
+import { drawIncidents } from "./incidents.js";
 import { JobList } from "./job-list.js";
 import { Jobs, hasEnded, isLate, percentile, latencyOf } from "./jobs.js";
-import { drawFailures, drawLoad, drawOutages } from "./panels.js";
+import { drawLoad, drawOutages } from "./panels.js";
 import { Sky } from "./sky.js";
 import { JobPage } from "./job-page.js";
 import { clock, count, dateOf, span } from "./time.js";
@@ -100,12 +101,12 @@ function watchFleet() {
     drawnMs = timeMs;
     globe.draw(overview);
   });
-  $("#all-contacts").onchange = () => overview && drawFailures(overview);
+  repeat(2, async () => drawIncidents(await get("incidents")));
   repeat(0.5, () => sky.fetch(clock.now()));
   repeat(1, async () => {
     [overview, overviewMs] = [await get("fleet/overview"), performance.now()];
     $("#sites").textContent = `served by ${fleet.site} · led by ${overview.leader}`;
-    for (const draw of [drawLoad, drawOutages, drawFailures]) draw(overview);
+    for (const draw of [drawLoad, drawOutages]) draw(overview);
   });
 }
 

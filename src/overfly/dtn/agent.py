@@ -1,5 +1,6 @@
 """The bundle agent: the part of a node that receives contacts and bundles from the radio."""
 
+import math
 from abc import abstractmethod
 from collections.abc import Sequence
 
@@ -23,6 +24,8 @@ class Agent(CustodyOwner):
         self.host = host
         self.fleet = fleet
         self.boot_s = host.now()
+        self.linked_s = -math.inf
+        """When a contact last came up here."""
         self.router = Router(fleet, contacts)
         self.links = Links(host, self.router)
         self.store = Store(host, self._report_corrupt_piece)
@@ -51,6 +54,7 @@ class Agent(CustodyOwner):
         return list(self.store.jobs)
 
     def link_up(self, contact: Contact) -> None:
+        self.linked_s = self.host.now()
         self.links.opened(contact)
         self.forwarder.review()
         self.custody.review()
@@ -66,7 +70,10 @@ class Agent(CustodyOwner):
         if broken and contact.start_s >= self.boot_s:
             about = [contact.peer, self.host.name]
             self.host.log("failure", kind="missed_contact", about=about, jobs=sorted(jobs))
-            self.report_missed_contact(MissedContact(contact.peer, self.host.now(), cut_until_s))
+            linked_s, is_alone = max(self.boot_s, self.linked_s), not self.links.up
+            self.report_missed_contact(
+                MissedContact(contact.peer, self.host.now(), cut_until_s, linked_s, is_alone)
+            )
 
     def receive(self, peer: str, bundle: Bundle) -> None:
         if isinstance(bundle, ControlBundle):

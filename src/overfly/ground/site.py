@@ -61,7 +61,7 @@ class SiteCore(StationCore):
     @property
     def damage_reports(self) -> int:
         """How many damaged disks have been reported to this site since it began to lead."""
-        return self.leader.failures.damage_reports if self.leader else 0
+        return self.leader.incidents.damage_reports if self.leader else 0
 
     @property
     def leads(self) -> bool:

@@ -14,7 +14,6 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.products.large_transfer import LargeProductTransfer
 from overfly.ground.products.store import ProductStore, output_of
-from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
@@ -37,7 +36,6 @@ class StationCore(Agent):
         self.calls = Calls(host, self.membership, self.tell)
         self.products = ProductStore(host, fleet, self.store, self.membership, self.calls, self.report_damage)
         self._large = LargeProductTransfer(host, self.store, self.calls, self.products.has)
-        self.linked_s = -math.inf
         self._unsent: deque[msg.Message] = deque(maxlen=MAX_UNSENT)
         self._reported_s: dict[str, float] = {}
         self._live_sites: dict[str, float] = {}
@@ -121,10 +119,6 @@ class StationCore(Agent):
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
         kept = await self.products.ensure_copy(request.key, request.delivery)
         self.calls.reply(request, Answer(200 if kept else 404))
-
-    def link_up(self, contact: Contact) -> None:
-        self.linked_s = self.host.now()
-        super().link_up(contact)
 
     def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(msg.Downlinked(body))

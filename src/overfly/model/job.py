@@ -91,7 +91,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     reason: str | None = None
     delivery: Delivery | None = None
     setback: str | None = None
-    """The latest entry of the failure log that names this job."""
+    """The latest failure that names this job."""
     owner: str = ""
     """The name on the token that submitted the job."""
     submitted_s: float = 0.0

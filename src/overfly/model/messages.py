@@ -121,6 +121,10 @@ class MissedContact(Struct, frozen=True, array_like=True):
 
     A broken contact stays down until then, even if both nodes are working.
     """
+    linked_s: float | None = None
+    """When a contact last came up at the witness, or it started. Misses that share this time came in a row."""
+    is_alone: bool = False
+    """Whether the witness had no other contact up."""
 
 
 class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):

@@ -5,21 +5,6 @@ from msgspec import Struct
 from overfly.model.outage import PlannedOutage
 
 
-class Failure(Struct, frozen=True):
-    """An entry of the failure log."""
-
-    serial: int
-    kind: str
-    about: tuple[str, ...]
-    jobs: tuple[str, ...]
-    """The keys of the jobs that this failure set back."""
-    witness: str
-    noticed_s: float
-    """When the node `witness` noticed the failure."""
-    heard_s: float
-    """When ground control heard of the failure."""
-
-
 class LinkLoad(Struct, frozen=True):
     """How heavily one direction of a contact is reserved."""
 
@@ -56,7 +41,7 @@ class Overview(Struct, frozen=True):
     at_s: float
     leader: str
     since_s: float
-    """When this site began to lead. Its telemetry and its failure log go back that far."""
+    """When this site began to lead. Its telemetry goes back that far."""
     down: dict[str, float]
     """The nodes that are believed to be down, and since when."""
     suspected: tuple[str, ...]
@@ -65,5 +50,3 @@ class Overview(Struct, frozen=True):
     """For each node in the fleet's order, when it sent the latest message that has arrived from it."""
     outages: tuple[PlannedOutage, ...]
     load: Load
-    failures: tuple[Failure, ...]
-    """The latest entries of the failure log, oldest first."""

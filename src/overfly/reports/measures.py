@@ -20,6 +20,7 @@ from overfly.audit.stores import Stores
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
 from overfly.model.job_format import output_sizes_mb
+from overfly.reports.incidents import Comparison, compare
 
 Floats = NDArray[np.float64]
 
@@ -61,7 +62,7 @@ class Measures(NamedTuple):
     nodes_down: Floats
     new_plans_per_hour: Floats
     faults: Counter[str]
-    failures: Counter[str]
+    incidents: Comparison
     refusals: Counter[str]
 
 
@@ -90,7 +91,7 @@ def measure(folder: Path, name: str) -> Measures:
         _mean_level(down, edges_s),
         np.histogram(replans_s, edges_s)[0] * 3600 / step_s,
         Counter(outage.kind for outage in outages.all),
-        Counter(failure.kind for failure in record.failures),
+        compare(record, outages),
         Counter((call.reason or "no reason given").removeprefix("refused: ") for call in refusals),
     )
 

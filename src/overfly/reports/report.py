@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from overfly.model.errors import InputError
+from overfly.reports.incidents import Comparison, headline
 from overfly.reports.measures import Measures, measure, rank
 from overfly.reports.plots import PLOTS, Runs
 from overfly.reports.style import COLOURS
@@ -58,7 +59,7 @@ def page(runs: Runs) -> str:
         body.append(f"<h2>{section}</h2><section>{figures}</section>")
     tallies: dict[str, Callable[[Measures], Counter[str]]] = {
         "Faults injected": lambda run: run.faults,
-        "Failures that nodes noticed": lambda run: run.failures,
+        "Incidents": lambda run: Counter(logged.last.kind for logged in run.incidents.incidents),
         "Why jobs were refused": _refusals,
     }
     for heading, tally in tallies.items():
@@ -66,6 +67,10 @@ def page(runs: Runs) -> str:
         kinds = sum(counts, Counter[str]()).most_common(12)
         if rows := {kind.replace("_", " "): [f"{count[kind]:,}" for count in counts] for kind, _ in kinds}:
             body.append(f"<h2>{heading}</h2>{_table(runs, rows)}")
+    if any(run.faults or run.incidents.incidents for run in runs):
+        body.append(f"<h2>Incidents against faults</h2>{_table(runs, _against_faults(runs))}")
+        worst = {str(n + 1): [_costly_incident(run, n) for run in runs] for n in range(_SLOWEST)}
+        body.append(f"<h2>The incidents that set back most jobs</h2>{_table(runs, worst)}")
     body.append("<h2>The slowest jobs</h2><code>overfly explain KEY --record DIR</code> tells why.")
     body.append(_table(runs, {str(n + 1): [_slow_job(run, n) for run in runs] for n in range(_SLOWEST)}))
     return (
@@ -89,6 +94,26 @@ def _headline(runs: Runs) -> dict[str, list[str]]:
         "Jobs planned again": lambda run: f"{run.jobs.replanned.sum():,}",
     }
     return {label: [cell(run) for run in runs] for label, cell in rows.items()}
+
+
+def _against_faults(runs: Runs) -> dict[str, list[str]]:
+    rows: dict[str, Callable[[Comparison], object]] = {
+        "Faults with one incident": lambda c: c.per_fault.count(1),
+        "Faults with several": lambda c: sum(count > 1 for count in c.per_fault),
+        "Faults with none": lambda c: c.per_fault.count(0),
+        "Incidents with no fault": lambda c: c.without_fault,
+        "Incidents withdrawn": lambda c: c.withdrawn,
+        "Fault to incident, median": lambda c: minutes(rank(np.array(c.delays_s), 50)) if c.delays_s else "",
+    }
+    return {label: [str(cell(run.incidents)) for run in runs] for label, cell in rows.items()}
+
+
+def _costly_incident(run: Measures, place: int) -> str:
+    costliest = sorted(run.incidents.incidents, key=lambda logged: -len(logged.jobs))[place : place + 1]
+    return "".join(
+        f"At {last.since_s:.0f} s, {headline(last)} (failures: {sum(last.failures.values())}, jobs: {len(jobs)})"
+        for _, last, jobs in costliest
+    )
 
 
 def _refusals(run: Measures) -> Counter[str]:

@@ -10,7 +10,8 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Detour, Holding, Run
-from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, RELAY, SITE, STATION, Ground
+from overfly.model.plan import Hop, Transfer
+from tests.ground.one_job import CAMERA, CAPTURE, FLEET, MERGER, PLAN, PRODUCT, RELAY, SITE, STATION, Ground
 
 
 class Estimator(Ground):
@@ -45,6 +46,20 @@ def test_a_relay_that_goes_down_before_its_turn_leaves_the_next_step_waiting() -
     assert estimate.delivery_s == math.inf and estimate.blamed == {RELAY}
     assert (estimate.progress().sound, estimate.progress().waiting) == ({"cap"}, {"change"})
     assert ground.holders("cap") == {CAMERA}
+
+
+def test_a_relay_that_is_needed_only_much_later_is_expected_back_until_it_is_overdue() -> None:
+    ground, back_s = Estimator(), FLEET.policy.detection.expected_back_s
+    down = Transfer(
+        PRODUCT, (0,), MERGER, (Hop(RELAY, 1990, 2000, 2020), Hop(STATION, 2090, 2100, 2120)), 2180, 0
+    )
+    plan = replace(PLAN, transfers=(PLAN.transfers[0], down), delivery_s=2120)
+    ground.at(500)
+    ground.goes_down(RELAY)
+    assert not JobEstimate(ground.state, plan, ground.telemetry).is_delayed
+    assert JobEstimate(ground.state, plan, ground.telemetry, leaving={RELAY: 1500}).is_delayed
+    assert ground.state.detector.give_up_overdue(500 + back_s) == [RELAY]
+    assert JobEstimate(ground.state, plan, ground.telemetry).is_delayed
 
 
 def test_a_relay_that_goes_down_after_its_turn_changes_nothing() -> None:

@@ -1,13 +1,19 @@
 """The failure detector: which nodes are down, as far as their neighbours' reports and their own telemetry show.
 
-Nothing in orbit sends heartbeats. A node is *suspected* when a contact with it carries nothing, but that may be the
-witness's own fault, or only a missed contact. It is *down* once two witnesses agree. Any later telemetry from the node
-itself clears it. (Suspicion before a verdict is as in SWIM: Das, Gupta and Motivala, 2002.)
+Nothing in orbit sends heartbeats, so the evidence is missed contacts, and each of those has two ends.
 
-An outage breaks all of a node's contacts at once. So a contact that breaks well after an earlier miss shows that the
-node was still up after that miss, which then no longer counts against it. A broken contact does not recover, and the
-planner can avoid nodes but not single contacts. So the silent satellite is kept out of new plans until the contact's
-planned end.
+- A node is *suspected* when one witness has missed it, and *down* once two agree. (Suspicion before a verdict is as in
+  SWIM: Das, Gupta and Motivala, 2002.) Any later telemetry from the node itself clears it.
+- One of the two must have had another contact up, which shows that its own radio worked. Failing that it takes three
+  misses, of which no two come in a row from a witness that had no contact at all.
+- A witness that misses several peers in a row, none of which others have found down, is more likely at fault itself.
+  Those misses then count against the witness, and any verdict that rested on them is withdrawn.
+- An outage breaks all of a node's contacts at once. So a contact that breaks well after an earlier miss shows that the
+  node was still up after that miss, which then no longer counts against it.
+- Most outages are reboots, which end within minutes. So a node that has just gone down is expected back.
+
+A broken contact does not recover, and the planner can avoid nodes but not single contacts. So the silent satellite is
+kept out of new plans until the contact's planned end.
 """
 
 import copy
@@ -19,26 +25,41 @@ from overfly.model.messages import MissedContact
 from overfly.model.policy import DetectionPolicy
 
 _OUTAGES_KEPT = 8
+_MISSES_KEPT = 8
+_RUNS_KEPT = 4
 
 
 class Outage(NamedTuple):
+    """A span in which a node is known to have been out, and that has ended."""
+
     since_s: float
     until_s: float
+
+
+class _Miss(NamedTuple):
+    witness: str
+    at_s: float
+    alone_since_s: float | None
+    """If the witness had no other contact to show that its own radio worked: when one had last come up there."""
 
 
 @dataclass(slots=True)
 class _Node:
     boot_s: float = 0.0
     heard_s: float = -math.inf
-    linked_s: float = -math.inf
-    """The latest time at which the node was surely up, judging by a contact that worked until it broke."""
+    up_s: float = -math.inf
+    """The latest time at which the node was surely up. No miss until then counts against it."""
     troubled_s: float = -math.inf
-    misses: list[tuple[str, float]] = field(default_factory=list)
-    """Each peer that has reported a missed contact with this node, and the time of the miss."""
+    misses: list[_Miss] = field(default_factory=list)
+    """The first few missed contacts that count against this node."""
+    runs: dict[float, dict[str, MissedContact]] = field(default_factory=dict)
+    """The peers that this node has missed in a row, by the time at which a contact had last come up there."""
     outages: list[Outage] = field(default_factory=list)
 
 
 class FailureDetector:
+    """Weighs missed contacts and signs of life, and says which nodes are down and when others were."""
+
     def __init__(self, policy: DetectionPolicy, down: dict[str, float]) -> None:
         """Start from `down`: the nodes that the previous leader considered down, and since when."""
         self._policy = policy
@@ -47,29 +68,45 @@ class FailureDetector:
         """The nodes that are down, and since when."""
         self.suspected: dict[str, None] = dict.fromkeys(down)
         """The nodes that are down, and those that only one witness has missed."""
+        self._inherited = set(down)
+        """The nodes that are down on the previous leader's evidence."""
+        self._back_s = {name: since_s + policy.expected_back_s for name, since_s in down.items()}
+        """When each node that is down, and has not been given up, is expected back."""
         self._broken_until_s: dict[str, float] = {}
 
-    def suspect(self, witness: str, miss: MissedContact) -> bool:
+    def suspect(self, witness: str, miss: MissedContact) -> list[str]:
         """Record that `witness` missed a contact with `miss.peer`.
 
-        Return whether that peer is newly considered down.
+        Return the nodes about whose outages this changes the verdict.
         """
-        node, policy = self._node(miss.peer), self._policy
-        node.troubled_s = max(node.troubled_s, miss.at_s)
-        self._node(witness).troubled_s = max(self._node(witness).troubled_s, miss.at_s)
+        peer, observer = self._node(miss.peer), self._node(witness)
+        peer.troubled_s = max(peer.troubled_s, miss.at_s)
+        observer.troubled_s = max(observer.troubled_s, miss.at_s)
         self._broken_until_s[miss.peer] = max(miss.cut_until_s, self._broken_until_s.get(miss.peer, 0))
-        if miss.peer in self.down or miss.at_s <= node.heard_s or self.was_out(witness, miss.at_s, miss.at_s):
-            return False
-        if miss.cut_until_s:
-            node.linked_s = max(node.linked_s, min(miss.at_s, miss.cut_until_s) - 2 * policy.notice_s)
-        node.misses = [
-            (name, at_s) for name, at_s in (*node.misses, (witness, miss.at_s)) if at_s > node.linked_s
-        ]
-        self.suspected[miss.peer] = None
-        if len({name for name, _ in node.misses}) < 2 and len(node.misses) < policy.lone_witness_misses:
-            return False
-        self.down[miss.peer] = min(at_s for _, at_s in node.misses) - policy.notice_s
-        return True
+        if self.was_out(witness, miss.at_s, miss.at_s):
+            return []
+        outage = self.latest_outage(witness)
+        if (
+            outage
+            and miss.is_alone
+            and miss.linked_s is not None
+            and miss.linked_s < outage.until_s < miss.at_s
+        ):
+            # The witness wrote its telemetry while it was cut off, so its outage lasted longer than that showed.
+            observer.outages[-1] = Outage(outage.since_s, miss.at_s)
+            return [witness]
+        unexplained = self._add_to_run(witness, miss)
+        if len(unexplained) >= self._policy.own_fault_misses:
+            return self._blame_witness(witness, unexplained, is_alone=miss.is_alone)
+        if miss.cut_until_s and miss.peer not in self.down:
+            peer.up_s = max(peer.up_s, min(miss.at_s, miss.cut_until_s) - 2 * self._policy.notice_s)
+        new = _Miss(witness, miss.at_s, miss.linked_s if miss.is_alone else None)
+        is_repeat = miss.is_alone and any(
+            (old.witness, old.alone_since_s) == (witness, new.alone_since_s) for old in peer.misses
+        )
+        if len(peer.misses) < _MISSES_KEPT and not is_repeat:
+            peer.misses.append(new)
+        return [miss.peer] if self._judge(miss.peer) else []
 
     def hear(self, name: str, boot_s: float, at_s: float) -> bool:
         """Record that node `name`, last started at `boot_s`, was up at `at_s`.
@@ -78,23 +115,87 @@ class FailureDetector:
         """
         node, notice_s = self._node(name), self._policy.notice_s
         has_restarted = boot_s > node.boot_s
-        is_back = name in self.down and at_s > max([self.down[name] + notice_s, *(s for _, s in node.misses)])
-        if has_restarted or is_back:
-            # If no peer reported a missed contact, assume that the outage before the restart was brief.
-            until_s = boot_s if has_restarted else at_s
-            noticed_s = min((s for _, s in node.misses), default=until_s)
-            since_s = self.down.get(name, noticed_s - notice_s)
-            node.outages = [*node.outages[-_OUTAGES_KEPT:], Outage(min(since_s, until_s), until_s)]
-            node.troubled_s = max(node.troubled_s, until_s)
-            node.boot_s = max(node.boot_s, boot_s)
-        if is_back:
-            del self.down[name]
-        node.heard_s = max(node.heard_s, at_s)
-        if name in self.suspected and name not in self.down:
-            node.misses = [(witness, s) for witness, s in node.misses if s > at_s]
-            if not node.misses:
-                del self.suspected[name]
+        if not has_restarted and at_s <= node.heard_s:
+            return False
+        node.boot_s, node.heard_s = max(node.boot_s, boot_s), max(node.heard_s, at_s)
+        # If no peer reported a missed contact, assume that the outage before a restart was brief.
+        since_s = self.down.get(name, min((miss.at_s for miss in node.misses), default=boot_s) - notice_s)
+        # A contact that was due just before a restart is reported missed just after it.
+        node.up_s = max(node.up_s, at_s, boot_s + notice_s if has_restarted else at_s)
+        if at_s > since_s + notice_s:
+            self._inherited.discard(name)
+        is_back = self._judge(name)
+        ended = [Outage(min(since_s, boot_s), boot_s)] if has_restarted else []
+        if is_back and not (has_restarted and boot_s >= since_s):
+            ended.append(Outage(since_s, at_s))
+        if ended:
+            node.outages = [*node.outages[-_OUTAGES_KEPT:], *ended]
+            node.troubled_s = max(node.troubled_s, ended[-1].until_s)
         return has_restarted or is_back
+
+    def give_up_overdue(self, now_s: float) -> list[str]:
+        """Stop expecting the nodes that should have been back by now, and return them."""
+        overdue = [name for name, back_s in self._back_s.items() if back_s <= now_s]
+        for name in overdue:
+            del self._back_s[name]
+        return overdue
+
+    def _add_to_run(self, witness: str, miss: MissedContact) -> list[MissedContact]:
+        """Add a miss to those that `witness` has had in a row, and return the ones that no other evidence explains."""
+        if miss.linked_s is None:
+            return [miss]
+        runs = self._node(witness).runs
+        run = runs.setdefault(miss.linked_s, {})
+        run.setdefault(miss.peer, miss)
+        if len(runs) > _RUNS_KEPT:
+            del runs[min(runs)]
+        return [missed for missed in run.values() if not self._is_explained(missed, witness)]
+
+    def _is_explained(self, miss: MissedContact, witness: str) -> bool:
+        """Return whether the peer is known to have been out at the time, without the word of `witness`."""
+        peer = self._node(miss.peer)
+        return (
+            miss.peer in self._inherited
+            or self._are_enough([other for other in peer.misses if other.witness != witness])
+            or any(
+                since_s <= miss.at_s <= until_s + self._policy.notice_s for since_s, until_s in peer.outages
+            )
+        )
+
+    def _blame_witness(self, witness: str, run: list[MissedContact], *, is_alone: bool) -> list[str]:
+        """Count a run of misses against its witness and not against the peers. Return the nodes whose verdict changes.
+
+        A miss beside a contact that worked counts against nobody, since the witness's radio was not dead then.
+        """
+        since_s = min(miss.linked_s or 0 for miss in run)
+        for miss in run:
+            peer = self._node(miss.peer)
+            peer.misses = [other for other in peer.misses if other.witness != witness or other.at_s < since_s]
+        if is_alone:
+            self._node(witness).misses += (_Miss(miss.peer, miss.at_s, since_s) for miss in run)
+        return [name for name in (*(miss.peer for miss in run), witness) if self._judge(name)]
+
+    def _are_enough(self, misses: list[_Miss]) -> bool:
+        is_vouched_for = any(miss.alone_since_s is None for miss in misses)
+        agree = is_vouched_for and len({miss.witness for miss in misses}) >= 2
+        return agree or len(misses) >= self._policy.lone_witness_misses
+
+    def _judge(self, name: str) -> bool:
+        """Bring the verdict on a node into line with the evidence. Return whether it went down, or ceased to be."""
+        node, was_down = self._node(name), name in self.down
+        node.misses = [miss for miss in node.misses if miss.at_s > node.up_s]
+        is_down = name in self._inherited or self._are_enough(node.misses)
+        if is_down or node.misses:
+            self.suspected[name] = None
+        else:
+            self.suspected.pop(name, None)
+        if is_down and not was_down:
+            self.down[name] = min(miss.at_s for miss in node.misses) - self._policy.notice_s
+            self._back_s[name] = self.down[name] + self._policy.expected_back_s
+        elif was_down and not is_down:
+            del self.down[name]
+            self._back_s.pop(name, None)
+        return is_down != was_down
 
     def with_broken_contact(self, now_s: float) -> list[str]:
         """Return the nodes with which a witness has lost a contact that should still be open."""
@@ -107,6 +208,7 @@ class FailureDetector:
         """Return a read-only copy of the detector in which the nodes in `down` also go down, at the times given."""
         supposed = copy.copy(self)
         supposed.down = down | self.down
+        supposed._back_s = {name: back_s for name, back_s in self._back_s.items() if name not in down}
         return supposed
 
     def heard_s(self, name: str) -> float:
@@ -122,9 +224,24 @@ class FailureDetector:
         node = self._nodes.get(name)
         return node.troubled_s if node else -math.inf
 
-    def was_out(self, name: str, from_s: float, to_s: float) -> bool:
-        """Return whether node `name` was down, or is expected to be down, at any time from `from_s` to `to_s`."""
-        if self.down.get(name, math.inf) <= to_s:
+    def doubtful_witnesses(self, name: str) -> set[str]:
+        """Return the witnesses against a node that is down, if each of them may have been at fault itself."""
+        misses = self._node(name).misses if name in self.down else ()
+        is_doubtful = all(miss.alone_since_s is not None for miss in misses)
+        return {miss.witness for miss in misses if is_doubtful}
+
+    def latest_outage(self, name: str) -> Outage | None:
+        node = self._nodes.get(name)
+        return node.outages[-1] if node and node.outages else None
+
+    def was_out(self, name: str, from_s: float, to_s: float, *, as_relay: bool = False) -> bool:
+        """Return whether node `name` was down, or is expected to be down, at any time from `from_s` to `to_s`.
+
+        A relay needs nothing that a restart loses, so `as_relay` counts on the return of a node that is expected back.
+        """
+        if self.down.get(name, math.inf) <= to_s and not (
+            as_relay and self._back_s.get(name, math.inf) <= from_s
+        ):
             return True
         node = self._nodes.get(name)
         if node is None or not node.outages:

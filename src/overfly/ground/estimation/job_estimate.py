@@ -218,7 +218,7 @@ class JobEstimate:
         """
         holder, since_s = transfer.source, transfer.issued_s
         for hop in transfer.route:
-            if self._detector.was_out(holder, since_s, hop.end_s):
+            if self._detector.was_out(holder, since_s, hop.end_s, as_relay=holder != transfer.source):
                 self.blamed.add(holder)
                 return False
             holder, since_s = hop.to, hop.start_s

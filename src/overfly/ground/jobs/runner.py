@@ -4,11 +4,11 @@ from functools import partial
 
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.dependents import Dependents
-from overfly.ground.jobs.failure_log import FailureLog
 from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob, refusal_for_size
@@ -31,10 +31,10 @@ class JobRunner:
         committer: Committer,
         planners: PlannerQueue,
         uplinks: Uplinks,
-        failures: FailureLog,
+        incidents: IncidentLog,
     ) -> None:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
-        self._planners, self._uplinks, self._failures = planners, uplinks, failures
+        self._planners, self._uplinks, self._incidents = planners, uplinks, incidents
         self.controllers: dict[str, JobController] = {}
         self.vacating = Vacating(host, state, writer, committer, uplinks)
         self._dependents = Dependents()
@@ -62,7 +62,7 @@ class JobRunner:
         return controller if controller and not controller.record.ended else None
 
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
-        self._failures.add_report(telemetry, report, controller.telemetry)
+        self._incidents.report(telemetry, report, controller.telemetry, controller.record.submitted_s)
         self._dependents.add(report.job, (telemetry.node,))
         self.handle(controller, events.Reported(telemetry, report))
 
@@ -93,7 +93,7 @@ class JobRunner:
             case act.Log():
                 self._host.log(action.event, job=key, **action.fields)
             case act.LogFailure():
-                self._failures.log(action.kind, action.about, [key])
+                self._incidents.setback(action.kind, action.about, key, controller.record.submitted_s)
             case act.AnswerCancellations():
                 self._endings[key].resolve(controller.record)
             case act.RequestPlan():

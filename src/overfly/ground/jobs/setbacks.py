@@ -30,7 +30,7 @@ class Setbacks:
     ) -> None:
         self._state, self._telemetry, self._key, self._actions = state, telemetry, record.key, actions
         self.latest = record.setback
-        """A description of the job's latest entry in the failure log, or None. It is stored in the job's record."""
+        """A description of the latest failure that names the job, or None. It is stored in the job's record."""
         self._logged: set[tuple[int, str, frozenset[str]]] = set()
         self._frozen_s = self._state.frozen_s
         self._down_since_s: float | None = None
@@ -52,6 +52,7 @@ class Setbacks:
         state, missed = self._state, self._telemetry.missed
         since_s = live.revisions[0].at_s
         about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
+        about.update(*map(state.detector.doubtful_witnesses, about))
         if any(map(state.fleet.is_station, about)):
             about.add(self._state.site)  # It may be this site that was cut off from that station.
         return about

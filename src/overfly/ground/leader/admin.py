@@ -1,15 +1,15 @@
-"""Answers what operators ask of the leader: the overview of the fleet, and changes to planned outages."""
+"""Answers what operators ask of the leader: the fleet's overview and incidents, and changes to planned outages."""
 
 import math
 
 from msgspec import json, msgpack
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
 from overfly.ground.jobs.events import OutageAnnounced
-from overfly.ground.jobs.failure_log import FailureLog
 from overfly.ground.jobs.runner import JobRunner
-from overfly.ground.network.messages import Announce, AskOverview, OperatorMessage, Withdraw
+from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, OperatorMessage, Withdraw
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
@@ -31,11 +31,11 @@ class Admin:
         writer: FencedWriter,
         contacts: ContactPlan,
         ledger: Ledger,
-        failures: FailureLog,
+        incidents: IncidentLog,
         jobs: JobRunner,
     ) -> None:
         self._host, self._state, self._writer, self._contacts = host, state, writer, contacts
-        self._ledger, self._failures, self._jobs = ledger, failures, jobs
+        self._ledger, self._incidents, self._jobs = ledger, incidents, jobs
         self._overview = Answer(200)
         self._made_s = -math.inf
 
@@ -46,6 +46,10 @@ class Admin:
                     self._made_s = self._host.now()
                     self._overview = Answer(200, body=json.encode(self._make_overview()))
                 return self._overview
+            case AskIncidents():
+                return Answer(
+                    200, body=json.encode(self._incidents.listed(message.limit, message.node, message.job))
+                )
             case Announce():
                 return await self._announce(message.outage)
             case Withdraw():
@@ -65,7 +69,6 @@ class Admin:
             tuple(int(time_s) if time_s >= 0 else None for time_s in heard_s),
             tuple(outage for outage in state.outages if outage.until_s > now_s),
             load_of(fleet, self._contacts, self._ledger, now_s),
-            tuple(self._failures.entries),
         )
 
     async def _announce(self, outage: PlannedOutage) -> Answer:

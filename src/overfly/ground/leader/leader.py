@@ -9,9 +9,9 @@ from overfly.ground.admission.admissions import Admissions
 from overfly.ground.answers import answer_cancel
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.jobs.events import NodeChanged, Started
-from overfly.ground.jobs.failure_log import FailureLog
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
 from overfly.ground.network import messages as msg
@@ -56,18 +56,18 @@ class Leader:
         self._host, self._registry, self._tell = host, registry, tell
         self.term, self.writer = Term(host.now()), FencedWriter(host.records, term)
         self.state = state = FleetState(host, fleet, membership, self.term)
-        self.failures = FailureLog(host)
+        self.incidents = IncidentLog(host, state)
         self.committer = Committer(fleet, host.planners, self.term)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
         self.jobs = JobRunner(
-            host, state, self.writer, self.committer, self.planners, self._uplinks, self.failures
+            host, state, self.writer, self.committer, self.planners, self._uplinks, self.incidents
         )
         self.admissions = Admissions(
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
         self._admin = Admin(
-            host, state, self.writer, contacts, self.committer.ledger, self.failures, self.jobs
+            host, state, self.writer, contacts, self.committer.ledger, self.incidents, self.jobs
         )
 
     async def recover(self) -> None:
@@ -101,10 +101,10 @@ class Leader:
                 if (telemetry := self._uplinks.signer.open_telemetry(message.body)) is not None:
                     self._take_telemetry(telemetry)
             case msg.MissedPass():
-                if self._suspect(message.station, message.missed_contact):
-                    self._node_changed(message.missed_contact.peer)
+                for node in self._suspect(message.station, message.missed_contact):
+                    self._node_changed(node)
             case msg.Alarm():
-                self.failures.add(message.kind, message.about, message.jobs, message.station, message.at_s)
+                self.incidents.alarm(message.kind, message.about, message.jobs, message.station, message.at_s)
             case msg.Heartbeat():
                 if self._hear(message.station, message.boot_s, message.linked_s):
                     self._node_changed(message.station)
@@ -118,6 +118,7 @@ class Leader:
                 | msg.DryRun()
                 | msg.Cancel()
                 | msg.AskOverview()
+                | msg.AskIncidents()
                 | msg.Announce()
                 | msg.Withdraw()
             ):
@@ -169,9 +170,9 @@ class Leader:
         node = telemetry.node
         # Handle missed contacts before job reports. A report may start a repair, which must know the failed nodes.
         changed = [node] if self._hear(node, telemetry.boot_s, telemetry.at_s) else []
-        changed += [miss.peer for miss in telemetry.missed_contacts if self._suspect(node, miss)]
+        changed += [other for miss in telemetry.missed_contacts for other in self._suspect(node, miss)]
         if telemetry.damaged_s is not None:
-            self.failures.add_damage(node, telemetry.damaged_s)
+            self.incidents.damage(node, telemetry.damaged_s)
         unknown = self.jobs.vacating.heard(telemetry, self.jobs.controllers)
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):
@@ -196,34 +197,52 @@ class Leader:
             self._tell(station, msg.Ended(job, record.delivery))
 
     def _hear(self, node: str, boot_s: float, at_s: float) -> bool:
-        if boot_s > max(self.state.detector.boot_s(node), self.term.since_s):
-            self.failures.add("restarted", [node], [], node, boot_s)
-        return self.state.detector.hear(node, boot_s, at_s)
+        detector = self.state.detector
+        has_restarted, heard_s = (
+            boot_s > max(detector.boot_s(node), self.term.since_s),
+            detector.heard_s(node),
+        )
+        if has_changed := detector.hear(node, boot_s, at_s):
+            self.incidents.review(node, heard_s)
+        if has_restarted:
+            self.incidents.node_failure("restarted", node, node, boot_s)
+        return has_changed
 
-    def _suspect(self, witness: str, miss: MissedContact) -> bool:
-        if miss.peer not in self.state.detector.down:
-            self.failures.add("missed_contact", [miss.peer], [], witness, miss.at_s)
-        if is_down := self.state.detector.suspect(witness, miss):
-            self.failures.log("node_down", [miss.peer], [])
-        return is_down
+    def _suspect(self, witness: str, miss: MissedContact) -> list[str]:
+        """Weigh a missed contact, and return the nodes about whose outages it changes the verdict."""
+        self.incidents.missed_contact(witness, miss)
+        changed = self.state.detector.suspect(witness, miss)
+        for node in changed:
+            self.incidents.review(node, self.state.detector.heard_s(node))
+            if node in self.state.detector.down:
+                self._host.log("failure", kind="node_down", about=[node], jobs=[])
+        return changed
 
     def _node_changed(self, node: str) -> None:
         self.jobs.tell_dependents(node, NodeChanged(node))
 
     async def _watch_nodes(self) -> None:
-        """Watch for stations whose heartbeats stop, and ask suspected satellites for a sign of life."""
+        """Watch for silent stations and for nodes that are overdue, and ask suspected satellites for a sign of life."""
         state, unreachable, probe_due_s = self.state, set[str](), dict[str, float]()
         # The clock stays at 0 while stations start up. Let one heartbeat timeout pass before calling any of them
         # silent.
         await sleep(self._host, max(0, state.wall(SILENT_WALL_S) - state.now_s))
+        for node in state.detector.down:
+            self.incidents.review(node)
         while self.term.is_open:
             before, unreachable = unreachable, state.unreachable_stations()
+            for station in sorted(unreachable ^ before):
+                self.incidents.review(station)
             for station in sorted(unreachable - before):
-                self.failures.log("station_silent", [station], [])
+                self._host.log("failure", kind="station_silent", about=[station], jobs=[])
+                self.incidents.node_failure("station_silent", station, state.site, state.now_s)
                 self._node_changed(station)
             for station in unreachable:
                 state.membership.missed(station)
             now_s = state.now_s
+            for node in state.detector.give_up_overdue(now_s):
+                self._node_changed(node)
+            self.incidents.tick()
             satellites = [node for node in state.detector.suspected if not state.fleet.is_station(node)]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
             for node, due_s in probe_due_s.items():

@@ -57,7 +57,7 @@ class MissedPass(_Message, frozen=True):
 
 
 class Alarm(_Message, frozen=True):
-    """An entry for the leader's failure log, about data on the ground that is damaged or missing."""
+    """Word for the leader of an incident on the ground: data that is damaged or missing."""
 
     station: str
     kind: str
@@ -179,6 +179,14 @@ class AskOverview(Request, frozen=True):
     """Asks the leader for its overview, which comes in the reply's `body`."""
 
 
+class AskIncidents(Request, frozen=True):
+    """Asks the leader for its latest incidents, which come in the reply's `body`."""
+
+    limit: int
+    node: str | None
+    job: str | None
+
+
 class Announce(Request, frozen=True):
     outage: PlannedOutage
 
@@ -188,7 +196,7 @@ class Withdraw(Request, frozen=True):
     from_s: float | None
 
 
-OperatorMessage = AskOverview | Announce | Withdraw
+OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw
 
 
 class Reply(_Message, frozen=True):

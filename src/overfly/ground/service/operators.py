@@ -1,4 +1,4 @@
-"""The operator service, which serves the overview and the planned outages at any control site.
+"""The operator service, which serves the overview, the incidents and the planned outages at any control site.
 
 However many operators are watching, a site asks the leader for at most one overview a second, and for none if nobody
 is.
@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.messages import Announce, AskOverview, Withdraw
+from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, Withdraw
 from overfly.ground.service.answered import answered
 from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import InputError
@@ -43,6 +43,13 @@ class OperatorService:
         return self._overview
 
     @answered
+    async def incidents(self, limit: int, node: str | None, job: str | None) -> Answer:
+        """Answer with the leader's `Incidents`, as JSON in the answer's `body`. `node` and `job` narrow them down."""
+        if node is not None:
+            self._require_node(node)
+        return await self._calls.ask_leader(LEADER_WALL_S, AskIncidents, limit, node, job)
+
+    @answered
     async def outages(self) -> PlannedOutages:
         outages = sorted(await read_outages(self._host.records), key=lambda outage: outage.from_s)
         now_s = self._host.now()
@@ -55,9 +62,7 @@ class OperatorService:
         It replaces one with the same node and start time.
         """
         now_s = self._host.now()
-        if outage.node not in self._fleet.index:
-            like = f"{self._fleet.names[0]!r} or {self._fleet.names[-1]!r}"
-            raise InputError(f"node: the fleet has no {outage.node!r}; give a name such as {like}")
+        self._require_node(outage.node)
         if not 0 < outage.for_s <= _DECADE_S:
             raise InputError(f"for_s: must be a number of seconds above 0 and at most {_DECADE_S:,}")
         if outage.from_s > now_s + _DECADE_S:
@@ -69,3 +74,8 @@ class OperatorService:
     def withdraw(self, node: str, from_s: float | None) -> Future[Answer]:
         """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
         return spawn(self._calls.ask_leader(LEADER_WALL_S, Withdraw, node, from_s))
+
+    def _require_node(self, node: str) -> None:
+        if node not in self._fleet.index:
+            like = f"{self._fleet.names[0]!r} or {self._fleet.names[-1]!r}"
+            raise InputError(f"node: the fleet has no {node!r}; give a name such as {like}")

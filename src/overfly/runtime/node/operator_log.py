@@ -22,11 +22,29 @@ _LEVELS = {
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
     **dict.fromkeys(("planner_borrowed", "planner_returned"), "info"),
+<<<<<<< HEAD
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
     **dict.fromkeys(("records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
 _ERROR_KINDS = ("crash", "product_lost", "archive_lost", "records_lost", "damaged", "cannot_start")
+=======
+    **dict.fromkeys(
+        ("refused", "failure", "incident", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"
+    ),
+    **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
+}
+_ERROR_KINDS = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
+_TOLD_BY_INCIDENTS = (
+    "missed_contact",
+    "node_down",
+    "station_silent",
+    "plan_broken",
+    "plan_slipped",
+    "copy_lost",
+)
+"""The failures of which one fault causes dozens. The leader's `incident` events tell of them all."""
+>>>>>>> e60ad0e (Blame a node only on evidence, and show operators one incident for each fault)
 
 
 class OperatorLog:
@@ -39,8 +57,8 @@ class OperatorLog:
         """Append an event to the log, if it is of a kind that an operator should see."""
         if (level := _LEVELS.get(event)) is None:
             return
-        if fields.get("kind") == "missed_contact" and not fields["jobs"]:
-            return  # Every neighbour of a node that is down reports this at every contact.
+        if event == "failure" and fields["kind"] in _TOLD_BY_INCIDENTS:
+            return
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
             "level": "error" if fields.get("kind") in _ERROR_KINDS else level,

@@ -1,0 +1,29 @@
+"""Serves the leader's incidents to operators."""
+
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Response
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import OPERATORS_ONLY
+from overfly.api.replies import respond
+from overfly.ground.service.operators import OperatorService
+from overfly.model.incident import MAX_LISTED
+
+
+def incident_routes(service: OperatorService) -> APIRouter:
+    routes = APIRouter(tags=["operators"], dependencies=[OPERATORS_ONLY])
+
+    @routes.get("/v1/incidents")
+    async def list_incidents(
+        node: Annotated[str | None, Query(description="Only those about this node.")] = None,
+        job: Annotated[
+            str | None, Query(description="Only those that set back the job with this key.")
+        ] = None,
+        limit: Annotated[int, Query(ge=1, le=MAX_LISTED)] = 50,
+    ) -> Response:
+        """List incidents, one for each fault, with their evidence and the jobs that they set back."""
+        answer = await awaited(service.incidents(limit, node, job))
+        return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
+
+    return routes

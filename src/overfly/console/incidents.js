@@ -1,0 +1,44 @@
+// The leader's incidents, one for each fault. A row unfolds to its evidence and the jobs that it set back.
+
+import { $, html, jobHref, show } from "./dom.js";
+import { count, moment, span, timeOfDay } from "./time.js";
+
+const TONES = { lost_contact: "dim", unexplained: "warn", product_out_of_reach: "warn" };
+const unfolded = new Set();
+
+const inWords = (kind) => kind[0].toUpperCase() + kind.slice(1).replaceAll("_", " ");
+
+function outcome({ kind, state, since_s, until_s }, nowS) {
+  if (kind !== "outage") return [inWords(kind), TONES[kind] ?? "bad"];
+  if (state === "open") return [`Down for ${span(nowS - since_s)}`, "bad"];
+  return [`${state === "restarted" ? "Restarted" : "Back"} after ${span(until_s - since_s)}`, "busy"];
+}
+
+const evidenceLine = ({ kind, about, witness, noticed_s, heard_s }) =>
+  html("li", { title: about.join(", ") }, `${moment(noticed_s, timeOfDay)} · ${inWords(kind)} · noticed by ${witness}`,
+    heard_s - noticed_s >= 1 && `, heard ${span(heard_s - noticed_s)} later`);
+
+function row(incident, nowS) {
+  const { id, about, since_s, failures, evidence, jobs, job_count } = incident;
+  const [words, tone] = outcome(incident, nowS);
+  const total = Object.values(failures).reduce((sum, each) => sum + each, 0);
+  const ontoggle = ({ target }) => unfolded[target.open ? "add" : "delete"](id);
+  return html("li", {},
+    html("details", { ontoggle, ...(unfolded.has(id) && { open: "" }) },
+      html("summary", { class: "incident" },
+        html("span", { class: "dim" }, moment(since_s, timeOfDay)),
+        html("span", { title: about.join(", ") }, about.join(", ")),
+        html("span", { class: tone }, words),
+        html("span", { class: "dim" }, count(total)),
+        html("span", {}, job_count > 0 && count(job_count))),
+      html("p", {}, jobs.map((key) => html("a", { href: jobHref(key) }, key)),
+        job_count > jobs.length && `and ${count(job_count - jobs.length)} more`),
+      html("ul", { class: "dim" }, evidence.map(evidenceLine),
+        total > evidence.length && html("li", {}, `and ${count(total - evidence.length)} more like these`))));
+}
+
+export function drawIncidents({ incidents, now_s, since_s }) {
+  $("#incidents-span").textContent = `the latest of this leader's term, since ${moment(since_s)}`;
+  const rows = incidents.map((incident) => row(incident, now_s));
+  show($("#incidents > ol"), rows.length ? rows : [html("li", { class: "empty" }, "Nothing has gone wrong.")]);
+}

@@ -1,0 +1,287 @@
+"""Gathers the failures that the leader hears of into incidents, one for each fault. They are for operators only.
+
+One satellite that is down is missed by dozens of neighbours, and breaks several plans. So only three things open an
+incident at once: a node that is down, a restart, and an alarm. Any other failure is evidence for an incident that
+explains it: one that is about its nodes, at its time. If none turns up within `unexplained_s`, it becomes an incident
+itself, which an outage that is found later still may take over.
+
+The leader keeps the latest incidents of its term in memory, and logs an `incident` event when one opens, ends or sets
+more jobs back.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.model.incident import Failure, Incident, Incidents, State
+from overfly.model.messages import MissedContact, Report, Telemetry
+from overfly.model.ports import Host
+
+KEPT = 1000
+EVIDENCE_PER_KIND = 4
+JOBS_LISTED = 200
+SLACK_S = 60
+"""A failure that is noticed this long before or after an incident still belongs to it."""
+
+OUTAGE, LOST_CONTACT, UNEXPLAINED = "outage", "lost_contact", "unexplained"
+_MISSED = "missed_contact"
+_OWN_CAUSE = frozenset({"plug_in_failed"})
+"""The setbacks that are no sign of any other fault."""
+
+
+class _Sign(NamedTuple):
+    """A failure, the jobs that it set back, and the earliest time at which its cause can have struck."""
+
+    failure: Failure
+    jobs: tuple[str, ...]
+    from_s: float
+
+
+@dataclass(eq=False)
+class _Case:
+    """An incident while evidence is added to it."""
+
+    kind: str
+    about: tuple[str, ...]
+    since_s: float
+    until_s: float
+    state: State = "over"
+    earliest_s: float = math.inf
+    """For an outage: it may turn out to have begun as early as this, since its node had not been heard from since."""
+    id: str = field(init=False)
+    failures: Counter[str] = field(default_factory=Counter)
+    signs: list[_Sign] = field(default_factory=list)
+    jobs: dict[str, None] = field(default_factory=dict)
+    logged_jobs: int = 0
+    """How many of `jobs` earlier events have named. Each event names only the jobs that are new."""
+    is_new: bool = True
+
+    def __post_init__(self) -> None:
+        self.id = f"{self.kind}/{'+'.join(self.about[:2])}/{self.since_s:.0f}"
+
+    def spans(self, from_s: float, to_s: float) -> bool:
+        return self.since_s - SLACK_S <= to_s and from_s <= self.until_s + SLACK_S
+
+    def explains(self, sign: _Sign) -> bool:
+        failure = sign.failure
+        if failure.kind == _MISSED and self.kind not in (OUTAGE, LOST_CONTACT):
+            return False
+        is_early_miss = failure.kind == _MISSED and self.earliest_s < failure.noticed_s < self.since_s
+        if is_early_miss and failure.about[:1] == self.about:
+            return True
+        return self.spans(sign.from_s, failure.noticed_s) and set(self.about).issubset(failure.about)
+
+    def add(self, sign: _Sign) -> None:
+        if sign.failure.kind == _MISSED:
+            self.since_s = min(self.since_s, sign.failure.noticed_s)
+        self.failures[sign.failure.kind] += 1
+        if self.failures[sign.failure.kind] <= EVIDENCE_PER_KIND:
+            self.signs.append(sign)
+        self.jobs.update(dict.fromkeys(sign.jobs))
+
+    def take_over(self, other: "_Case") -> None:
+        failures = self.failures + other.failures
+        for sign in other.signs:
+            self.add(sign)
+        self.failures, self.jobs = failures, self.jobs | other.jobs
+
+    def incident(self) -> Incident:
+        return Incident(
+            self.id,
+            self.kind,
+            self.about,
+            self.state,
+            round(self.since_s, 1),
+            None if self.state == "open" else round(self.until_s, 1),
+            dict(self.failures),
+            tuple(sorted((sign.failure for sign in self.signs), key=lambda failure: failure.noticed_s)),
+            len(self.jobs),
+            tuple(self.jobs)[:JOBS_LISTED],
+        )
+
+
+class IncidentLog:
+    """The incidents of one leader's term."""
+
+    def __init__(self, host: Host, state: FleetState) -> None:
+        self._host, self._state = host, state
+        self._cases: dict[_Case, None] = {}
+        """Oldest first."""
+        self._of: dict[str, list[_Case]] = {}
+        self._unexplained: list[_Sign] = []
+        self._unlogged: dict[_Case, None] = {}
+        self._damaged_s: dict[str, float] = {}
+        self.damage_reports = 0
+
+    def listed(self, limit: int, node: str | None = None, job: str | None = None) -> Incidents:
+        """Return up to `limit` incidents, or only those that are about `node` and that set back `job`."""
+        cases = self._cases if node is None else self._of.get(node, ())
+        wanted = (case for case in cases if job is None or job in case.jobs)
+        first = sorted(wanted, key=lambda case: (case.state != "open", -case.since_s))[:limit]
+        return Incidents(self._host.now(), self._state.term.since_s, tuple(case.incident() for case in first))
+
+    # What opens an incident
+
+    def review(self, node: str, heard_s: float = math.inf) -> None:
+        """Open or end the node's outage, to match what the leader now believes of it.
+
+        `heard_s` is when it was last heard from, before the news that has changed that belief.
+        """
+        state = self._state
+        case = next((case for case in reversed(self._of.get(node, ())) if case.kind == OUTAGE), None)
+        outage, is_station = state.detector.latest_outage(node), state.fleet.is_station(node)
+        if (since_s := state.down().get(node)) is not None:
+            if case is None or not case.spans(since_s, since_s):
+                case = self._open_outage(node, since_s, heard_s)
+            self._set(case, "open", math.inf)
+        elif outage and (case is None or outage.until_s >= case.since_s):
+            if case is None or not case.spans(*outage):
+                # Of an earlier restart, the last leader has told. But a station's may be why there is a new leader.
+                if outage.until_s < state.term.since_s - is_station * self._unexplained_s:
+                    return
+                case = self._open_outage(node, outage.since_s, heard_s)
+            has_restarted = state.detector.boot_s(node) >= case.since_s
+            self._set(case, "restarted" if has_restarted else "over", outage.until_s)
+        elif case and case.state == "open":
+            self._set(case, "over" if is_station else "withdrawn", self._host.now())
+
+    def alarm(
+        self, kind: str, about: Iterable[str], jobs: Iterable[str], witness: str, noticed_s: float
+    ) -> None:
+        """Add a failure that is its own cause, such as a damaged disk. Repeats in quick succession are one incident."""
+        self.damage_reports += kind == "damaged"
+        sign = _Sign(
+            Failure(kind, tuple(about), witness, noticed_s, self._host.now()), tuple(jobs), noticed_s
+        )
+        about = sign.failure.about
+        alike = (case for case in reversed(self._cases) if (case.kind, case.about) == (kind, about))
+        case = next(alike, None)
+        if case is None or noticed_s > case.until_s + self._unexplained_s:
+            case = self._open(_Case(kind, about, noticed_s, noticed_s))
+        case.until_s = max(case.until_s, noticed_s)
+        self._add(case, sign)
+
+    def damage(self, satellite: str, found_s: float) -> None:
+        """Add the damage on a satellite's disk, unless this repeats an earlier report of it."""
+        if found_s > self._damaged_s.get(satellite, -1.0):
+            self._damaged_s[satellite] = found_s
+            self.alarm("damaged", [satellite], [], satellite, found_s)
+
+    # Evidence
+
+    def missed_contact(self, witness: str, miss: MissedContact) -> None:
+        failure = Failure(_MISSED, (miss.peer, witness), witness, miss.at_s, self._host.now())
+        self._take(_Sign(failure, (), miss.at_s))
+
+    def node_failure(self, kind: str, node: str, witness: str, noticed_s: float) -> None:
+        """Add a sign of a node's outage other than a missed contact: its restart, or its silence on the ground."""
+        self._take(_Sign(Failure(kind, (node,), witness, noticed_s, self._host.now()), (), noticed_s))
+
+    def setback(self, kind: str, about: list[str], job: str, admitted_s: float) -> None:
+        """Add a setback that the leader itself has found, and log its `failure` event."""
+        name, now_s = self._host.name, self._host.now()
+        self._host.log("failure", kind=kind, about=about, jobs=[job])
+        if kind in _OWN_CAUSE:
+            return self.alarm(kind, about, [job], name, now_s)
+        self._take(_Sign(Failure(kind, tuple(about), name, now_s, now_s), (job,), admitted_s))
+
+    def report(self, telemetry: Telemetry, report: Report, known: JobTelemetry, admitted_s: float) -> None:
+        """Add the detours and dropped steps in a report that are not known already."""
+        node, now_s = telemetry.node, self._host.now()
+        if report.on_plan or (node in known.satellites and known.satellites[node].at_s >= telemetry.at_s):
+            return
+        detours = {detour.about: detour.at_s for detour in report.detours if known.is_new(detour)}
+        failures = [Failure("detour", about, node, at_s, now_s) for about, at_s in detours.items()]
+        if not known.dropped.issuperset(report.dropped):
+            failures.append(Failure("step_dropped", (node,), node, telemetry.at_s, now_s))
+        for failure in failures:
+            self._take(_Sign(failure, (report.job,), admitted_s))
+
+    def tick(self) -> None:
+        """Make incidents of the failures that have stayed unexplained, and log what has changed."""
+        waiting, self._unexplained = self._unexplained, []
+        # A lost contact may explain a setback, but not the other way round.
+        for sign in sorted(waiting, key=lambda sign: bool(sign.jobs)):
+            if sign.failure.heard_s + self._unexplained_s * (1 + bool(sign.jobs)) > self._host.now():
+                self._unexplained.append(sign)
+            elif not self._attach(sign):
+                self._open_unexplained(sign)
+        for case in self._unlogged:
+            incident, jobs = case.incident(), list(case.jobs)[case.logged_jobs :]
+            fields = {name: getattr(incident, name) for name in Incident.__struct_fields__}
+            self._host.log("incident", **fields | {"jobs": jobs}, is_new=case.is_new)
+            case.logged_jobs, case.is_new = len(case.jobs), False
+        self._unlogged.clear()
+
+    @property
+    def _unexplained_s(self) -> float:
+        return self._state.fleet.policy.detection.unexplained_s
+
+    def _take(self, sign: _Sign) -> None:
+        if not self._attach(sign):
+            self._unexplained.append(sign)
+
+    def _attach(self, sign: _Sign) -> bool:
+        """Add a setback to all incidents that explain it, or another failure to the first. Return whether any does."""
+        cases = list(dict.fromkeys(self._explaining(sign)))
+        for case in cases if sign.jobs else cases[:1]:
+            self._add(case, sign)
+        return bool(cases)
+
+    def _explaining(self, sign: _Sign) -> Iterator[_Case]:
+        return (case for node in sign.failure.about for case in self._of.get(node, ()) if case.explains(sign))
+
+    def _add(self, case: _Case, sign: _Sign) -> None:
+        case.add(sign)
+        if len(case.jobs) > case.logged_jobs:
+            self._unlogged[case] = None
+
+    def _set(self, case: _Case, state: State, until_s: float) -> None:
+        if (case.state, case.until_s) != (state, until_s):
+            case.state, case.until_s, self._unlogged[case] = state, until_s, None
+        if state == "withdrawn":
+            self._forget(case)
+        elif case.kind == OUTAGE:
+            self._explain_by(case)
+
+    def _open_outage(self, node: str, since_s: float, heard_s: float) -> _Case:
+        return self._open(_Case(OUTAGE, (node,), since_s, since_s, earliest_s=heard_s))
+
+    def _explain_by(self, outage: _Case) -> None:
+        """Give an outage the failures, and the lesser incidents, that it explains."""
+        for case in list(self._of[outage.about[0]]):
+            if case.kind in (LOST_CONTACT, UNEXPLAINED) and outage.explains(case.signs[0]):
+                outage.take_over(case)
+                self._set(case, "withdrawn", case.until_s)
+        waiting, self._unexplained = self._unexplained, []
+        for sign in waiting:
+            if outage.explains(sign):
+                self._add(outage, sign)
+            else:
+                self._unexplained.append(sign)
+
+    def _open_unexplained(self, sign: _Sign) -> None:
+        failure = sign.failure
+        # One setback leads to others, about nodes that had no fault.
+        if any(job in case.jobs for job in sign.jobs for case in self._cases):
+            return
+        kind = LOST_CONTACT if failure.kind == _MISSED else UNEXPLAINED
+        case = _Case(kind, tuple(sorted(set(failure.about))), failure.noticed_s, failure.noticed_s)
+        self._add(self._open(case), sign)
+
+    def _open(self, case: _Case) -> _Case:
+        if len(self._cases) >= KEPT and (over := next((c for c in self._cases if c.state != "open"), None)):
+            self._forget(over)
+        self._cases[case] = self._unlogged[case] = None
+        for node in case.about:
+            self._of.setdefault(node, []).append(case)
+        return case
+
+    def _forget(self, case: _Case) -> None:
+        del self._cases[case]
+        for node in case.about:
+            self._of[node].remove(case)

@@ -1,0 +1,114 @@
+"""Puts incidents into words, and compares those of a run's record with the faults that were injected."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from overfly.audit import events
+from overfly.audit.outages import ONE_SHOT, Outage, Outages
+from overfly.audit.record import Record
+from overfly.model.incident import Incident, Incidents
+from overfly.reports.units import minutes
+
+_NODES_NAMED = 3
+_MATCH_S = 60
+"""An incident tells of a fault if it is about the fault's node, and their times are at most this far apart."""
+_NOTICED_WITHIN_S = 3600
+
+
+class Logged(NamedTuple):
+    """An incident of a record: when it was first logged, its last event, and all the jobs that it set back."""
+
+    opened_s: float
+    last: events.Incident
+    jobs: frozenset[str]
+
+
+class Comparison(NamedTuple):
+    """How the incidents of a run match its faults."""
+
+    incidents: list[Logged]
+    """The incidents that were not withdrawn."""
+    withdrawn: int
+    per_fault: list[int]
+    """For each node that a fault struck, how many incidents tell of that."""
+    without_fault: int
+    delays_s: list[float]
+    """The time from each fault until its first incident was opened."""
+
+
+def headline(incident: Incident | events.Incident) -> str:
+    """Say in a few words what happened, to which nodes, and for how long."""
+    named, others = incident.about[:_NODES_NAMED], len(incident.about) - _NODES_NAMED
+    about = ", ".join(named) + (f" and {others} more" if others > 0 else "")
+    if incident.kind != "outage":
+        return f"{incident.kind.replace('_', ' ')}{about and ': '}{about}"
+    if incident.until_s is None:
+        return f"{about} is down"
+    ending = ", and restarted" if incident.state == "restarted" else ""
+    return f"{about} was out for {minutes(incident.until_s - incident.since_s)}{ending}"
+
+
+def render(listed: Incidents, *, in_full: bool) -> str:
+    lines = [f"Mission time is {listed.now_s:.0f} s, and this leader has led since {listed.since_s:.0f} s."]
+    for incident in listed.incidents:
+        failures, jobs = sum(incident.failures.values()), incident.job_count
+        lines.append(
+            f"{incident.since_s:9.0f} s  {headline(incident)} (failures: {failures}, jobs set back: {jobs})"
+        )
+        lines += _details(incident) if in_full else ()
+    return "\n".join(lines if listed.incidents else [*lines, "It knows of no such incident."])
+
+
+def _details(incident: Incident) -> Iterator[str]:
+    indent = " " * 15
+    for failure in incident.evidence:
+        what, about = failure.kind.replace("_", " "), ", ".join(failure.about)
+        yield f"{indent}{failure.noticed_s:.0f} s: {what}, noticed by {failure.witness} ({about})"
+    if (unshown := sum(incident.failures.values()) - len(incident.evidence)) > 0:
+        yield f"{indent}and {unshown} more like these"
+    if incident.jobs:
+        unnamed = incident.job_count - len(incident.jobs)
+        yield f"{indent}set back {', '.join(incident.jobs)}" + (f" and {unnamed} more" if unnamed else "")
+
+
+def compare(record: Record, outages: Outages) -> Comparison:
+    """Gather the record's `incident` events, and match the incidents to the faults."""
+    by_id: dict[str, Logged] = {}
+    for event in record.incidents:
+        before = by_id.get(event.id, Logged(event.t, event, frozenset()))
+        by_id[event.id] = Logged(before.opened_s, event, before.jobs.union(event.jobs))
+    standing = [logged for logged in by_id.values() if logged.last.state != "withdrawn"]
+    delays_s: dict[tuple[int, str], list[float]] = {}
+    without_fault = 0
+    for logged in standing:
+        if told := _fault_told(logged.last, outages):
+            node, outage = told
+            delays_s.setdefault((id(outage), node), []).append(logged.opened_s - _struck_s(outage))
+        else:
+            without_fault += 1
+    faults = [(id(o), node) for o in outages.all if _struck_s(o) < math.inf for node in o.nodes]
+    per_fault = [len(delays_s.get(fault, ())) for fault in faults]
+    return Comparison(
+        standing, len(by_id) - len(standing), per_fault, without_fault, list(map(min, delays_s.values()))
+    )
+
+
+def _fault_told(incident: events.Incident, outages: Outages) -> tuple[str, Outage] | None:
+    """Return the node and the fault that an incident tells of: of those that match it, the nearest in time."""
+    # A setback or a corrupt piece is noticed some time after its fault has ended.
+    from_s = incident.since_s - (
+        _MATCH_S if incident.kind in ("outage", "lost_contact") else _NOTICED_WITHIN_S
+    )
+    until_s = math.inf if incident.until_s is None else incident.until_s + _MATCH_S
+    matching = (
+        (node, outage)
+        for node in incident.about
+        for outage in outages.of(node)
+        if _struck_s(outage) <= until_s and from_s <= outage.end_s
+    )
+    return min(matching, key=lambda told: abs(_struck_s(told[1]) - incident.since_s), default=None)
+
+
+def _struck_s(outage: Outage) -> float:
+    return outage.end_s if outage.kind in ONE_SHOT else outage.begin_s

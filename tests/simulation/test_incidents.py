@@ -1,0 +1,106 @@
+"""Whom the ground believes to be down, and what an operator sees: one incident for each fault."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.reports.measures import measure
+from overfly.reports.report import page
+from overfly.traffic.faults import Kind
+from tests.simulation.stage import Stage, chain
+
+
+def stations(stage: Stage) -> list[str]:
+    return [station.name for station in stage.world.fleet.stations]
+
+
+def test_when_all_stations_are_dark_they_are_blamed_and_no_satellite_is(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("delivered")
+    stage.strike("blackout", *stations(stage), for_s=3 * 3600)
+    stage.run(3 * 3600 - 60)
+    assert stage.ground_control.state.down().keys() == set(stations(stage))
+    stage.run(3600)
+    assert not stage.ground_control.state.to_avoid()
+    assert sorted(i.about for i in stage.incidents()) == [(name,) for name in sorted(stations(stage))]
+    stage.keeps_every_promise()
+
+
+@pytest.mark.parametrize(
+    ("kind", "state"),
+    [("reboot", "restarted"), ("dropout", "restarted"), ("pause", "over"), ("blackout", "over")],
+)
+def test_a_satellite_that_is_out_is_one_incident_with_the_job_that_it_set_back(
+    tmp_path: Path, kind: Kind, state: str
+) -> None:
+    stage = Stage(
+        tmp_path, chain(), chain("far", lon=60, not_before_s=9000, deadline_s=20_000), shape="dense"
+    )
+    lost = stage.until("captured", job="a")
+    stage.strike(kind, lost["node"], for_s=1800)
+    stage.run(1200)
+    assert [(i.about, i.state) for i in stage.incidents()] == [((lost["node"],), "open")]
+    stage.run(2400)
+    (incident,) = stage.incidents()
+    assert (incident.kind, incident.about, incident.state, incident.jobs) == (
+        "outage",
+        (lost["node"],),
+        state,
+        ("a",),
+    )
+    assert (incident.since_s, incident.until_s) == pytest.approx((lost["t"], lost["t"] + 1800), abs=60)
+    assert incident.failures["missed_contact"] > len(incident.evidence)
+
+
+def test_a_missed_window_is_one_incident_though_both_ends_report_it(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("captured")
+    transfer = stage.plan("a").transfers[0]
+    stage.strike("miss", transfer.source)
+    stage.run(3600)
+    (incident,) = stage.incidents()
+    assert (incident.kind, incident.jobs, incident.failures["missed_contact"]) == ("lost_contact", ("a",), 2)
+    assert set(incident.about) == {transfer.source, transfer.route[0].to}
+
+
+def test_misses_that_are_heard_of_only_after_the_restart_belong_to_its_incident(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("delivered")
+    stage.strike("blackout", *stations(stage), for_s=900)
+    stage.strike("reboot", "s-003", for_s=600)
+    stage.run(3600)
+    (incident,) = (i for i in stage.incidents() if "s-003" in i.about)
+    assert incident.state == "restarted" and incident.until_s - incident.since_s > 300
+
+
+def test_an_open_incident_outlasts_its_leader_and_a_report_counts_it_once(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    lost = stage.until("captured")["node"]
+    stage.strike("reboot", lost, for_s=3000)
+    stage.run(900)
+    leader, (before,) = stage.leader(), stage.incidents()
+    stage.strike("reboot", leader, for_s=600)
+    stage.run(1500)
+    assert [(i.about, i.state) for i in stage.incidents()] == [((lost,), "open"), ((leader,), "restarted")]
+    assert stage.incidents()[0].id == before.id
+    stage.run(1200)
+    stage.keeps_every_promise()
+    run = measure(tmp_path / "record", "run")
+    assert (run.incidents.per_fault, run.incidents.without_fault) == ([1, 1], 0)
+    assert f"{lost} was out for 50." in page([run])
+
+
+def test_a_plan_stands_if_its_relay_is_back_in_time_and_is_repaired_once_that_is_overdue(
+    tmp_path: Path,
+) -> None:
+    replanned_s = {}
+    for for_s in (600, 9000):
+        stage = Stage(tmp_path / str(for_s), chain(not_before_s=3000), shape="dense")
+        stage.until("ordered")
+        plan, struck_s = stage.plan("a"), stage.now_s
+        relay = next(hop.to for transfer in plan.transfers for hop in transfer.route[:-1])
+        stage.strike("reboot", relay, for_s=for_s)
+        stage.keeps_every_promise()
+        replanned_s[for_s] = [event["t"] - struck_s for event in stage.all("replanned")]
+    back_s = stage.world.fleet.policy.detection.expected_back_s
+    assert replanned_s == {600: [], 9000: [pytest.approx(back_s, abs=60)]}

@@ -22,19 +22,11 @@ _LEVELS = {
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
     **dict.fromkeys(("planner_borrowed", "planner_returned"), "info"),
-<<<<<<< HEAD
     **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
-    **dict.fromkeys(("records_created", "loss_accepted"), "warning"),
+    **dict.fromkeys(("incident", "records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
 _ERROR_KINDS = ("crash", "product_lost", "archive_lost", "records_lost", "damaged", "cannot_start")
-=======
-    **dict.fromkeys(
-        ("refused", "failure", "incident", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"
-    ),
-    **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
-}
-_ERROR_KINDS = ("crash", "product_lost", "archive_lost", "damaged", "cannot_start")
 _TOLD_BY_INCIDENTS = (
     "missed_contact",
     "node_down",
@@ -44,7 +36,6 @@ _TOLD_BY_INCIDENTS = (
     "copy_lost",
 )
 """The failures of which one fault causes dozens. The leader's `incident` events tell of them all."""
->>>>>>> e60ad0e (Blame a node only on evidence, and show operators one incident for each fault)
 
 
 class OperatorLog:

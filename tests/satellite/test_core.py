@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from overfly.dtn.store import cut
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
-from overfly.model.messages import Command
+from overfly.model.messages import Command, Holding, Release
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
+from overfly.satellite.copies import UNDER_WAY_S
 from overfly.satellite.core import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
@@ -266,6 +267,41 @@ def test_a_full_store_never_evicts_an_output_that_a_spare_copy_has_saved() -> No
     b.is_told(command(CAP))
     b.until(99)
     assert b.until(116) == ["failure store_full"]
+
+
+def holding_a_backup() -> tuple[Bench, Holding]:
+    b, bundle = Bench(), relayed("port", size_mb=STORE_MB - 50)
+    b.receives(A, replace(bundle, source_route=SourceRoute(A, B, (TO_B,), 610, issued_s=1)))
+    return b, Holding(bundle.piece.output, (0,))
+
+
+def test_a_full_store_never_evicts_a_copy_that_it_was_sent() -> None:
+    b, _ = holding_a_backup()
+    b.core.report_setback("port")
+    b.is_told(command(capture("other")))
+    b.until(99)
+    assert b.until(116) == ["failure store_full"]
+
+
+@pytest.mark.parametrize("since_then", [None, "a keeper is blamed", "a repair", "a restart"])
+def test_a_surplus_copy_is_deleted_only_while_the_order_is_sound(since_then: str | None) -> None:
+    b, holding = holding_a_backup()
+    order = Release((holding,), revision=1, keepers={A: 6, C: 6})
+    if since_then == "a keeper is blamed":
+        b.is_told(replace(command(capture("other")), blamed={C: 7}))
+    elif since_then == "a repair":
+        b.is_told(command(capture(at_s=5000), revision=2))
+    elif since_then == "a restart":
+        b = b.restarted()
+    assert ("released ortho" in b.is_told(release=order)) == (since_then is None)
+
+
+def test_an_origin_keeps_a_surplus_copy_while_relays_may_count_on_it() -> None:
+    b, order = after_the_usual_job(), Release((Holding(MASK.output, (0,)),), revision=1)
+    b.is_confirmed_by(C)
+    assert "released mask" not in b.is_told(release=order)
+    b.until(SEND.arrival_s + UNDER_WAY_S + 1)
+    assert "released mask" in b.is_told(release=order)
 
 
 def test_a_relay_needs_no_command_and_releases_a_piece_once_the_next_holder_has_it() -> None:

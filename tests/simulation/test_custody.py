@@ -8,7 +8,7 @@ from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.messages import Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
-from overfly.satellite.core import MAX_SINGLE_COPY_S
+from overfly.satellite.copies import MAX_SINGLE_COPY_S
 from tests.simulation.stage import Stage, chain
 
 

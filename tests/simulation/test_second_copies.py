@@ -6,10 +6,11 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import cut
+from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
 from overfly.model.future import Future
-from overfly.model.messages import decode_telecommand
+from overfly.model.messages import Holding, Telecommand, decode_telecommand, encode
 from overfly.model.plan import Hop, Plan, Refusal
 from overfly.orbits.routes import Router
 from overfly.satellite.core import SatelliteCore
@@ -98,6 +99,53 @@ def test_at_once_if_the_other_holder_is_silent_and_the_ground_is_far(tmp_path: P
     stage.strike("dropout", first.peer)
     stage.run(second.end_s - stage.now_s)
     assert stage.holders("a", "cap") == {holder, second.peer}
+
+
+def keepers(stage: Stage) -> set[str]:
+    machines = stage.world.machines
+    return {node for node in stage.holders("a", "cap") if machines[node].core.store.holdings("a")}
+
+
+def with_surplus_copies(folder: Path) -> Stage:
+    """The holders of a capture that waits for hours are told to send spares, until six satellites have it."""
+    stage = Stage(folder, long_wait(size_mb=100))
+    stage.until("saved", step="cap")
+    order = encode(Telecommand(spare=(Holding(stage.plan("a").tasks[0].output, (0,)),)))
+    while len(keepers(stage)) < 6:
+        for holder in keepers(stage):
+            stage.world.machines[holder].core.read_control_bundle(order)
+        stage.run(120)
+    return stage
+
+
+@pytest.mark.parametrize("leader_changes", [False, True])
+def test_surplus_copies_are_freed_while_the_job_runs(tmp_path: Path, leader_changes: bool) -> None:
+    stage = with_surplus_copies(tmp_path)
+    if leader_changes:
+        stage.until("released", step="cap")
+        stage.strike("reboot", stage.leader(), for_s=60)
+    stage.run(1.5 * HOUR_S)
+    users = {stage.plan("a").tasks[-1].node, stage.plan("a").tasks[0].node}
+    assert len(keepers(stage)) >= 3 >= len(keepers(stage) - users) and not stage.record("a").ended
+    stage.keeps_every_promise()
+    assert not stage.all("replanned")
+
+
+def test_the_swarm_catches_a_surplus_that_is_never_freed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Copies, "release_orders", lambda *_: {})
+    assert [problem.split(":")[0] for problem in with_surplus_copies(tmp_path).judge().problems] == ["copies"]
+
+
+def test_a_superseded_attempt_is_freed_while_the_job_runs(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, long_wait(), policy="repair.min_gain_s = 1e6")
+    maker = stage.until("captured", step="cap")["node"]
+    stage.strike("blackout", maker, for_s=1800)
+    stage.until("superseded", step="cap", attempt=1)
+    stage.run(HOUR_S)
+    assert stage.all("released", node=maker, step="cap", attempt=1) and not stage.record("a").ended
+    stage.keeps_every_promise()
 
 
 def test_the_next_leader_supersedes_an_attempt_that_the_last_one_replaced(tmp_path: Path) -> None:

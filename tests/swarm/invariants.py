@@ -28,6 +28,7 @@ from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
+from tests.swarm.copies import CopyBound
 
 CHECKS_TO_CATCH_UP = 4
 """This many checks outlast any write to the records. A leader's memory may differ from them for that long."""
@@ -42,6 +43,7 @@ class Invariants:
         """The latest record of each job."""
         self._ledger = Ledger(world.fleet)
         self._max_segments: Counter[str] = Counter()
+        self._copies = CopyBound(world)
         self._changes = 0
         self._agreed: object = None
         self._mismatches: Counter[object] = Counter()
@@ -50,6 +52,8 @@ class Invariants:
 
     def watch(self) -> None:
         self._note_holders()
+        for breach in self._copies.breaches():
+            self._flag("copies", breach)
         for machine in self._world.machines.values():
             if machine.alive:
                 self._watch_store(machine)

@@ -133,6 +133,10 @@ class Custody:
         for node, at_s in blamed_s.items():
             self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
 
+    def doubts(self, node: str, since_s: float) -> bool:
+        """Return whether `node` may have lost data since `since_s`, for all that this node knows or has forgotten."""
+        return since_s < max(self._boot_s, self._links.missed_s.get(node, 0.0), self._blamed_s.get(node, 0.0))
+
     def adopt(self, until_s: float) -> list[Held]:
         """Find the relayed pieces that may be the only copy, mark them to be kept at this node, and return them.
 
@@ -351,11 +355,7 @@ class Custody:
         return source_route.origin not in (peer, self._host.name) and not self._suspects_origin(source_route)
 
     def _suspects_origin(self, source_route: SourceRoute) -> bool:
-        origin = source_route.origin
-        suspected_s = max(
-            self._boot_s, self._links.missed_s.get(origin, 0.0), self._blamed_s.get(origin, 0.0)
-        )
-        return source_route.issued_s < suspected_s
+        return self.doubts(source_route.origin, source_route.issued_s)
 
     def _rest(self, held: Held) -> None:
         held.resting = True

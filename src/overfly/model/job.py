@@ -1,5 +1,6 @@
 """A job as an analyst submits it, and the record that ground control keeps of it."""
 
+from collections.abc import Container, Mapping, Sequence
 from functools import cached_property
 from typing import Literal
 
@@ -54,6 +55,20 @@ class Job(Struct, frozen=True, dict=True):
     def product(self) -> str:
         """The id of the step whose output is downlinked as the job's product."""
         return self.steps[-1].inputs[0]
+
+
+def unneeded_steps(readers: Mapping[str, Sequence[str]], saved: Container[str]) -> set[str]:
+    """Return the steps whose outputs are no longer needed, given the steps whose outputs are `saved`.
+
+    An output is needed until each step that reads it has a saved output, or is itself no longer needed. The downlink
+    is needed until the job ends. `readers` gives each step's readers, in the job's order. It may be only a part of the
+    job, and a step that it leaves out counts as needed.
+    """
+    unneeded: set[str] = set()
+    for step, its_readers in reversed(list(readers.items())):
+        if its_readers and all(reader in saved or reader in unneeded for reader in its_readers):
+            unneeded.add(step)
+    return unneeded
 
 
 class Parts(Struct, frozen=True):

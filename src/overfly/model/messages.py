@@ -41,6 +41,16 @@ class Holding(Struct, frozen=True, array_like=True):
     pieces: tuple[int, ...]
 
 
+class Release(Struct, frozen=True, array_like=True):
+    """An order to delete pieces of one job that has not ended, since they are not needed or have enough holders."""
+
+    holdings: tuple[Holding, ...]
+    revision: int
+    """The job's plan when the order was given. A satellite that has a later command ignores the order."""
+    keepers: dict[str, float] = {}
+    """The satellites that ground control counts on to keep the needed pieces, and when each reported having them."""
+
+
 class Telecommand(Struct, frozen=True, array_like=True):
     """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
 
@@ -48,8 +58,7 @@ class Telecommand(Struct, frozen=True, array_like=True):
     ended: tuple[str, ...] = ()
     spare: tuple[Holding, ...] = ()
     """The pieces of which the satellite should send a spare copy to any neighbour."""
-    unneeded: tuple[Output, ...] = ()
-    """The outputs that the satellite should delete, although their job has not ended."""
+    release: Release | None = None
 
 
 DetourKey = tuple[Output, int, str, float]

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
+from overfly.model.job import unneeded_steps
 from overfly.model.messages import Command, Detour, DetourKey, StepError
 from overfly.model.plan import Output, Task, Transfer
 
@@ -76,43 +77,27 @@ class Assignment:
         self.send_by_s = min(slots_s, default=math.inf)
 
     def unneeded(self) -> list[Output]:
-        """Return the outputs of this satellite's tasks that can be deleted.
-
-        An output can be deleted if no transfer sends it, and every step that reads it has a saved output or is itself
-        no longer needed.
-        """
-        if self.command is None:
-            return []
-        covered: set[str] = set()
-        sent = {transfer.output for transfer in self.command.transfers}
-        unneeded = []
-        for task in reversed(self.command.tasks):
-            step = task.output.step
-            if covered.issuperset(self.command.readers[step]):
-                covered.add(step)
-                if task.output not in sent:
-                    unneeded.append(task.output)
-            elif task.output in self.saved:
-                covered.add(step)
-        return unneeded
+        """Return the outputs of this satellite's tasks that are no longer needed and that no transfer sends."""
+        return self._unneeded(task.output for task in reversed(self.tasks))
 
     def unneeded_inputs(self) -> list[Output]:
-        """Return the inputs of this satellite's tasks that can be deleted, by the same rule as in `unneeded`."""
-        covered = {output.step for output in self.unneeded()}
-        covered.update(task.output.step for task in self.tasks if task.output in self.saved)
-        inputs = dict.fromkeys(source for task in self.tasks for source in task.inputs)
-        return [source for source in inputs if self._is_read_only_by(source, covered)]
+        """Return the inputs of this satellite's tasks that are no longer needed and that no transfer sends."""
+        return self._unneeded(dict.fromkeys(source for task in self.tasks for source in task.inputs))
+
+    def _unneeded(self, outputs: Iterable[Output]) -> list[Output]:
+        if self.command is None:
+            return []
+        saved = {task.output.step for task in self.tasks if task.output in self.saved}
+        steps, sent = unneeded_steps(self.command.readers, saved), {t.output for t in self.command.transfers}
+        return [output for output in outputs if output.step in steps and output not in sent]
 
     def is_used_up(self, output: Output, ending: Task | None) -> bool:
         """Return whether no transfer sends `output`, and every step that reads it has already run on this satellite.
 
         `ending` is a task that is just finishing, and counts as having run.
         """
-        ran = {task.output.step for task in self.tasks if task.output in self.made or task == ending}
-        return self._is_read_only_by(output, ran)
-
-    def _is_read_only_by(self, output: Output, steps: Set[str]) -> bool:
         if self.command is None or any(transfer.output == output for transfer in self.command.transfers):
             return False
+        ran = {task.output.step for task in self.tasks if task.output in self.made or task == ending}
         readers = self.command.readers.get(output.step)
-        return readers is not None and steps >= set(readers)
+        return readers is not None and ran >= set(readers)

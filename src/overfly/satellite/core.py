@@ -6,12 +6,11 @@ already.
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
-from overfly.dtn.custody import MAX_DETOURS
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import Imager
@@ -22,17 +21,18 @@ from overfly.model.messages import (
     ON_TIME_S,
     Command,
     Detour,
-    Holding,
     MissedContact,
+    Release,
     Report,
     Run,
     StepError,
     Telemetry,
 )
-from overfly.model.plan import Hop, Output, Task, Transfer
+from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import SatelliteHost
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
+from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.eviction import evictable
 from overfly.satellite.payload import Camera, Processor, TaskOutput
 from overfly.satellite.spool import Spool, clear_spools
@@ -42,21 +42,10 @@ SWEEP_S = 120
 SWEEPS_PER_SCRUB = 4
 REMIND_S = 1800
 """The interval at which a job is reported again, in case the telecommand that ended it was lost."""
-CROWDED_REMIND_S = 200
-"""Replaces `REMIND_S` while the store is nearly full, so that ground control says sooner what may be deleted."""
 WAITING_S = 2 * 3600
 """A job with nothing in the store, and no slot this soon, is only waiting. The periodic work skips it."""
 REMEMBER_END_S = 3 * 3600
 """Commands and pieces of an ended job are refused for this long."""
-SPARE_WITHIN_S = 3 * 3600
-"""How far ahead the satellite looks for contacts over which to send a spare copy."""
-MAX_SINGLE_COPY_S = 3600
-"""How long a piece may be the only copy before the satellite sends a spare copy without being commanded to."""
-NEAR_GROUND_S = 600
-"""The telemetry delay up to which a satellite waits for ground control to replace a lost copy.
-
-A satellite with a longer delay sends spare copies to its neighbours at once.
-"""
 MIN_OVERRUN_S = 1800
 """How long a plug-in must have run past its step's planned end before it may be stopped for delaying its job."""
 ERROR_CHARACTERS = 300
@@ -70,7 +59,7 @@ _ALARMS = "alarms"
 class SatelliteCore(Agent):
     def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self._contacts = contacts
+        self._copies = CopyKeeper(host, fleet, contacts, self.links, self.store, self.custody)
         self._signer = Signer(host, on_ground=False)
         imager = Imager(fleet)
         self._camera = Unit(host, Camera(host, fleet, imager, self))
@@ -106,11 +95,11 @@ class SatelliteCore(Agent):
             self._end(job)
         if telecommand.command is not None:
             self._accept(telecommand.command)
-        elif telecommand.unneeded:
-            self._free(telecommand.unneeded)
-            self._report_soon(telecommand.unneeded[0].job)
+        elif telecommand.release:
+            self._release(telecommand.release)
         elif telecommand.spare:
-            self._spare(telecommand.spare)
+            assignment = self._assignments.get(telecommand.spare[0].output.job)
+            self._copies.send_spares(telecommand.spare, assignment.made if assignment else ())
         else:
             self._send_telemetry_soon()
 
@@ -135,6 +124,14 @@ class SatelliteCore(Agent):
         self._camera.assign(command, [task for task in tasks if task.target is not None])
         self._processor.assign(command, [task for task in tasks if task.target is None])
         self._send_ready(assignment, *assignment.to_send)
+
+    def _release(self, release: Release) -> None:
+        """Delete the surplus pieces that `release` names, if that is still safe, and report what is left."""
+        job = release.holdings[0].output.job
+        if job in self._assignments:
+            surplus = self._copies.surplus(release, self._assignments[job])
+            self.store.release(held for held in surplus if not self._is_being_read(held.piece.output))
+            self._report_soon(job)
 
     def _end(self, job: str) -> None:
         """Stop the job's tasks, and release all its pieces."""
@@ -260,10 +257,6 @@ class SatelliteCore(Agent):
         running = self._processor.running
         return running is not None and output in running.task.inputs
 
-    def _is_crowded(self) -> bool:
-        """Return whether the stored data and the outputs of the active jobs' tasks exceed the plannable storage."""
-        return sum(self._stored_mb().values()) > self.fleet.plannable_storage_mb(self.host.name)
-
     def _stored_mb(self) -> dict[str, float]:
         """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting."""
         stored_mb = {job: self.store.size_mb(job) for job in self.store.jobs}
@@ -288,50 +281,6 @@ class SatelliteCore(Agent):
     def _source_route(self, transfer: Transfer) -> SourceRoute:
         destination = self.fleet.address(transfer.destination)
         return SourceRoute(self.host.name, destination, transfer.route, transfer.needed_s, transfer.issued_s)
-
-    def _spare(self, holdings: tuple[Holding, ...]) -> None:
-        """Send spare copies of the pieces in `holdings` to neighbouring satellites, at ground control's request."""
-        waiting = [
-            held
-            for holding in holdings
-            # An output that was made here and never sent has had no second copy to lose.
-            if self.custody.has_copied(holding.output) or holding.output not in self._made(holding.output.job)
-            for i, held in self.store.pieces(holding.output).items()
-            if i in holding.pieces and held.resting and not any(route.spare for route in held.source_routes)
-        ]
-        self._leave_spares(waiting)
-
-    def _orphans(self) -> list[Held]:
-        """Return the pieces that need a spare copy because their origin has become unreachable.
-
-        If telemetry can reach the ground soon, pieces that arrived recently are left out, to give ground control time
-        to plan a repair.
-        """
-        now_s = self.host.now()
-        if not (orphaned := self.custody.orphaned(now_s)):
-            return []
-        down = self.links.find(GROUND, now_s, 0.0, ())
-        is_near = down is not None and down[-1].end_s <= now_s + NEAR_GROUND_S
-        return self.custody.orphaned(now_s - MAX_SINGLE_COPY_S) if is_near else orphaned
-
-    def _leave_spares(self, waiting: list[Held]) -> None:
-        """Send a spare copy of each piece in `waiting` over the next crosslinks, using at most half of each contact.
-
-        Copies that fail to arrive are not retried here, because ground control asks for them again.
-        """
-        now_s, name = self.host.now(), self.host.name
-        for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S):
-            peer, opens_s = contact.peer, contact.start_s
-            if self.fleet.is_station(peer) or self.links.is_still_unreachable(peer, now_s - SPARE_WITHIN_S):
-                continue
-            room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) / 2
-            route = (Hop(peer, opens_s, opens_s, contact.end_s),)
-            source_route = SourceRoute(name, peer, route, contact.end_s, now_s, MAX_DETOURS, spare=True)
-            while waiting and (room_mb := room_mb - waiting[-1].piece.size_mb) >= 0:
-                self.custody.send([(waiting.pop(), source_route)])
-
-    def _made(self, job: str) -> Collection[Output]:
-        return self._assignments[job].made if job in self._assignments else ()
 
     def wants(self, job: str) -> bool:
         return job not in self._ended_s
@@ -458,7 +407,6 @@ class SatelliteCore(Agent):
             self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
         self._stop_hopeless_plug_ins()
         overdue = self._overdue()
-        remind_s = CROWDED_REMIND_S if self._is_crowded() else REMIND_S
         for job in sorted({*self._active_jobs(), *self.store.jobs}):
             assignment = self._assignment(job)
             dated = assignment.command or next((held.piece for held in self.store.of_job(job)), None)
@@ -467,10 +415,9 @@ class SatelliteCore(Agent):
                 self.custody.forget(job)
             elif dated is not None and now_s > dated.expires_s:
                 self._end(job)
-            elif now_s - assignment.reported_s > remind_s or job in overdue:
+            elif now_s - assignment.reported_s > REMIND_S or job in overdue:
                 self._report_soon(job)
-        if orphans := self._orphans() + self.custody.adopt(now_s + MAX_SINGLE_COPY_S):
-            self._leave_spares(orphans)
+        self._copies.send_spares_unasked()
         self.forwarder.review()
         self.custody.review()
         self._processor.advance()

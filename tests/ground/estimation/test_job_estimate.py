@@ -7,11 +7,25 @@ from msgspec.structs import replace
 
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.copies import Copies
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Detour, Holding, Run
 from overfly.model.plan import Hop, Transfer
-from tests.ground.one_job import CAMERA, CAPTURE, FLEET, MERGER, PLAN, PRODUCT, RELAY, SITE, STATION, Ground
+from tests.ground.one_job import (
+    CAMERA,
+    CAPTURE,
+    FLEET,
+    JOB,
+    MERGER,
+    PLAN,
+    PRODUCT,
+    RELAY,
+    SITE,
+    STATION,
+    Ground,
+)
 
 
 class Estimator(Ground):
@@ -25,6 +39,11 @@ class Estimator(Ground):
     def estimate(self, leaving: dict[str, float] | None = None) -> JobEstimate:
         return JobEstimate(self.state, PLAN, self.telemetry, leaving)
 
+    def wants_backup(self, estimate: JobEstimate) -> bool:
+        return Copies(self.state, JOB, self.telemetry, Attempts(self.state, self.telemetry)).wants_backup(
+            PLAN, estimate
+        )
+
     def holders(self, step: str) -> set[str]:
         return {copy.node for copy in self.estimate().progress().copies if copy.output.step == step}
 
@@ -33,7 +52,7 @@ def test_a_plan_holds_while_nothing_contradicts_it() -> None:
     ground = Estimator()
     ground.at(500)
     estimate = ground.estimate()
-    assert (estimate.delivery_s, estimate.is_delayed, estimate.lacks_second_copy) == (1020, False, False)
+    assert (estimate.delivery_s, estimate.is_delayed, ground.wants_backup(estimate)) == (1020, False, False)
     assert estimate.progress().sound == {"cap", "change"} and not estimate.blamed
     assert ground.holders("cap") == {CAMERA, MERGER} and ground.holders("change") == {MERGER, GROUND}
 
@@ -74,9 +93,9 @@ def test_losing_the_camera_after_its_tile_has_left_costs_only_the_second_copy() 
     ground.at(360)
     ground.goes_down(CAMERA)
     estimate = ground.estimate()
-    assert not estimate.is_delayed and estimate.lacks_second_copy and estimate.blamed == {CAMERA}
+    assert not estimate.is_delayed and ground.wants_backup(estimate) and estimate.blamed == {CAMERA}
     ground.at(800)  # By now the product is about to leave, so a new copy would come too late to matter.
-    assert not ground.estimate().lacks_second_copy
+    assert not ground.wants_backup(ground.estimate())
 
 
 def test_a_satellite_that_has_restarted_holds_only_what_it_reports_afterwards() -> None:

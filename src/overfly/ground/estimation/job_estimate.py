@@ -49,16 +49,16 @@ class JobEstimate:
         )
 
     @property
-    def lacks_second_copy(self) -> bool:
-        """Whether a protected output is down to one holder, while there is still time to copy it."""
-        leaves_s = [s.route[0].end_s for s in self._transfers if s.output == self._product]
-        if max(leaves_s, default=-math.inf) < self._now_s + self._fleet.policy.repair.too_late_to_copy_s:
-            return False
-        for output in (output for output in self._plan.protected if output not in self._telemetry.freed):
-            holders = self._surviving(output).values()
-            if any(sum(i in pieces for pieces in holders) < 2 for i in range(self._counts[output])):
-                return True
-        return False
+    def product_leaves_s(self) -> float:
+        """When the last piece of the product will have left its satellite. It is minus infinity if none will."""
+        return max(
+            (s.route[0].end_s for s in self._transfers if s.output == self._product), default=-math.inf
+        )
+
+    def fewest_holders(self, output: Output) -> int:
+        """Return how many nodes hold, or will hold, the piece of `output` that has the fewest holders."""
+        holders = self._surviving(output).values()
+        return min(sum(i in pieces for pieces in holders) for i in range(self._counts[output]))
 
     def progress(self) -> Progress:
         """Return the estimate in the form that the planner repairs from."""
@@ -187,7 +187,7 @@ class JobEstimate:
         on_its_way = self._is_clear(transfer) and all(
             at_source.get(i, math.inf) <= by_s for i in transfer.pieces
         )
-        if not on_its_way:
+        if not on_its_way or not self._telemetry.freed_at(destination, output).isdisjoint(transfer.pieces):
             return
         detours, arrival_s = self._telemetry.detours, transfer.arrival_s
         on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
@@ -259,6 +259,8 @@ class JobEstimate:
 
         If a time is already known, keep the earlier.
         """
+        if freed := self._telemetry.freed_at(node, output):
+            ready_s = {piece: time_s for piece, time_s in ready_s.items() if piece not in freed}
         if known := self._ready_s[output].get(node):
             for piece, time_s in ready_s.items():
                 if time_s < known.get(piece, math.inf):

@@ -3,12 +3,13 @@
 The reports are kept in memory only. A new leader sends every command again, and rebuilds them from the answers.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import StationReport
-from overfly.model.messages import Detour, DetourKey, Report, Run, Telemetry
+from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, Telemetry
 from overfly.model.plan import Output
 
 _STATION_REPORT_WALL_S = 5.0
@@ -32,8 +33,10 @@ class JobTelemetry:
     """The actual or expected end time of each step execution that has been reported as started."""
     made: set[Output] = field(default_factory=set)
     saved: set[Output] = field(default_factory=set)
-    freed: set[Output] = field(default_factory=set)
-    """The outputs that are no longer needed, and that a holder with a crowded store was told to delete."""
+    freed: dict[str, dict[Output, set[int]]] = field(default_factory=dict)
+    """The pieces that each satellite was told to delete, unless it has reported them or been sent them since."""
+    _freeing_until_s: dict[str, float] = field(default_factory=dict)
+    """Until this time, a satellite's reports may list pieces only because the order to delete them has not come yet."""
     dropped: set[Output] = field(default_factory=set)
     """The attempts that will never run."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
@@ -58,7 +61,11 @@ class JobTelemetry:
         held = {}
         for holding in report.held:
             before = last.held.get(holding.output, {}) if last else {}
-            held[holding.output] = {piece: before.get(piece, telemetry.at_s) for piece in holding.pieces}
+            freed = self.freed_at(telemetry.node, holding.output)
+            if freed and telemetry.at_s > self._freeing_until_s[telemetry.node]:
+                freed.difference_update(holding.pieces)
+            if pieces := {i: before.get(i, telemetry.at_s) for i in holding.pieces if i not in freed}:
+                held[holding.output] = pieces
         self.satellites[telemetry.node] = SatelliteReport(telemetry.at_s, telemetry.boot_s, held)
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
@@ -70,6 +77,18 @@ class JobTelemetry:
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True
+
+    def free(self, node: str, holdings: Iterable[Holding], by_s: float) -> None:
+        """Note that a satellite has been told to delete these pieces by `by_s`, so that nothing counts on them."""
+        held, self._freeing_until_s[node] = self.satellites[node].held, by_s
+        for holding in holdings:
+            self.freed.setdefault(node, {}).setdefault(holding.output, set()).update(holding.pieces)
+            held[holding.output] = {i: s for i, s in held[holding.output].items() if i not in holding.pieces}
+            if not held[holding.output]:
+                del held[holding.output]
+
+    def freed_at(self, node: str, output: Output) -> set[int]:
+        return self.freed.get(node, {}).get(output, set())
 
     def is_new(self, detour: Detour) -> bool:
         known = self.detours.get(detour.key)

@@ -20,6 +20,7 @@ from overfly.ground.jobs import events
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.commands import Commands
+from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.network.messages import Ended, StationReport
@@ -104,8 +105,15 @@ class JobController:
         self._collection = Collection(record.key, fleet_state, self.telemetry, self._actions)
         self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
         self._attempts = Attempts(fleet_state, self.telemetry)
+        self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
         self._replanner = Replanner(
-            fleet_state, self.telemetry, self._attempts, self._setbacks, live.plan, planners_are_behind
+            fleet_state,
+            self.telemetry,
+            self._attempts,
+            self._copies,
+            self._setbacks,
+            live.plan,
+            planners_are_behind,
         )
         self._is_cancelled = False
         self._has_unreviewed_change = False
@@ -194,23 +202,11 @@ class JobController:
         if not self.telemetry.add(event.telemetry, report):
             return False
         self._commands.confirmed(node, report.revision)
-        if spares := self._attempts.spares_wanted(node, report, plan, is_stalled=self._replanner.is_stalled):
-            self._commands.send(node, Telecommand(spare=spares))
-        plannable_mb = self._fleet_state.fleet.plannable_storage_mb(node)
-        if sum(event.telemetry.stored_mb.values()) > plannable_mb and (
-            plan.is_repaired or self.telemetry.missed
-        ):
-            self._free_unneeded(node)
+        self._attempts.reported(report, plan)
+        if order := self._copies.spare_order(node, plan, is_stalled=self._replanner.is_stalled):
+            self._commands.send(node, order)
         self._replanner.reported(event, plan)
         return True
-
-    def _free_unneeded(self, node: str) -> None:
-        """Tell satellite `node` to delete outputs that the job no longer needs.
-
-        After a setback, they may occupy storage that other jobs have reserved.
-        """
-        if unneeded := self._attempts.to_free(node, self.live.plan):
-            self._commands.send(node, Telecommand(unneeded=unneeded))
 
     # While the job is under way
 
@@ -265,6 +261,7 @@ class JobController:
             return self._decide(self._replanner.refused(asked, plan, self.record, live) if asked else None)
         if asked:
             self._replanner.planned(asked, plan)
+        self._copies.replan(live.plan, plan)
         chosen, cause = {task.output for task in plan.tasks}, asked.cause if asked else "plan_broken"
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
         before = set(live.plan.tasks)
@@ -317,9 +314,11 @@ class JobController:
         self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
 
     def _follow(self) -> None:
-        """Carry on with the plan: repeat unanswered commands, and bring the job's status up to date."""
+        """Carry on with the plan: repeat unanswered commands, free surplus copies, and update the job's status."""
         self._commands.resend_overdue()
         self._actions += self._attempts.supersede(self.live.plan)
+        for node, order in self._copies.release_orders(self.live.plan).items():
+            self._commands.send(node, order)
         status = self._reported_status()
         if UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status):
             self._enter(

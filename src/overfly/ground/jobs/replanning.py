@@ -6,7 +6,7 @@ announced, and when its product is overdue. A review estimates the job's state a
 | cause | applies when | the new plan is taken if |
 |---|---|---|
 | `plan_broken` | the product would come late, or never | there is one |
-| `copy_lost` | a protected output is down to one holder | there is one |
+| `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
 | `improved` | a node is back, or a step began early, after a repair | it is clearly sooner |
 
@@ -27,6 +27,7 @@ from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import ExtendStorage, RequestPlan
 from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import Reported
 from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
 from overfly.ground.records.schema import LiveJob
@@ -57,11 +58,13 @@ class Replanner:
         state: FleetState,
         telemetry: JobTelemetry,
         attempts: Attempts,
+        copies: Copies,
         setbacks: Setbacks,
         first: Plan,
         planners_are_behind: Callable[[], bool],
     ) -> None:
         self._state, self._telemetry, self._attempts, self._setbacks = state, telemetry, attempts, setbacks
+        self._copies = copies
         self._policy, self._planners_are_behind = state.fleet.policy.repair, planners_are_behind
         self._first_delivery_s = first.delivery_s
         self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
@@ -121,7 +124,7 @@ class Replanner:
         Give up instead if the job is late and has used up its reruns.
         """
         estimate = JobEstimate(self._state, live.plan, self._telemetry)
-        if not (is_delayed := estimate.is_delayed) and not estimate.lacks_second_copy:
+        if not (is_delayed := estimate.is_delayed) and not self._copies.wants_backup(live.plan, estimate):
             self._stall.since_s = None
             self._setbacks.notice_slip(estimate, live)
             return None
@@ -146,7 +149,7 @@ class Replanner:
             return None
         self._outage_review_s, leaving = math.inf, self._state.outages.crossing(plan, now_s)
         foreseen = JobEstimate(self._state, plan, self._telemetry, leaving)
-        if not foreseen.is_delayed and not foreseen.lacks_second_copy:
+        if not foreseen.is_delayed and not self._copies.wants_backup(plan, foreseen):
             return None
         if live.reruns + 1 >= policy.max_reruns or plan.revision > policy.many_revisions:
             return None

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from overfly.model.artifact import Artifact, Holders
 from overfly.model.fleet import GROUND
-from overfly.model.job import CAPTURE
+from overfly.model.job import CAPTURE, unneeded_steps
 from overfly.model.plan import Copy, Output, Progress, Transfer
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
@@ -157,22 +157,22 @@ class ResidualPlan:
         return redo
 
     def _needed(self) -> list[str]:
-        """Return the steps whose outputs must still be kept.
+        """Return the steps whose outputs must still be kept, last first."""
+        saved = {
+            step
+            for step, artifact in self._artifacts.items()
+            if step not in self.to_redo and self._is_saved(artifact)
+        }
+        unneeded = unneeded_steps(self._graph.job.readers, saved)
+        return [step for step in reversed(self._artifacts) if step not in unneeded]
 
-        An output is needed if the downlink reads it, or if it is read by a step whose own output is needed and is
-        either to be redone or not yet safe, on two nodes or on the ground.
-        """
-        unsaved, needed, now_s = {self._graph.job.steps[-1].id}, [], self._problem.now_s
-        for step, artifact in reversed(self._artifacts.items()):
-            if unsaved.intersection(artifact.readers):
-                needed.append(step)
-                present = (
-                    [node for node, t in holders.items() if t <= now_s] for holders in artifact.holders
-                )
-                is_saved = all(len(nodes) > 1 or self._problem.ground in nodes for nodes in present)
-                if step in self.to_redo or not is_saved:
-                    unsaved.add(step)
-        return needed
+    def _is_saved(self, artifact: Artifact) -> bool:
+        """Return whether each piece of an output is on two nodes by now, or on the ground."""
+        problem = self._problem
+        present = (
+            [node for node, t in holders.items() if t <= problem.now_s] for holders in artifact.holders
+        )
+        return all(len(nodes) > 1 or problem.ground in nodes for nodes in present)
 
     @cached_property
     def _kept(self) -> Rows:

@@ -1,0 +1,142 @@
+"""The owner of a job's copies: it decides which pieces need another copy, and which copies must go.
+
+A needed piece should have at least two holders, and at most `max_copies` besides those that are to read or send it.
+One that is not needed should have none.
+The first plan gives an output its second holder, by a transfer or a backup. Every later decision is made here:
+
+| a piece | what is done | by whom |
+|---|---|---|
+| has one holder, and the plan protects it | a repair reserves a backup | the planner |
+| has one holder, and no plan will copy it soon | a *spare* copy goes to a neighbour, on idle link time | its holder |
+| has too many holders | the surplus is deleted | the holders that come last by name |
+| is not needed | it is deleted | every holder |
+
+`satellite/copies.py` carries out these orders. It also sends a spare unasked, if no order could come in time.
+
+Orders may be late, repeated, or from two leaders, and must still never leave a piece with fewer than two holders. So a
+copy is deleted only in favour of `max_copies` *keepers* that have reported the piece and whose names come before its
+holder's. Whatever orders cross, nobody can then tell the first of all holders to delete theirs.
+"""
+
+import math
+from collections.abc import Iterator
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
+from overfly.ground.jobs.attempts import Attempts
+from overfly.model.job import Job, unneeded_steps
+from overfly.model.messages import Holding, Release, Telecommand
+from overfly.model.plan import Output, Plan
+
+
+class Copies:
+    """Keeps the number of holders of each of one job's pieces between its bounds."""
+
+    def __init__(self, state: FleetState, job: Job, telemetry: JobTelemetry, attempts: Attempts) -> None:
+        self._state, self._job, self._telemetry, self._attempts = state, job, telemetry, attempts
+        self._policy = state.fleet.policy.repair
+        self._spares_asked_s: dict[str, float] = {}
+        self._released_s: dict[str, float] = {}
+
+    def replan(self, old: Plan, new: Plan) -> None:
+        """Note that the `new` plan may send pieces back to satellites that were told to delete them."""
+        for transfer in set(new.transfers).difference(old.transfers) if self._telemetry.freed else ():
+            self._telemetry.freed_at(transfer.destination, transfer.output).difference_update(transfer.pieces)
+
+    # Too few
+
+    def wants_backup(self, plan: Plan, estimate: JobEstimate) -> bool:
+        """Return whether an output that the plan protects is down to one holder, while there is time to copy it."""
+        if estimate.product_leaves_s < self._state.now_s + self._policy.too_late_to_copy_s:
+            return False
+        unneeded = self._unneeded(plan)
+        return any(estimate.fewest_holders(output) < 2 for output in plan.protected if output not in unneeded)
+
+    def spare_order(self, node: str, plan: Plan, *, is_stalled: bool) -> Telecommand | None:
+        """Return an order for `node` to copy the pieces that it alone has reported, and that no plan will copy soon.
+
+        A plan never looks after the attempts that it has replaced. While no repair can be found, or the repair is
+        hours from its end, it cannot be relied on for the others either.
+        """
+        now_s, held = self._state.now_s, self._telemetry.satellites[node].held
+        is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
+        unplanned = (
+            held.keys() - self._unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
+        )
+        if not unplanned or not self._is_due(self._spares_asked_s, node):
+            return None
+        since_s, alone = now_s - self._policy.report_lifetime_s, []
+        on_ground = self._telemetry.on_ground(self._state, since_s)
+        others = [report for other, report in self._reports() if other != node and report.at_s > since_s]
+        for output in (output for output in held if output in unplanned):
+            elsewhere = (report.held.get(output, ()) for report in others)
+            if pieces := set(held[output]).difference(on_ground.get(output, ()), *elsewhere):
+                alone.append(Holding(output, tuple(sorted(pieces))))
+                self._spares_asked_s[node] = now_s
+        return Telecommand(spare=tuple(alone)) if alone else None
+
+    # Too many
+
+    def release_orders(self, plan: Plan) -> dict[str, Telecommand]:
+        """Return, by satellite, the orders to delete pieces that are not needed or have too many holders.
+
+        No order is worth sending shortly before the delivery, which frees everything.
+        """
+        if 0 < plan.delivery_s - self._state.now_s < self._policy.spare_retry_s:
+            return {}
+        reports, unneeded = dict(self._reports()), self._unneeded(plan)
+        holders: dict[Output, list[str]] = {}
+        for node, report in reports.items():
+            for output in report.held:
+                holders.setdefault(output, []).append(node)
+        surplus: dict[str, dict[Output, list[int]]] = {}
+        keepers: dict[str, dict[str, float]] = {}
+        for output, nodes in holders.items():
+            most = 0 if output in unneeded else self._policy.max_copies
+            for piece, kept, spared in self._divide(output, nodes, most, plan) if len(nodes) > most else ():
+                for node in spared:
+                    surplus.setdefault(node, {}).setdefault(output, []).append(piece)
+                    keepers.setdefault(node, {}).update((keeper, reports[keeper].at_s) for keeper in kept)
+        orders = {}
+        for node in (node for node in surplus if self._is_due(self._released_s, node)):
+            holdings = tuple(Holding(output, tuple(pieces)) for output, pieces in surplus[node].items())
+            orders[node] = Telecommand(release=Release(holdings, plan.revision, keepers[node]))
+            self._telemetry.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
+            self._released_s[node] = self._state.now_s
+        return orders
+
+    def _divide(
+        self, output: Output, nodes: list[str], most: int, plan: Plan
+    ) -> Iterator[tuple[int, list[str], list[str]]]:
+        """Yield each piece of `output`, with the `most` of `nodes` that are to keep it and those that need not."""
+        held = {node: self._telemetry.satellites[node].held[output] for node in sorted(nodes)}
+        readers = {task.node for task in plan.tasks if most and output in task.inputs}
+        down = self._state.detector.down
+        transfers = [t for t in plan.transfers if most and t.output == output and t.destination not in down]
+        for piece in sorted(set[int]().union(*held.values())):
+            have = [node for node, pieces in held.items() if piece in pieces]
+            # A relay counts on the source's copy, so a source is in use until its transfer is known to have arrived.
+            pending = (t for t in transfers if piece in t.pieces and t.destination not in have)
+            in_use = readers.union(
+                t.source for t in pending if piece not in self._telemetry.freed_at(t.destination, output)
+            )
+            yield piece, have[:most], [node for node in have[most:] if node not in in_use]
+
+    def _unneeded(self, plan: Plan) -> set[Output]:
+        """Return the superseded attempts, and the plan's outputs that no step needs any more."""
+        saved = {task.output.step for task in plan.tasks if task.output in self._telemetry.saved}
+        steps = unneeded_steps(self._job.readers, saved) if saved else ()
+        return self._attempts.superseded.union(
+            task.output for task in plan.tasks if task.output.step in steps
+        )
+
+    def _reports(self) -> Iterator[tuple[str, SatelliteReport]]:
+        """Yield the satellites that have stayed up since their latest report, each with that report."""
+        detector = self._state.detector
+        for node, report in self._telemetry.satellites.items():
+            if report.boot_s >= detector.boot_s(node) and node not in detector.down:
+                yield node, report
+
+    def _is_due(self, asked_s: dict[str, float], node: str) -> bool:
+        return self._state.now_s >= asked_s.get(node, -math.inf) + self._policy.spare_retry_s

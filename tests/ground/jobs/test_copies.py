@@ -1,0 +1,75 @@
+"""Which copies of one job's capture ground control has deleted. `one_job.py` has the plan, put off for some hours."""
+
+from itertools import combinations
+
+from msgspec.structs import replace
+
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.copies import Copies
+from overfly.model.messages import Holding
+from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, PLAN, PRODUCT, Ground
+
+SLOW = replace(PLAN, delivery_s=20_000)
+OTHERS = FLEET.names[5:10]
+"""Satellites that the plan does not use, and whose names come after those that it does."""
+
+
+class Owner(Ground):
+    def __init__(self, *holders: str) -> None:
+        super().__init__()
+        self.telemetry = JobTelemetry()
+        self.copies = Copies(self.state, JOB, self.telemetry, Attempts(self.state, self.telemetry))
+        self.at(350)
+        for holder in holders:
+            self.hears(holder)
+
+    def hears(self, satellite: str, **more: object) -> None:
+        self.telemetry.add(*self.report(satellite, holds=(Holding(CAPTURE, (0, 1)),), **more))
+
+    def frees(self) -> set[str]:
+        return set(self.copies.release_orders(SLOW))
+
+
+def test_holders_beyond_three_are_told_to_delete_and_no_repair_counts_on_them() -> None:
+    ground = Owner(CAMERA, MERGER, *OTHERS[:3])
+    assert ground.frees() == set(OTHERS[1:3])
+    ground.at(360)
+    ground.hears(OTHERS[1])  # It left before the order came.
+    copies = JobEstimate(ground.state, SLOW, ground.telemetry).progress().copies
+    assert {copy.node for copy in copies if copy.output == CAPTURE} == {CAMERA, MERGER, OTHERS[0]}
+
+
+def test_an_order_that_was_lost_is_given_again() -> None:
+    ground = Owner(*OTHERS[:4])
+    assert ground.frees() == {OTHERS[3]} and not ground.frees()
+    ground.at(2200)
+    ground.hears(OTHERS[3])
+    assert ground.frees() == {OTHERS[3]}
+
+
+def test_a_holder_that_is_down_is_no_keeper() -> None:
+    ground = Owner(*OTHERS[:4])
+    ground.goes_down(OTHERS[0])
+    assert not ground.frees()
+
+
+def test_a_holder_that_is_to_read_or_send_a_piece_keeps_it() -> None:
+    reader, source = OTHERS[3:]
+    tasks = PLAN.tasks[0], replace(PLAN.tasks[1], node=reader)
+    plan = replace(SLOW, tasks=tasks, transfers=(replace(PLAN.transfers[0], source=source),))
+    assert not Owner(*OTHERS).copies.release_orders(plan)
+    assert set(Owner(MERGER, *OTHERS).copies.release_orders(plan)) == {OTHERS[2], source}  # It has arrived.
+
+
+def test_leaders_that_have_heard_of_different_holders_together_leave_three() -> None:
+    freed = set[str]().union(*(Owner(*heard).frees() for heard in combinations(reversed(OTHERS), 4)))
+    assert freed == set(OTHERS[3:])
+
+
+def test_every_copy_of_an_output_goes_once_its_reader_is_saved() -> None:
+    ground = Owner(CAMERA)
+    assert not ground.frees()
+    ground.hears(MERGER, saved=(PRODUCT,))
+    assert ground.frees() == {CAMERA, MERGER}

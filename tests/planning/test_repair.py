@@ -48,6 +48,18 @@ def test_repairs_book_room_for_each_copy_once() -> None:
     assert first / 2 < stores.sum() <= first
 
 
+def test_jobs_that_wait_for_hours_need_not_all_fit_in_the_stores_at_once() -> None:
+    bench, job = Bench(), replace(JOB, not_before_s=5 * HOUR_S)
+    plan = bench.ask(PlanRequest(job, 0, 5 * HOUR_S, 8 * HOUR_S))
+    assert isinstance(plan, Plan)
+    joiner = tasks(plan)["change"].node
+    assert (
+        bench.booked_mb(joiner, plan.delivery_s + HOUR_S)
+        > 0
+        == bench.booked_mb(joiner, plan.delivery_s + 3 * HOUR_S)
+    )
+
+
 def test_a_relay_has_room_for_pieces_that_a_fault_strands_there() -> None:
     bench = Bench()
     plan = bench.admit(JOB)

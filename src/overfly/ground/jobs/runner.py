@@ -17,7 +17,7 @@ from overfly.ground.uplink import Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
-from overfly.model.messages import Report, Telemetry
+from overfly.model.messages import EXPIRY_S, Report, Telemetry
 from overfly.model.ports import SiteHost
 from overfly.planning.problem.storage import HeldStorage
 
@@ -142,6 +142,7 @@ class JobRunner:
         self.handle(controller, events.Saved(record, live))
 
     async def _close(self, key: str) -> None:
-        await self.vacating.close(self.controllers[key].live)
+        controller = self.controllers[key]
+        await self.vacating.close(controller.live, controller.record.due_s + EXPIRY_S)
         self._dependents.forget(key)
         del self.controllers[key], self._endings[key]

@@ -11,8 +11,11 @@ A satellite that is down may never answer. No plan uses it, so its reservations 
 rolled back, with more such data than its spare storage holds, it is kept out of new plans until it has freed that.
 """
 
+import math
 from collections.abc import Container, Iterable
 from typing import NamedTuple
+
+import numpy as np
 
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
@@ -59,11 +62,12 @@ class Vacating:
             )
             self._committer.release([reservations])
 
-    async def close(self, live: LiveJob) -> None:
+    async def close(self, live: LiveJob, expires_s: float) -> None:
         """Take an ended job's plan out of the records and the ledger, except for the storage that may be in use."""
         key, now_s, last_uses_s = live.job.key, self._state.now_s, live.last_uses_s()
         rows = self._ledger.unpack(live.plan.reservations)
         rows = rows[rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0]
+        rows[:, tl.END] = np.maximum(rows[:, tl.END], math.ceil(expires_s))
         since_s = {node: min(last_uses_s.get(node, now_s), now_s) for node in self._nodes(rows)}
         left = self._left(key, _Unvacated(rows, since_s))
         remaining = self._pack(key, left)

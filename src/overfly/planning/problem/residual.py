@@ -229,6 +229,8 @@ class ResidualPlan:
             until_s, flags = problem.hold_until_s, SUNK | UNTIL_JOB_ENDS
             if freed_s := self._freed_s(step, first_hop_s):
                 until_s, flags = max(freed_s, from_s + 1), SUNK
+            is_sent = any((self.tasks[step].output, piece) in first_hop_s for piece in artifact.pieces)
+            purpose = tl.HOLD_INTERMEDIATE if self._is_intermediate(step) and not is_sent else tl.HOLD
             counts = Counter(
                 node for holders in artifact.holders for node in holders if node != problem.ground
             )
@@ -236,7 +238,7 @@ class ResidualPlan:
                 store = problem.ledger.resources.first[STORE, node]
                 parts = problem.parts(node, artifact.size_of(count))
                 rows.append(
-                    Row(store, min(from_s, until_s - 1), until_s, parts, tl.HOLD, graph.position[step], flags)
+                    Row(store, min(from_s, until_s - 1), until_s, parts, purpose, graph.position[step], flags)
                 )
         return rows
 
@@ -247,7 +249,7 @@ class ResidualPlan:
         until the job ends.
         """
         pipeline = self._graph.pipelines.get(self._graph.capture_of.get(step, ""))
-        if pipeline is None or step in pipeline.exports or self.to_redo.intersection(pipeline.exports):
+        if pipeline is None or not self._is_intermediate(step) or self.to_redo.intersection(pipeline.exports):
             return None
         saved_s = self._problem.now_s
         for export in pipeline.exports:
@@ -256,7 +258,10 @@ class ResidualPlan:
                 saved_s = max(
                     saved_s, min(second_s, first_hop_s.get((self.tasks[export].output, piece), NEVER))
                 )
-        has_one_holder = len(set().union(*self._artifacts[step].holders)) <= 1
-        return (
-            saved_s + self._problem.policy.transfers.release_s if saved_s < NEVER and has_one_holder else None
-        )
+        return saved_s + self._problem.policy.transfers.release_s if saved_s < NEVER else None
+
+    def _is_intermediate(self, step: str) -> bool:
+        """Return whether only its own tile pipeline reads the output of `step`, and only one satellite holds it."""
+        pipeline = self._graph.pipelines.get(self._graph.capture_of.get(step, ""))
+        holders = set[int]().union(*self._artifacts[step].holders)
+        return pipeline is not None and step not in pipeline.exports and len(holders) <= 1

@@ -71,7 +71,7 @@ class HeldStorage:
         for node, size_mb in self._progress.stored_mb.items():
             store, parts_per_mb = self._store(node)
             parts[store] = parts_of(size_mb, parts_per_mb) if size_mb else 0
-        for row in tl.from_array(rows[rows[:, tl.FLAGS] & UNTIL_JOB_ENDS > 0]):
+        for row in filter(_is_lasting, tl.from_array(rows[rows[:, tl.PARTS] > 0])):
             parts[row.resource] -= row.parts
         more = [
             self._row(store, from_s.get(store, 0), size, tl.VACATE, -1) for store, size in (+parts).items()
@@ -83,7 +83,7 @@ class HeldStorage:
 
         A satellite can evict its intermediate outputs, but not after a restart. So those count only if it is down.
         """
-        if row.flags & UNTIL_JOB_ENDS and row.purpose != tl.HOLD_INTERMEDIATE:
+        if _is_lasting(row):
             return True
         node = self._fleet.names[self._ledger.resources.node[row.resource]]
         was_down = row.start_s < self._now_s and self._progress.down_s.get(node, math.inf) <= row.end_s
@@ -97,3 +97,7 @@ class HeldStorage:
     def _row(self, store: int, from_s: int, parts: int, purpose: int, step: int) -> Row:
         start_s = min(max(from_s, self._now_s), self._until_s - 1)
         return Row(store, start_s, self._until_s, parts, purpose, step, SUNK | UNTIL_JOB_ENDS)
+
+
+def _is_lasting(row: Row) -> bool:
+    return bool(row.flags & UNTIL_JOB_ENDS) and row.purpose != tl.HOLD_INTERMEDIATE

@@ -23,6 +23,7 @@ def test_when_all_stations_are_dark_they_are_blamed_and_no_satellite_is(tmp_path
     stage.run(3600)
     assert not stage.ground_control.state.to_avoid()
     assert sorted(i.about for i in stage.incidents()) == [(name,) for name in sorted(stations(stage))]
+    assert not stage.all("incident", state="withdrawn")
     stage.keeps_every_promise()
 
 
@@ -63,14 +64,17 @@ def test_a_missed_window_is_one_incident_though_both_ends_report_it(tmp_path: Pa
     assert set(incident.about) == {transfer.source, transfer.route[0].to}
 
 
-def test_misses_that_are_heard_of_only_after_the_restart_belong_to_its_incident(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("kind", "state"), [("reboot", "restarted"), ("pause", "over")])
+def test_misses_that_are_heard_of_only_after_the_outage_are_one_incident(
+    tmp_path: Path, kind: Kind, state: str
+) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("delivered")
     stage.strike("blackout", *stations(stage), for_s=900)
-    stage.strike("reboot", "s-003", for_s=600)
+    stage.strike(kind, "s-003", for_s=600)
     stage.run(3600)
     (incident,) = (i for i in stage.incidents() if "s-003" in i.about)
-    assert incident.state == "restarted" and incident.until_s - incident.since_s > 300
+    assert incident.state == state and incident.until_s - incident.since_s > 300
 
 
 def test_an_open_incident_outlasts_its_leader_and_a_report_counts_it_once(tmp_path: Path) -> None:

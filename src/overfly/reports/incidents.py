@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from overfly.audit import events
 from overfly.audit.outages import ONE_SHOT, Outage, Outages
 from overfly.audit.record import Record
@@ -74,11 +76,8 @@ def _details(incident: Incident) -> Iterator[str]:
 
 def compare(record: Record, outages: Outages) -> Comparison:
     """Gather the record's `incident` events, and match the incidents to the faults."""
-    by_id: dict[str, Logged] = {}
-    for event in record.incidents:
-        before = by_id.get(event.id, Logged(event.t, event, frozenset()))
-        by_id[event.id] = Logged(before.opened_s, event, before.jobs.union(event.jobs))
-    standing = [logged for logged in by_id.values() if logged.last.state != "withdrawn"]
+    gathered = _gather(record)
+    standing = [logged for logged in gathered if logged.last.state != "withdrawn"]
     delays_s: dict[tuple[int, str], list[float]] = {}
     without_fault = 0
     for logged in standing:
@@ -90,8 +89,31 @@ def compare(record: Record, outages: Outages) -> Comparison:
     faults = [(id(o), node) for o in outages.all if _struck_s(o) < math.inf for node in o.nodes]
     per_fault = [len(delays_s.get(fault, ())) for fault in faults]
     return Comparison(
-        standing, len(by_id) - len(standing), per_fault, without_fault, list(map(min, delays_s.values()))
+        standing, len(gathered) - len(standing), per_fault, without_fault, list(map(min, delays_s.values()))
     )
+
+
+def _gather(record: Record) -> list[Logged]:
+    """Join the events of each incident.
+
+    A new leader that has not heard of an open outage finds it anew and gives it another id, so those are joined too.
+    """
+    gathered: list[Logged] = []
+    place_of_id: dict[str, int] = {}
+    place_of_open: dict[tuple[str, ...], int] = {}
+    for event in record.incidents:
+        place = place_of_open.get(event.about, len(gathered)) if event.kind == "outage" else len(gathered)
+        place = place_of_id.setdefault(event.id, place)
+        if place == len(gathered):
+            gathered.append(Logged(event.t, event, frozenset()))
+        opened_s, last, jobs = gathered[place]
+        latest = replace(event, since_s=min(event.since_s, last.since_s))
+        gathered[place] = Logged(opened_s, latest, jobs.union(event.jobs))
+        if event.state == "open":
+            place_of_open[event.about] = place
+        elif place_of_open.get(event.about) == place:
+            del place_of_open[event.about]
+    return gathered
 
 
 def _fault_told(incident: events.Incident, outages: Outages) -> tuple[str, Outage] | None:

@@ -85,7 +85,8 @@ def in_a_row(detector: FailureDetector, witness: str, *peers: str, is_alone: boo
 
 def test_a_witness_that_misses_everyone_is_blamed_in_their_place() -> None:
     detector = FailureDetector(POLICY, {})
-    detector.suspect("other", MissedContact("a", at_s=290))
+    for other in ("first", "second"):
+        in_a_row(detector, other, "a")
     in_a_row(detector, "dark", "a", "b")
     assert detector.down.keys() == {"a"}
     assert in_a_row(detector, "dark", "a", "b", "c", "d") == ["a", "dark"]
@@ -102,10 +103,11 @@ def test_it_takes_three_witnesses_that_may_each_be_dark_and_they_share_the_blame
     assert not with_x_down().doubtful_witnesses("x")
 
 
-def test_a_witness_is_not_blamed_for_missing_peers_that_others_have_found_down() -> None:
+def test_a_witness_is_not_blamed_for_missing_peers_that_sound_witnesses_have_missed() -> None:
     detector = with_x_down()
-    in_a_row(detector, "sound", "x", "a", "b", "c")
-    assert detector.suspected.keys() == {"x", "a", "b", "c"}
+    detector.suspect("first", MissedContact("y", at_s=290))
+    in_a_row(detector, "sound", "x", "y", "a", "b", "c")
+    assert detector.suspected.keys() == {"x", "y", "a", "b", "c"}
 
 
 def test_a_witness_with_a_contact_that_works_is_not_taken_to_be_down() -> None:

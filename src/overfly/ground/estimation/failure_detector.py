@@ -6,7 +6,7 @@ Nothing in orbit sends heartbeats, so the evidence is missed contacts, and each 
   SWIM: Das, Gupta and Motivala, 2002.) Any later telemetry from the node itself clears it.
 - One of the two must have had another contact up, which shows that its own radio worked. Failing that it takes three
   misses, of which no two come in a row from a witness that had no contact at all.
-- A witness that misses several peers in a row, none of which others have found down, is more likely at fault itself.
+- A witness that misses several peers in a row, which no sound witness has missed, is more likely at fault itself.
   Those misses then count against the witness, and any verdict that rested on them is withdrawn.
 - An outage breaks all of a node's contacts at once. So a contact that breaks well after an earlier miss shows that the
   node was still up after that miss, which then no longer counts against it.
@@ -152,11 +152,13 @@ class FailureDetector:
         return [missed for missed in run.values() if not self._is_explained(missed, witness)]
 
     def _is_explained(self, miss: MissedContact, witness: str) -> bool:
-        """Return whether the peer is known to have been out at the time, without the word of `witness`."""
+        """Return whether the peer seems to have been out at the time, without the word of `witness`."""
         peer = self._node(miss.peer)
+        others = [other for other in peer.misses if other.witness != witness]
         return (
             miss.peer in self._inherited
-            or self._are_enough([other for other in peer.misses if other.witness != witness])
+            or self._are_enough(others)
+            or any(other.alone_since_s is None for other in others)
             or any(
                 since_s <= miss.at_s <= until_s + self._policy.notice_s for since_s, until_s in peer.outages
             )

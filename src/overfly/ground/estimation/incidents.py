@@ -2,8 +2,8 @@
 
 One satellite that is down is missed by dozens of neighbours, and breaks several plans. So only three things open an
 incident at once: a node that is down, a restart, and an alarm. Any other failure is evidence for an incident that
-explains it: one that is about its nodes, at its time. If none turns up within `unexplained_s`, it becomes an incident
-itself, which an outage that is found later still may take over.
+explains it: one that is about its nodes, at its time. If none turns up within `unexplained_s`, and its nodes have been
+heard from, it becomes an incident itself. An outage that is found later still may take that over.
 
 The leader keeps the latest incidents of its term in memory, and logs an `incident` event when one opens, ends or sets
 more jobs back.
@@ -26,6 +26,8 @@ EVIDENCE_PER_KIND = 4
 JOBS_LISTED = 200
 SLACK_S = 60
 """A failure that is noticed this long before or after an incident still belongs to it."""
+MAX_DOUBT_S = 3 * 3600
+"""How long a missed contact waits to become an incident while one of its ends has not been heard from since."""
 
 OUTAGE, LOST_CONTACT, UNEXPLAINED = "outage", "lost_contact", "unexplained"
 _MISSED = "missed_contact"
@@ -181,15 +183,18 @@ class IncidentLog:
         """Add a sign of a node's outage other than a missed contact: its restart, or its silence on the ground."""
         self._take(_Sign(Failure(kind, (node,), witness, noticed_s, self._host.now()), (), noticed_s))
 
-    def setback(self, kind: str, about: list[str], job: str, admitted_s: float) -> None:
-        """Add a setback that the leader itself has found, and log its `failure` event."""
+    def setback(self, kind: str, about: list[str], job: str, from_s: float) -> None:
+        """Add a setback that the leader itself has found, and log its `failure` event.
+
+        Its cause has struck since `from_s`, when the job's client may first have tried.
+        """
         name, now_s = self._host.name, self._host.now()
         self._host.log("failure", kind=kind, about=about, jobs=[job])
         if kind in _OWN_CAUSE:
             return self.alarm(kind, about, [job], name, now_s)
-        self._take(_Sign(Failure(kind, tuple(about), name, now_s, now_s), (job,), admitted_s))
+        self._take(_Sign(Failure(kind, tuple(about), name, now_s, now_s), (job,), from_s))
 
-    def report(self, telemetry: Telemetry, report: Report, known: JobTelemetry, admitted_s: float) -> None:
+    def report(self, telemetry: Telemetry, report: Report, known: JobTelemetry, from_s: float) -> None:
         """Add the detours and dropped steps in a report that are not known already."""
         node, now_s = telemetry.node, self._host.now()
         if report.on_plan or (node in known.satellites and known.satellites[node].at_s >= telemetry.at_s):
@@ -199,16 +204,25 @@ class IncidentLog:
         if not known.dropped.issuperset(report.dropped):
             failures.append(Failure("step_dropped", (node,), node, telemetry.at_s, now_s))
         for failure in failures:
-            self._take(_Sign(failure, (report.job,), admitted_s))
+            self._take(_Sign(failure, (report.job,), from_s))
 
     def tick(self) -> None:
         """Make incidents of the failures that have stayed unexplained, and log what has changed."""
         waiting, self._unexplained = self._unexplained, []
+        in_doubt: set[str] = set()
         # A lost contact may explain a setback, but not the other way round.
         for sign in sorted(waiting, key=lambda sign: bool(sign.jobs)):
-            if sign.failure.heard_s + self._unexplained_s * (1 + bool(sign.jobs)) > self._host.now():
+            failure = sign.failure
+            if failure.kind == _MISSED:
+                heard_s = self._state.detector.heard_s
+                silent = {node for node in failure.about if heard_s(node) < failure.noticed_s}
+                in_doubt |= silent
+            else:
+                silent = in_doubt.intersection(failure.about)
+            patience_s = MAX_DOUBT_S if silent else self._unexplained_s * (1 + bool(sign.jobs))
+            if self._host.now() < failure.heard_s + patience_s:
                 self._unexplained.append(sign)
-            elif not self._attach(sign):
+            elif not self._attach(sign) and not self._join_nearby(sign):
                 self._open_unexplained(sign)
         for case in self._unlogged:
             incident, jobs = case.incident(), list(case.jobs)[case.logged_jobs :]
@@ -263,6 +277,22 @@ class IncidentLog:
                 self._add(outage, sign)
             else:
                 self._unexplained.append(sign)
+
+    def _join_nearby(self, sign: _Sign) -> bool:
+        """Add a missed contact to an incident that one of its ends had at about that time. Return whether there is one.
+
+        Lost contacts with two peers make an outage. The detector overlooks one that it hears of only afterwards.
+        """
+        at_s, near_s = sign.failure.noticed_s, self._unexplained_s
+        for node in sign.failure.about if sign.failure.kind == _MISSED else ():
+            for case in self._of.get(node, ()):
+                if case.kind in (OUTAGE, LOST_CONTACT) and case.spans(at_s - near_s, at_s + near_s):
+                    is_same = set(case.about).issubset(sign.failure.about)
+                    whole = case if is_same else self._open_outage(node, case.since_s, math.inf)
+                    self._add(whole, sign)
+                    self._set(whole, whole.state, max(whole.until_s, at_s))
+                    return True
+        return False
 
     def _open_unexplained(self, sign: _Sign) -> None:
         failure = sign.failure

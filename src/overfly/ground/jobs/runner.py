@@ -93,7 +93,8 @@ class JobRunner:
             case act.Log():
                 self._host.log(action.event, job=key, **action.fields)
             case act.LogFailure():
-                self._incidents.setback(action.kind, action.about, key, controller.record.submitted_s)
+                first_try_s = controller.record.submitted_s - controller.live.unseen_s
+                self._incidents.setback(action.kind, action.about, key, first_try_s)
             case act.AnswerCancellations():
                 self._endings[key].resolve(controller.record)
             case act.RequestPlan():

@@ -104,6 +104,10 @@ Now each contact on a command's route stays open for the whole guard after the c
 departure would have covered the leader's delay, but not a queue on the way. A leader that is later than the whole guard logs an
 `overrun`. And the check flags any job that a failure names in a run without faults or overruns.
 
+A second cause was found later. A plan reserves room on the uplink by its tasks and hops, but a command repeats the job's key and
+step ids for every input. With names of 1 KB, one that was taken for 6.5 KB had 1.3 MB, and 30 such jobs made commands up to 33 s late.
+Large commands are now compressed, which leaves 15 KB of that one, and none was over a second late.
+
 ## Failures that are logged after the deadline
 
 The check took such an event as long as the job was still in orbit, and did not ask whether the fault had come before the deadline.

@@ -63,3 +63,14 @@ def test_a_segment_of_the_archive_stays_small_when_its_records_are_large(
     archive = stage.world.machines[stage.leader()].core.archive
     sizes_bytes = [len(archive.read(number)) for number in range(1, archive.count + 1)]
     assert len(stage.all("delivered")) == 20 and max(sizes_bytes) < 1_200_000
+
+
+def test_commands_that_repeat_long_names_come_within_their_guard(tmp_path: Path) -> None:
+    keys = [f"{i:02}{LONG[1:]}" for i in range(20)]
+    stage = Stage(tmp_path, *(two_layers(key, 19, suffix=LONG) for key in keys), shape="dense")
+    stage.run(400)
+    due_s = {
+        key: {n: way.route[-1].end_s for n, way in stage.plan(key).command_routes.items()} for key in keys
+    }
+    delays_s = [event["t"] - due_s[event["job"]][event["node"]] for event in stage.all("ordered")]
+    assert len(delays_s) >= 10 and max(delays_s) < stage.world.fleet.settings.command_guard_s

@@ -66,7 +66,7 @@ class Signer:
         """Return the signed body of a control bundle to or from that satellite."""
         if (key := self._host.signing_key) is None:
             return encode(message)
-        content = encode(
+        content = msgpack.encode(
             Signed(satellite, self._on_ground, self._host.now(), next(self._serial), encode(message))
         )
         return self._tag(key, satellite, content) + content

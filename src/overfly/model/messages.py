@@ -5,6 +5,8 @@ report is everything that the satellite has of that job. So a control bundle may
 the next one makes up for it.
 """
 
+import zlib
+
 from msgspec import Struct, msgpack
 
 from overfly.model.plan import Output, Task, Transfer
@@ -154,6 +156,21 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
     """
 
 
-encode = msgpack.Encoder().encode
-decode_telecommand = msgpack.Decoder(Telecommand).decode
+COMPRESS_FROM_BYTES = 8000
+"""A larger telecommand is compressed. It repeats its job's names for every input, which could make it megabytes,
+while a plan reserves room on the uplink by the number of tasks and hops.
+"""
+
+_decode_telecommand = msgpack.Decoder(Telecommand | bytes).decode
 decode_telemetry = msgpack.Decoder(Telemetry).decode
+
+
+def encode(message: Telecommand | Telemetry) -> bytes:
+    plain = msgpack.encode(message)
+    is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
+    return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
+
+
+def decode_telecommand(body: bytes) -> Telecommand:
+    message: Telecommand | bytes = _decode_telecommand(body)
+    return decode_telecommand(zlib.decompress(message)) if isinstance(message, bytes) else message

@@ -66,11 +66,10 @@ def test_a_segment_of_the_archive_stays_small_when_its_records_are_large(
 
 
 def test_commands_that_repeat_long_names_come_within_their_guard(tmp_path: Path) -> None:
-    keys = [f"{i:02}{LONG[1:]}" for i in range(20)]
-    stage = Stage(tmp_path, *(two_layers(key, 19, suffix=LONG) for key in keys), shape="dense")
-    stage.run(400)
-    due_s = {
-        key: {n: way.route[-1].end_s for n, way in stage.plan(key).command_routes.items()} for key in keys
-    }
-    delays_s = [event["t"] - due_s[event["job"]][event["node"]] for event in stage.all("ordered")]
-    assert len(delays_s) >= 10 and max(delays_s) < stage.world.fleet.settings.command_guard_s
+    stage = Stage(
+        tmp_path, *(two_layers(f"{i:02}{LONG[1:]}", 19, suffix=LONG) for i in range(20)), shape="dense"
+    )
+    due_s = stage.commands_due_s()
+    stage.run(1200)
+    delays_s = [event["t"] - due_s[event["job"], event["node"]] for event in stage.all("ordered")]
+    assert len(delays_s) >= 20 and max(delays_s) < stage.world.fleet.settings.command_guard_s

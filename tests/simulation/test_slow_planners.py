@@ -14,7 +14,7 @@ from overfly.simulation.planners import SimulatedPlanners
 from overfly.traffic.workload import Submission
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.swarm.fleets import contacts_of, fleet_of
-from tests.swarm.trial import Event, Trial
+from tests.swarm.trial import Trial
 
 Patch = pytest.MonkeyPatch
 POLICY = QueuePolicy()
@@ -94,14 +94,7 @@ def test_commands_that_leave_late_still_catch_their_contacts(tmp_path: Path, mon
         for i, end_s in enumerate(sorted(contact.end_s for contacts in passes for contact in contacts))
     ]
     stage = Trial(tmp_path, "dense", jobs, policy="queue.lead_wall_s = [0, 0]")
-    due_s: dict[tuple[str, str], float] = {}
-
-    def note_routes(event: Event) -> None:
-        if event["event"] == "booked":
-            routes = stage.plan(event["job"]).command_routes
-            due_s.update(((event["job"], node), way.route[-1].end_s) for node, way in routes.items())
-
-    stage.listeners.append(note_routes)
+    due_s = stage.commands_due_s()
     assert stage.judge().problems == []
     delays_s = [e["t"] - due_s[e["job"], e["node"]] for e in stage.events if e["event"] == "ordered"]
     assert 7 < max(delays_s) < stage.world.fleet.settings.command_guard_s

@@ -127,6 +127,18 @@ class Trial:
     def plan(self, key: str) -> Plan:
         return decode_live(self.world.cluster.get(LIVE + key).value).plan
 
+    def commands_due_s(self) -> dict[tuple[str, str], float]:
+        """Return a table that fills as plans are booked: when each job's command is due at each satellite."""
+        due_s: dict[tuple[str, str], float] = {}
+
+        def note_routes(event: Event) -> None:
+            if event["event"] == "booked":
+                routes = self.plan(event["job"]).command_routes
+                due_s.update(((event["job"], node), way.route[-1].end_s) for node, way in routes.items())
+
+        self.listeners.append(note_routes)
+        return due_s
+
     def _is_quiet(self) -> bool:
         return self.now_s > self.busy_until_s and self._simulation.settled and not any(leftovers(self.world))
 

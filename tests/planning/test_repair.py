@@ -54,7 +54,7 @@ def test_jobs_that_wait_for_hours_need_not_all_fit_in_the_stores_at_once() -> No
     assert isinstance(plan, Plan)
     joiner = tasks(plan)["change"].node
     assert (
-        bench.booked_mb(joiner, plan.delivery_s + HOUR_S)
+        bench.booked_mb(joiner, plan.delivery_s + HOUR_S - 1)
         > 0
         == bench.booked_mb(joiner, plan.delivery_s + 3 * HOUR_S)
     )

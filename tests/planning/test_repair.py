@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.plan import Plan, PlanRequest, Refusal, Task
+from overfly.model.policy import CostPolicy, Policy
 from overfly.resources.catalog import COMMAND_QUEUE
 from tests.fleets import small
 from tests.planning.bench import HOUR_S, Bench, small_with, tiled
@@ -99,19 +100,36 @@ def test_a_lost_transfer_is_sent_again_and_no_step_runs_twice() -> None:
     assert [(s.output, s.pieces) for s in fresh] == [(broken.output, broken.pieces)]
 
 
-def test_a_lost_joiner_is_replaced_from_the_saved_tiles() -> None:
-    bench = Bench()
+def recapturing(change_s: float) -> Bench:
+    """A bench whose repairs capture a tile that still exists only if that gains `change_s`."""
+    return Bench(replace(small(), policy=Policy(costs=CostPolicy(change_s=change_s))))
+
+
+def without_the_aggregator(change_s: float) -> tuple[Plan, Plan]:
+    """A plan, and its repair after the aggregator is lost."""
+    bench = recapturing(change_s)
     plan = bench.admit(JOB)
     change = tasks(plan)["change"]
     mended = bench.mend(JOB, plan, {change.node}, change.start_s + 1)
     assert run_again(mended) >= {"south", "north", "change"}
-    assert run_again(mended).isdisjoint(output.step for output in plan.protected)
     assert change.node not in mended.command_routes
+    return plan, mended
+
+
+def test_a_lost_aggregator_is_replaced_from_the_saved_tiles() -> None:
+    plan, mended = without_the_aggregator(change_s=3 * HOUR_S)
+    assert run_again(mended).isdisjoint(output.step for output in plan.protected)
+
+
+def test_a_saved_tile_is_captured_again_if_that_is_sooner_than_fetching_it() -> None:
+    (plan, mended), (_, fetched) = without_the_aggregator(change_s=60), without_the_aggregator(3 * HOUR_S)
+    assert run_again(mended).intersection(output.step for output in plan.protected)
+    assert mended.delivery_s < fetched.delivery_s - 60
 
 
 def test_a_second_capture_runs_both_arms_of_the_diamond_again() -> None:
     """The south mosaic is there, but it was made of the tile that is gone."""
-    bench = Bench()
+    bench = recapturing(change_s=3 * HOUR_S)
     plan = bench.admit(JOB)
     now_s = tasks(plan)["south"].end_s + 1
     whole = bench.after_loss(plan, set(), now_s)

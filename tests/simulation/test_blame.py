@@ -345,6 +345,7 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     stage = Stage(tmp_path, chain(lon=20, deadline_s=30_000), shape="slow")
     stage.until("stored", step="ortho")
     leader, plan = stage.ground_control, stage.plan("a")
+    stage.run(max(0, min(s.route[0].opens_s for s in plan.transfers) - stage.now_s))  # A piece can leave now.
     controller = leader.jobs.controllers["a"]
     controller.live = replace(controller.live, plan=replace(plan, is_repaired=True))
     arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)

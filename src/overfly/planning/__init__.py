@@ -1,10 +1,15 @@
 """The planner, which turns one job into a timetable on the capacity that other jobs have left.
 
-`planner.Planner` runs five stages:
+One search serves first plans and repairs. It chooses the overflights, the satellites that process each tile and the
+aggregator together, by one objective: the cost of the job's latency, plus that of the resources it takes.
 
-1. `problem` lists the steps to schedule: the whole job, or the unfinished part of a broken plan.
-2. `candidates` finds the overflights that could capture each tile, and ranks satellites as the aggregator.
-3. `routing` finds and reserves the earliest route for data across the contact graph. Stages 2 and 4 both use it.
-4. `placement` schedules the job around each of the best aggregators, keeps the best result, and adds backups.
-5. `commit` turns the result into a plan, with its commands and reservations, for ground control to commit.
+- `problem` says what is to be scheduled, which is the whole job or the rest of a broken plan, and what things cost.
+- `candidates` lists the options for each tile, estimates when each could reach every satellite, and ranks aggregators.
+- `placement` schedules the job in full for the best of those, keeps the best schedule, and adds backups.
+- `routing` finds and reserves routes across the contact graph, for the estimates and for the schedules alike.
+- `commit` turns the schedule into a plan, with its commands and reservations, for ground control to commit.
+
+A new limit has one place in the schedule and one in the estimates. The time to turn before a capture belongs in
+`Draft.capture` and `find_on_board`. A battery, or a buffer after a step, belongs in `Draft.compute` and `finish`. A
+station with processors is one more node that can be the aggregator.
 """

@@ -1,29 +1,74 @@
 """The limits and state of one round, or tier, of the planner's search. Each tier searches harder than the last."""
 
+from typing import NamedTuple
+
 import numpy as np
 
-from overfly.model.policy import Effort
+from overfly.model.fleet import Fleet
+from overfly.planning.problem.objective import Objective, marginal_cost, objective_for
+from overfly.planning.problem.prices import Prices
 from overfly.planning.problem.problem import Problem
-from overfly.planning.routing.search import network_for
+from overfly.planning.routing.search import Network, network_for
+from overfly.resources.timelines import Timelines
 
 CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES = range(5)
 """The kinds of resource that can run short during planning, as indexes into `Tier.shortages`."""
+DOWNLINK_S = 300
+"""How long a product is assumed to take to reach the ground, before its route is known."""
+
+
+class Times(NamedTuple):
+    """The times that frame the search for one job."""
+
+    from_s: int
+    """Nothing has to be sent before this."""
+    covered_s: int
+    """By then, every tile that must be captured has had an access window."""
+    inputs_s: int
+    """By then, the data that a repair counts on exists too."""
+    last_s: int
+    """No tier schedules anything after this."""
+
+
+def first_span_s(fleet: Fleet, number: int) -> int:
+    """Return for how many seconds tier `number` computes access windows at first. A larger fleet needs fewer."""
+    policy = fleet.policy.search
+    sparseness = policy.reference_satellites / len(fleet.satellites)
+    return int(0.7 * policy.horizons_s[number] * min(max(sparseness, 0.15), 1))
 
 
 class Tier:
-    def __init__(self, problem: Problem, effort: Effort, from_s: int, limit_s: int, headroom: int) -> None:
-        """Set up a search that schedules nothing after `limit_s`, and leaves `headroom` parts of each store free."""
-        self.problem, self.effort, self.limit_s = problem, effort, limit_s
-        search = problem.policy.search
-        self.net = network_for(
-            problem, from_s, limit_s, problem.ground if effort.thorough else search.wide_nodes
-        )
+    """One round of the search. The first is quick, and is enough for nearly all jobs.
+
+    The later ones are *thorough*: they search the whole fleet, overlook no route, and put latency before other costs.
+    """
+
+    def __init__(self, problem: Problem, number: int, times: Times, headroom: int) -> None:
+        """Set up the tier with this `number`, which leaves `headroom` parts of each store free."""
+        self.problem, self.is_thorough, self.covered_s = problem, number > 0, times.covered_s
+        self.horizon_s = problem.policy.search.horizons_s[number]
+        self.first_span_s = first_span_s(problem.fleet, number)
+        self.limit_s = min(times.inputs_s + int(1.2 * self.horizon_s) + 5400, times.last_s)
+        """Nothing is scheduled after this."""
+        self.objective = objective_for(problem, in_haste=self.is_thorough)
+        self.net = network_for(problem, times.from_s, self.limit_s)
         self.timelines = problem.ledger.timelines._replace(headroom=headroom)
-        self.processor_cost = 0.0 if problem.has_priority else float(problem.policy.costs.processor)
-        self.range = (
-            1.0 if effort.thorough else min(1.0, search.reference_satellites / problem.ground) ** 0.25
-        )
-        """A multiplier on how far to search for an aggregator. It is lower in a dense fleet, which has more nearby."""
         self.shortages = np.zeros(PASSES + 1, np.int64)
         """How often each kind of resource has run short in this search. A refusal uses the counts to give its reason.
         """
+        self._number = number
+        self.expect(problem.now_s)
+
+    @property
+    def context(self) -> tuple[Network, Timelines, Prices, Objective]:
+        """The first arguments of most of the compiled estimates."""
+        return self.net, self.timelines, self.problem.prices, self.objective
+
+    def expect(self, delivery_s: float) -> None:
+        """Weigh costs against time, and choose how hard to search, for a delivery at about `delivery_s`."""
+        objective, rate = self.objective, marginal_cost(self.objective, delivery_s)
+        self.weight = 1 / rate
+        """How many seconds of this job's latency one unit of cost is worth."""
+        self.effort = self._number + 1 if self.is_thorough else min(max(rate**0.5, 0.5), 2.0)
+        """A multiplier on how many options are tried. A job whose latency matters more gets more."""
+        self.net = self.net._replace(hop_cost_s=int(objective.hop / rate), airtime_cost=objective.link / rate)

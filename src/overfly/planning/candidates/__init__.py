@@ -1,4 +1,4 @@
-"""Planner stage 2: estimates which satellites could capture a job's tiles, and which should merge them.
+"""Estimates which satellites could capture and process a job's tiles, and which should merge them.
 
-This stage leaves no reservations behind.
+This leaves no reservations behind.
 """

@@ -1,9 +1,8 @@
 """Compiled estimates of how well each satellite would do as the aggregator, for all satellites at once.
 
-An *opportunity* is a chance to capture and process one tile: an overflight with time for three tiles gives three
-opportunities. One route search from each opportunity tells when its tile could reach each node. A node could have all
-n tiles of a scene once the tiles of n opportunities have reached it. The estimates ignore that the tiles compete for
-links, so they only choose which aggregators to try.
+One route search from each opportunity tells when its tile could reach each node, and at what cost. A node could have
+all n tiles of a scene once the tiles of n opportunities have reached it. The estimates ignore that the tiles compete
+for links, so they only choose which aggregators to try, and which opportunities to try first.
 """
 
 from typing import NamedTuple
@@ -12,212 +11,160 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.planning.candidates.overflights import Overflights
-from overfly.planning.problem.prices import Prices, cost_s
-from overfly.planning.routing.search import AIRTIME, ARRIVAL, EVERYWHERE, SLOWEST, Network, search
+from overfly.planning.candidates.opportunities import BLOCK_BATCHES, Load, all_blocks, can_store, finish
+from overfly.planning.problem.objective import Objective, latency_cost
+from overfly.planning.problem.prices import Prices
+from overfly.planning.routing.search import EVERYWHERE, Network, search
 from overfly.planning.routing.transfers import BEGINS, ENDS, route_batches
-from overfly.planning.tier import CAMERAS, PROCESSORS, STORAGE
-from overfly.resources.catalog import CAMERA, PROCESSOR, STORE, parts_of
-from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room, undo
+from overfly.planning.tier import DOWNLINK_S, PROCESSORS, STORAGE
+from overfly.resources.timelines import NEVER, Ints, Timelines, undo
 
-FLIGHT, RANK, READY, COST = range(4)
-"""The columns of a row that describes one chance to capture a tile.
-
-They are the overflight's index, how many tiles that overflight captures before this one, when this tile has been
-processed, and the cost of its processor time.
-"""
-_QUEUE_S = 600
-"""A wait for a processor that is longer than this is counted as a shortage, which a refusal may report."""
+Floats = NDArray[np.float64]
 
 
-class TypicalTile(NamedTuple):
-    """The median tile pipeline of a scene, which stands for all of them in the estimates."""
+class Arrivals(NamedTuple):
+    """When the data of each opportunity could reach each node, and its cost. Both are indexed in that order."""
 
-    capture_s: int
-    steps_s: Ints
-    waiting_mb: float
-    """The storage that the tile takes while it waits for the processor."""
-    export_mb: float
-    block_mb: float
-    """How much of the tile's output the route search treats as one unit.
-
-    The rest is assumed to follow on the same route, at the rate of its slowest hop.
-    """
+    time_s: NDArray[np.int32]
+    cost: NDArray[np.float32]
 
 
-@njit(cache=True)
-def find_opportunities(
-    net: Network,
-    timelines: Timelines,
-    prices: Prices,
-    processor_cost: float,
-    flights: Overflights,
-    tile: TypicalTile,
-    limit_s: int,
-    shortages: Ints,
-) -> Ints:
-    """Return a row for each chance that `flights` offer to capture and process a tile by `limit_s`, soonest first.
+class Quotas(NamedTuple):
+    """Limits on which opportunities can be used together."""
 
-    When a camera, processor or store is too busy for a tile, its count in `shortages` is incremented.
-    """
-    found = np.empty((flights.start_s.size, 4), np.int64)
-    count = 0
-    for flight, satellite in enumerate(flights.satellite):
-        resources, parts = net.resources[:, satellite], parts_of(tile.waiting_mb, net.parts_per_mb[satellite])
-        first_s = captured_s = flights.start_s[flight].min()
-        unhindered_s = first_s + tile.capture_s + tile.steps_s.sum()
-        last_s, ready_s = flights.end_s[flight].max(), 0
-        for rank in range((flights.start_s[flight] != NEVER).sum()):
-            captured_s = first_gap(timelines.busy, resources[CAMERA], captured_s, tile.capture_s, last_s)
-            captured_s += tile.capture_s
-            ready_s, paid_s = max(ready_s, captured_s), 0.0
-            for step_s in tile.steps_s:
-                ready_s = first_gap(timelines.busy, resources[PROCESSOR], ready_s, step_s, limit_s) + step_s
-                paid_s += processor_cost * cost_s(prices, satellite, ready_s - step_s, ready_s)
-            if rank == 0 and unhindered_s <= limit_s and ready_s > min(limit_s, unhindered_s + _QUEUE_S):
-                shortages[CAMERAS if captured_s >= NEVER else PROCESSORS] += 1
-            if ready_s > limit_s:
-                break
-            needs = (rank + 1) * parts + timelines.headroom
-            if not has_room(timelines.level, resources[STORE], first_s, ready_s, needs):
-                shortages[STORAGE] += 1
-                break
-            found[count, FLIGHT], found[count, RANK], found[count, READY] = flight, rank, ready_s
-            found[count, COST] = int(paid_s)
-            count += 1
-    return found[np.argsort(found[:count, READY], kind="mergesort")]
+    group: Ints
+    """For each opportunity, the group of interchangeable tiles that it serves."""
+    wanted: Ints
+    """For each group, how many tiles it has."""
+    source: Ints
+    """For each opportunity, a number that it shares with those that compete with it for the same data or links."""
+    allowed: Ints
+    """For each such number, how many of its opportunities can be used."""
 
 
 @njit(cache=True)
 def spread(
     net: Network,
     timelines: Timelines,
+    objective: Objective,
     sources: Ints,
     ready_s: Ints,
-    size_mb: float,
-    block_mb: float,
+    goal: int,
+    batches_mb: Floats,
+    is_thorough: bool,
     limit_s: int,
-) -> Ints:
-    """Estimate when `size_mb` of data from `sources` could reach each node.
+    time_s: NDArray[np.int32],
+    cost: NDArray[np.float32],
+) -> None:
+    """Estimate when `batches_mb` from `sources` could reach each node, and write that to `time_s`.
 
-    Return two rows, indexed by node: the arrival time, and the seconds of link time used. Both are NEVER for a node
-    that is not reached.
+    Add the cost of the links to `cost`. The entries of the nodes that are not reached stay as they are.
     """
-    block_mb = min(block_mb, size_mb)
-    search(net, timelines, sources, ready_s, EVERYWHERE, block_mb, limit_s, 0)
-    reached = np.full((2, len(net.tree)), NEVER)
+    block_mb = batches_mb[: 1 if is_thorough else BLOCK_BATCHES].sum()
+    blocks = batches_mb.sum() / block_mb
+    search(net, timelines, sources, ready_s, goal, block_mb, 0, limit_s, NEVER)
     for node in net.reached[1 : 1 + net.reached[0]]:
-        reached[0, node], reached[1, node] = _all_blocks(net.tree, node, size_mb / block_mb)
-    return reached
-
-
-@njit(cache=True, inline="always")
-def _all_blocks(tree: Ints, node: int, blocks: float) -> tuple[int, int]:
-    """Return when `blocks` equal blocks of data would all have reached `node`, and their total link time.
-
-    `tree` holds the route of the first block. The others follow it at the rate of its slowest hop.
-    """
-    return tree[node, ARRIVAL] + int((blocks - 1) * tree[node, SLOWEST]), int(blocks * tree[node, AIRTIME])
-
-
-class Gathering(NamedTuple):
-    """Estimates of when, and at what cost, each tile that could be captured in a scene could reach each node."""
-
-    row: Ints
-    """For each node, its row in `arrivals_s` and `costs_s`. All nodes that no tile reaches share row 0, to save work.
-    """
-    arrivals_s: Ints
-    """When each tile could arrive, indexed by the node's row and the opportunity. `costs_s` is indexed likewise."""
-    costs_s: Ints
-    soonest_s: Ints
-    """For each node, the earliest time at which it could have all of the scene's tiles."""
+        arrival_s, air_s = all_blocks(net.tree, node, blocks)
+        time_s[node] = min(arrival_s, NEVER)
+        cost[node] += objective.link * air_s
 
 
 @njit(cache=True)
-def gather(
+def spread_all(
     net: Network,
     timelines: Timelines,
-    flights: Overflights,
-    tile: TypicalTile,
-    opportunities: Ints,
+    objective: Objective,
+    nodes: Ints,
+    ready_s: Ints,
     goal: int,
-    limit_s: int,
+    batches_mb: Floats,
+    is_thorough: bool,
+    counts: NDArray[np.bool_],
+    wanted: int,
     slack_s: int,
-    travel_s: int,
-) -> Gathering:
-    """Search for routes from each of `opportunities`, and return when its tile could reach each node, or only `goal`.
+    limit_s: int,
+    arrivals: Arrivals,
+) -> None:
+    """Call `spread` for a scene's opportunities, whose tiles are on `nodes` at `ready_s`, which must be in order.
 
-    To save time, the search skips routes that take longer than `travel_s`, and arrivals that are more than `slack_s`
-    later than the earliest time so far at which some node has all the tiles.
+    To save time, it looks only `slack_s` beyond the time at which some node could have `wanted` of those that count.
     """
-    nodes, wanted = len(net.tree), flights.start_s.shape[1]
-    arrivals_s = np.empty((nodes + 1, len(opportunities)), np.int64)
-    costs_s = np.empty_like(arrivals_s)
-    soonest_s, covered_s = np.empty((nodes + 1, wanted), np.int64), np.empty((nodes + 1, wanted), np.int64)
-    arrivals_s[0], costs_s[0] = NEVER, 0
-    row_of, rows = np.zeros(nodes, np.int64), 1
-    gathered_s = np.full(nodes, NEVER)
-    block_mb, tree, seen_s = min(tile.block_mb, tile.export_mb), net.tree, flights.start_s
-    for i, (flight, rank, ready_s, paid_s) in enumerate(opportunities):
-        if ready_s > limit_s:
+    soonest_s = np.full((len(net.tree), wanted), NEVER, np.int32)
+    for i in range(len(nodes)):
+        if ready_s[i] > limit_s:
             break
-        source, leaves_s = flights.satellite[flight : flight + 1], np.full(1, ready_s + net.hop_guard_s)
-        search(net, timelines, source, leaves_s, goal, block_mb, min(limit_s, ready_s + travel_s), 0)
-        for node in net.reached[1 : 1 + net.reached[0]]:
-            if goal not in (EVERYWHERE, node):
-                continue
-            if not row_of[node]:
-                row_of[node] = rows
-                arrivals_s[rows], costs_s[rows], soonest_s[rows], covered_s[rows] = NEVER, 0, NEVER, NEVER
-                rows += 1
-            row, (arrival_s, air_s) = row_of[node], _all_blocks(tree, node, tile.export_mb / block_mb)
-            arrivals_s[row, i], costs_s[row, i] = arrival_s, paid_s + int(net.airtime_cost * air_s)
-            entry_s, last_s = arrival_s, 0
-            for k in range(wanted):
-                if entry_s < soonest_s[row, k]:
-                    entry_s, soonest_s[row, k] = soonest_s[row, k], entry_s
-                if rank == 0 and seen_s[flight, k] != NEVER:
-                    covered_s[row, k] = min(covered_s[row, k], arrival_s)
-                last_s = max(last_s, covered_s[row, k])
-            gathered_s[node] = max(last_s, soonest_s[row, wanted - 1])
-            limit_s = min(limit_s, gathered_s[node] + slack_s)
-    return Gathering(row_of, arrivals_s[:rows], costs_s[:rows], gathered_s)
+        time_s, cost, leaves_s = arrivals.time_s[i], arrivals.cost[i], ready_s[i : i + 1] + net.hop_guard_s
+        spread(
+            net,
+            timelines,
+            objective,
+            nodes[i : i + 1],
+            leaves_s,
+            goal,
+            batches_mb,
+            is_thorough,
+            limit_s,
+            time_s,
+            cost,
+        )
+        for node in net.reached[1 : 1 + net.reached[0] * counts[i]]:
+            if goal in (EVERYWHERE, node):
+                arrival_s = time_s[node]
+                for k in range(wanted):
+                    arrival_s, soonest_s[node, k] = (
+                        max(arrival_s, soonest_s[node, k]),
+                        min(arrival_s, soonest_s[node, k]),
+                    )
+                limit_s = min(limit_s, soonest_s[node, wanted - 1] + slack_s)
 
 
 @njit(cache=True)
-def choose(gathering: Gathering, wanted: int, cost_weight: float) -> tuple[Ints, Ints]:
-    """For each node, choose the `wanted` tile captures that minimise last arrival + `cost_weight` * total cost.
+def choose(
+    arrivals: Arrivals, quotas: Quotas, objective: Objective, from_s: Ints, rest_s: int
+) -> tuple[Ints, Floats]:
+    """For each node, choose the best opportunities. Return when the last of their tiles arrives, and their total cost.
 
-    Return the last arrival and the total cost, each indexed by node. A later capture is chosen if it replaces an
-    expensive one and saves more than the delay.
+    The job is taken to be delivered `rest_s` after that, and no node counts as having its tiles before its `from_s`. A
+    later opportunity is chosen if it replaces a dear one, and saves more than its delay costs.
     """
-    soonest_s = gathering.soonest_s
-    gathered_s, paid_s = soonest_s.copy(), np.zeros_like(soonest_s)
-    cheapest_s, order = np.empty(wanted, np.int64), np.empty(gathering.arrivals_s.shape[1], np.int64)
-    for node in np.flatnonzero(soonest_s < NEVER):
-        row = gathering.row[node]
-        arrivals_s, costs_s = gathering.arrivals_s[row], gathering.costs_s[row]
-        cheapest_s[:], best_s = NEVER, np.inf
-        for i in order[: _sort_by_arrival(arrivals_s, order)]:
-            dearest = cheapest_s.argmax()
-            cheapest_s[dearest] = min(cheapest_s[dearest], costs_s[i])
-            time_s, total_s = max(arrivals_s[i], soonest_s[node]), cheapest_s.sum()
-            if total_s < NEVER and time_s + cost_weight * total_s < best_s:
-                gathered_s[node], paid_s[node], best_s = time_s, total_s, time_s + cost_weight * total_s
-    return gathered_s, paid_s
+    opportunities, nodes = arrivals.time_s.shape
+    gathered_s, paid = np.full(nodes, NEVER), np.zeros(nodes)
+    firsts, tiles = np.cumsum(quotas.wanted) - quotas.wanted, quotas.wanted.sum()
+    cheapest, order = np.empty(tiles), np.empty(opportunities, np.int64)
+    chosen, used = np.empty_like(quotas.wanted), np.empty_like(quotas.allowed)
+    for node in np.flatnonzero(((arrivals.time_s < NEVER).sum(axis=0) >= tiles) & (from_s < NEVER - 1)):
+        chosen[:], used[:], missing, total, best = 0, 0, tiles, 0.0, np.inf
+        for i in order[: _sort_by_arrival(arrivals.time_s[:, node], order)]:
+            group, source, cost = quotas.group[i], quotas.source[i], arrivals.cost[i, node]
+            used[source] += 1
+            if used[source] > quotas.allowed[source]:
+                continue
+            at = firsts[group] + chosen[group]
+            if chosen[group] < quotas.wanted[group]:
+                chosen[group], missing, cheapest[at] = chosen[group] + 1, missing - 1, 0
+            else:
+                at = firsts[group] + cheapest[firsts[group] : at].argmax()
+                if cheapest[at] <= cost:
+                    continue
+            total, cheapest[at] = total + cost - cheapest[at], cost
+            time_s = max(arrivals.time_s[i, node], from_s[node])
+            score = np.inf if missing else latency_cost(objective, time_s + rest_s) + total
+            if score < best:
+                gathered_s[node], paid[node], best = time_s, total, score
+    return gathered_s, paid
 
 
 @njit(cache=True)
-def _sort_by_arrival(arrivals_s: Ints, order: Ints) -> int:
-    """Fill `order` with the indexes of `arrivals_s` in order of time, leaving out NEVER, and return their count.
+def _sort_by_arrival(times_s: NDArray[np.int32], order: Ints) -> int:
+    """Fill `order` with the indexes of `times_s` in order of time, leaving out NEVER, and return their count.
 
     It uses insertion sort, because the times are nearly sorted already.
     """
     count = 0
-    for i in range(len(arrivals_s)):
-        if arrivals_s[i] < NEVER:
+    for i in range(len(times_s)):
+        if times_s[i] < NEVER:
             at = count
-            while at and arrivals_s[order[at - 1]] > arrivals_s[i]:
+            while at and times_s[order[at - 1]] > times_s[i]:
                 order[at] = order[at - 1]
                 at -= 1
             order[at] = i
@@ -230,36 +177,34 @@ def estimate_merge(
     net: Network,
     timelines: Timelines,
     prices: Prices,
-    processor_cost: float,
+    objective: Objective,
     gathered_s: Ints,
-    steps_s: Ints,
-    size_mb: float,
+    costs: Floats,
+    load: Load,
     limit_s: int,
     shortages: Ints,
-) -> tuple[Ints, NDArray[np.float64]]:
-    """Return, for each satellite, when it could finish the job's merge steps, and the cost of that processor time.
+) -> tuple[Ints, Floats]:
+    """Return, for each satellite, when it could have finished the merge stage, and the score that it then promises.
 
-    The steps last `steps_s`, and their inputs arrive at `gathered_s`. The time is NEVER for a satellite that cannot
-    finish by `limit_s`, or that has no room for `size_mb`.
+    Its inputs arrive at `gathered_s`, and the cost of its processor time is added to `costs`. The time is NEVER for a
+    satellite that cannot finish by `limit_s`, or that has no room.
     """
-    done_s, costs_s = np.full(net.satellites, NEVER), np.zeros(net.satellites)
+    done_s, scores = np.full(net.satellites, NEVER), np.full(net.satellites, np.inf)
     for node in range(net.satellites):
         if gathered_s[node] >= limit_s:
             continue
-        time_s = gathered_s[node] + net.hop_guard_s
-        for step_s in steps_s:
-            time_s = (
-                first_gap(timelines.busy, net.resources[PROCESSOR, node], time_s, step_s, limit_s) + step_s
-            )
-            costs_s[node] += processor_cost * cost_s(prices, node, time_s - step_s, time_s)
-        needs = parts_of(size_mb, net.parts_per_mb[node]) + timelines.headroom
-        if time_s > limit_s:
+        end_s, cost = finish(
+            net, timelines, prices, objective, node, gathered_s[node] + net.hop_guard_s, load.steps_s, limit_s
+        )
+        if end_s > limit_s:
             shortages[PROCESSORS] += 1
-        elif not has_room(timelines.level, net.resources[STORE, node], gathered_s[node], time_s, needs):
+        elif not can_store(net, timelines, node, load.stored_mb, gathered_s[node], net.hold_until_s):
             shortages[STORAGE] += 1
         else:
-            done_s[node] = time_s + net.hop_guard_s
-    return done_s, costs_s
+            costs[node] += cost
+            done_s[node] = end_s + net.hop_guard_s
+            scores[node] = latency_cost(objective, end_s + DOWNLINK_S) + costs[node]
+    return done_s, scores
 
 
 @njit(cache=True)
@@ -268,7 +213,7 @@ def estimate_downlinks(
     timelines: Timelines,
     aggregators: Ints,
     done_s: Ints,
-    batches_mb: NDArray[np.float64],
+    batches_mb: Floats,
     limit_s: int,
     slack_s: int,
 ) -> Ints:
@@ -281,7 +226,7 @@ def estimate_downlinks(
     mark = timelines.log_length[0]
     for i, node in enumerate(aggregators):
         source, ready_s = aggregators[i : i + 1], done_s[node : node + 1]
-        hops = route_batches(net, timelines, -1, source, ready_s, net.satellites, batches_mb, 0, limit_s, 0)
+        hops = route_batches(net, timelines, -1, source, ready_s, net.satellites, batches_mb, 0, limit_s)
         if len(hops):
             down[0, i], down[1, i] = hops[:, ENDS].max(), (hops[:, ENDS] - hops[:, BEGINS]).sum()
             limit_s = min(limit_s, down[0, i] + slack_s)

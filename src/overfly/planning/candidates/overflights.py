@@ -5,6 +5,7 @@ access window for each of the scene's captures, or for some of them.
 """
 
 import math
+from collections.abc import Set
 from typing import NamedTuple
 
 import numpy as np
@@ -41,21 +42,22 @@ class Scene:
         self._known_s = self._from_s
         self._windows = np.empty((4, 0), np.int64)
         """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""
-        self.first_s = self.covered_s = NEVER
-        """The start of the scene's first access window, and the time by which every tile's first window has started."""
 
-    def find(self, span_s: int, limit_s: int) -> Step | None:
-        """Compute access windows until every tile has one, looking `span_s` ahead at first and doubling that each time.
+    def first_windows_s(self, captures: Set[str], span_s: int, limit_s: int) -> dict[str, int]:
+        """Return when the first access window starts for each of the scene's tiles whose capture is in `captures`.
 
-        Set `first_s` and `covered_s`. Return a capture step that has no window by `limit_s`, or None if all have one.
+        The time is NEVER for a tile that has none by `limit_s`. Windows are computed `span_s` ahead at first, and that
+        is doubled until each of those tiles has one.
         """
+        tiles = {p.capture.id: i for i, p in enumerate(self.pipelines) if p.capture.id in captures}
         firsts_s = np.full(len(self.pipelines), NEVER)
-        while firsts_s.max() == NEVER and self._known_s < limit_s:
-            self._compute(min(limit_s, self._known_s + span_s))
+        while True:
             np.minimum.at(firsts_s, self._windows[3], self._windows[1])
+            found_s = {capture: int(firsts_s[i]) for capture, i in tiles.items()}
+            if NEVER not in found_s.values() or self._known_s >= limit_s:
+                return found_s
+            self._compute(min(limit_s, self._known_s + span_s))
             span_s *= 2
-        self.first_s, self.covered_s = int(firsts_s.min()), int(firsts_s.max())
-        return self.pipelines[int(firsts_s.argmax())].capture if self.covered_s == NEVER else None
 
     def round_down_s(self, until_s: int) -> int:
         """Return `until_s`, or the end of the span already searched for access windows if that is a little earlier.
@@ -65,6 +67,7 @@ class Scene:
         return self._known_s if 0 < until_s - self._known_s < _OVERLAP_S else until_s
 
     def overflights(self, until_s: int) -> Overflights:
+        """Return the overflights up to `until_s`, or further if they are known already, in order of their start."""
         self._compute(until_s)
         satellite, start_s, end_s, tile = self._windows[:, np.lexsort(self._windows[1::-1])]
         new = np.ones(len(satellite), np.bool_)
@@ -73,7 +76,8 @@ class Scene:
         starts_s = np.full((int(new.sum()), len(self.pipelines)), NEVER)
         ends_s = np.zeros_like(starts_s)
         starts_s[flight, tile], ends_s[flight, tile] = start_s, end_s
-        return Overflights(satellite[new], starts_s, ends_s)
+        order = np.argsort(start_s[new], kind="stable")
+        return Overflights(satellite[new][order], starts_s[order], ends_s[order])
 
     def _compute(self, until_s: int) -> None:
         if until_s <= self._known_s:

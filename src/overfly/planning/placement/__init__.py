@@ -1,1 +1,1 @@
-"""Planner stage 4: gives every step and transfer a resource and a time, by reservations that can still be undone."""
+"""Gives every step and transfer a resource and a time, by reservations that can still be undone."""

@@ -1,1 +1,1 @@
-"""Planner stage 1: works out which steps must be scheduled, and the constraints and prices that apply to them."""
+"""Works out which steps must be scheduled, and the constraints and prices that apply to them."""

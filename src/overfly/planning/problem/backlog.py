@@ -23,8 +23,9 @@ class Backlog:
         down_share = sum(not fleet.is_station(node) for node in avoid) / len(fleet.satellites)
         # A terminal is of use only if both its own satellite and its peer are up.
         terminals = max(1, ledger.terminals * (1 - down_share) ** 2)
-        weight = np.interp(down_share, (0, policy.churn_share), (policy.calm_weight, 1))
-        self._scale, self._span_s = float(weight) / terminals, policy.span_s
+        self.weight = float(np.interp(down_share, (0, policy.churn_share), (policy.calm_weight, 1)))
+        """How much link time counts, up to 1. It is low while no satellite is down."""
+        self._scale, self._span_s = self.weight / terminals, policy.span_s
         self.seconds = self._at(from_s)
 
     def falls_after_s(self, level_s: float) -> float:

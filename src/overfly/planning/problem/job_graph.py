@@ -1,20 +1,23 @@
 """A job as the planner sees it, and the part of it that is still to be placed.
 
-A *tile pipeline* is a capture with all the steps that depend on that capture alone. It runs on the satellite that
-captures, because processing shrinks the data before it has to cross a link. All other steps are the *merge stage*,
+A *tile pipeline* is a capture with all the steps that depend on that capture alone. It mostly runs on the satellite
+that captures, because processing shrinks the data before it has to cross a link. All other steps are the *merge stage*,
 which runs on one satellite, the *aggregator*.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
+
+import numpy as np
 
 from overfly.model.artifact import Artifact
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
+from overfly.resources.timelines import Ints
 
 _SHORT_CHAIN = 4
 """Steps after this many in a chain get twice the usual guard time.
@@ -26,7 +29,7 @@ up along the chain.
 
 class TilePipeline(NamedTuple):
     capture: Step
-    steps: tuple[Step, ...]
+    step_ids: tuple[str, ...]
     """The steps after the capture."""
     exports: tuple[str, ...]
     """The steps whose outputs the merge stage or the downlink reads.
@@ -58,29 +61,64 @@ class JobGraph:
                 self.capture_of[step.id] = root
                 members.setdefault(root, []).append(step)
         self.pipelines = {root: self._pipeline(steps) for root, steps in members.items()}
-        self.merge = tuple(step for step in self.steps if step.id not in self.capture_of)
+        self.merge = tuple(step.id for step in self.steps if step.id not in self.capture_of)
+        self.exports = {job.product}.union(*(pipeline.exports for pipeline in self.pipelines.values()))
+        """The steps whose outputs leave their tile pipeline or the merge stage. The others are *intermediate*."""
         self.slot_s = {capture: max(1, math.ceil(self.duration_s[capture])) for capture in self.pipelines}
         """For each step, the whole seconds of camera or processor time to reserve, including any guard time."""
-        for chain in (self.merge, *(pipeline.steps for pipeline in self.pipelines.values())):
-            for i, step in enumerate(chain):
+        for chain in (self.merge, *(pipeline.step_ids for pipeline in self.pipelines.values())):
+            for i, name in enumerate(chain):
                 guard_s = fleet.settings.step_guard_s * (1 if i < _SHORT_CHAIN else 2)
-                self.slot_s[step.id] = max(1, math.ceil(self.duration_s[step.id] + guard_s))
+                self.slot_s[name] = max(1, math.ceil(self.duration_s[name] + guard_s))
 
-    def total_mb(self, steps: Collection[Step]) -> float:
-        return sum(self.artifacts[step.id].size_mb for step in steps)
+    def size_mb(self, steps: Iterable[str]) -> float:
+        """Return the total size of the outputs of `steps`."""
+        return float(sum(self.artifacts[step].size_mb for step in steps))
+
+    def slots_s(self, steps: Sequence[str]) -> Ints:
+        return np.array([self.slot_s[step] for step in steps], np.int64)
+
+    def reads(self, steps: Sequence[str]) -> list[str]:
+        """Return the outputs that `steps` read from other steps."""
+        inputs = (name for step in steps for name in self.job.step[step].inputs)
+        return [name for name in dict.fromkeys(inputs) if name not in steps]
+
+    def shortest_merge_s(self, merge: Sequence[str]) -> int:
+        """Return the least time from the arrival of any input of the steps in `merge` until they have all run."""
+        rest_s: dict[str, int] = {}
+        for step in reversed(merge):
+            readers = self.artifacts[step].readers
+            rest_s[step] = self.slot_s[step] + max(rest_s.get(reader, 0) for reader in readers)
+        reads_inputs = (s for s in merge if not rest_s.keys() >= set(self.job.step[s].inputs))
+        return min((rest_s[step] for step in reads_inputs), default=0)
 
     def largest_need(self) -> tuple[str, float]:
         """Return the part of the job that needs the most storage on one satellite, in words, and its need in MB."""
         needs_mb = {f"'{name}' and its steps": p.size_mb for name, p in self.pipelines.items()}
         if self.merge:
             exports_mb = sum(pipeline.export_mb for pipeline in self.pipelines.values())
-            needs_mb["the steps that join its captures"] = exports_mb + self.total_mb(self.merge)
+            needs_mb["the steps that join its captures"] = exports_mb + self.size_mb(self.merge)
         return max(needs_mb.items(), key=lambda need: need[1])
 
     def _pipeline(self, steps: list[Step]) -> TilePipeline:
-        exports = [s for s in steps if any(r not in self.capture_of for r in self.artifacts[s.id].readers)]
-        names = tuple(step.id for step in exports)
-        return TilePipeline(steps[0], tuple(steps[1:]), names, self.total_mb(exports), self.total_mb(steps))
+        names = tuple(step.id for step in steps)
+        exports = tuple(
+            name for name in names if not self.capture_of.keys() >= set(self.artifacts[name].readers)
+        )
+        return TilePipeline(steps[0], names[1:], exports, self.size_mb(exports), self.size_mb(names))
+
+
+class Branch(NamedTuple):
+    """A part of the job whose outputs must reach the aggregator, or the ground if no merge stage is left to run.
+
+    It is a tile pipeline, or in a repair also a step of the merge stage that has already run.
+    """
+
+    outputs: tuple[str, ...]
+    pipeline: TilePipeline | None
+    """The pipeline, if the tile may be captured. In a repair that may be although its data still exists."""
+    steps_left: tuple[str, ...] | None
+    """The steps that are still to be run on the data that exists. It is None if the tile must be captured."""
 
 
 @dataclass(frozen=True)
@@ -91,24 +129,45 @@ class Work:
     """
 
     graph: JobGraph
-    pipelines: list[TilePipeline]
-    merge: list[Step]
-    unfinished: list[list[Step]] = field(default_factory=list)
-    """For each tile pipeline that needs no new capture, the later steps that must be scheduled again."""
+    steps: Set[str]
     available: dict[str, Artifact] = field(default_factory=dict)
     """The outputs that exist, or will exist without any new command, with their holders."""
     to_protect: list[str] = field(default_factory=list)
     """The available outputs that should have two holders."""
     old_nodes: dict[str, int] = field(default_factory=dict)
     """The satellite in the old plan, for each step that keeps its attempt number if it is scheduled there again."""
+    running: Set[str] = frozenset()
+    """The steps that have begun and not yet ended."""
 
     @cached_property
-    def to_gather(self) -> list[str]:
-        """The existing outputs that the merge stage, or else the downlink, must read, earliest first."""
-        reads = [name for step in self.merge for name in step.inputs] or [self.graph.job.product]
-        names = (name for name in dict.fromkeys(reads) if name in self.available)
-        return sorted(names, key=lambda name: max(min(h.values()) for h in self.available[name].holders))
+    def merge(self) -> tuple[str, ...]:
+        """The steps of the merge stage that must be scheduled."""
+        return tuple(step for step in self.graph.merge if step in self.steps)
+
+    @property
+    def merge_s(self) -> int:
+        return sum(self.graph.slot_s[step] for step in self.merge)
+
+    @cached_property
+    def branches(self) -> list[Branch]:
+        graph = self.graph
+        outputs: dict[str, list[str]] = {}
+        for name in graph.reads(self.merge) or [graph.job.product]:
+            outputs.setdefault(graph.capture_of.get(name, name), []).append(name)
+        # All that descends from a new capture must run again, so that is a choice only while it must run anyway.
+        may_capture = graph.job.product in self.steps and len(self.merge) == len(graph.merge)
+        branches = []
+        for root, names in outputs.items():
+            pipeline = graph.pipelines.get(root)
+            steps = pipeline.step_ids if pipeline else ()
+            left = tuple(step for step in steps if step in self.steps)
+            must_capture = root in self.steps
+            # A tile that is late because one of its steps runs long would be no quicker for a new capture.
+            is_running = not self.running.isdisjoint(steps)
+            pipeline = pipeline if must_capture or (may_capture and not is_running) else None
+            branches.append(Branch(tuple(names), pipeline, None if must_capture else left))
+        return branches
 
     @property
     def old_aggregator(self) -> int | None:
-        return self.old_nodes.get(self.merge[-1].id) if self.merge else None
+        return self.old_nodes.get(self.merge[-1]) if self.merge else None

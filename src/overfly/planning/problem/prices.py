@@ -3,10 +3,11 @@
 Link time has one price for the whole fleet, which follows the crosslinks' backlog. Processor time has a forecast for
 each satellite.
 
-Demand for images of a place lasts for hours, so the camera time reserved over a place predicts how much processing
-work a satellite will pick up there. The price of a second of processor time is the load that the satellite is
-expected to have then, from the places that it crosses between now and then. So time after crossing an empty ocean is
-free, and so is time that is too soon for any later job to use.
+Demand for images of a place lasts for hours, so the map of recent demand predicts how much processing work a satellite
+will pick up there. It shares that with the other satellites that cross the place at about the same time, so a lone
+overflight after a gap picks up much. The price of a second of processor time is the load that the satellite is expected
+to have then, from the places that it crosses between now and then. So time after crossing an empty ocean is free, and
+so is time that is too soon for any later job to use.
 
 Prices follow from the ledger and the orbits alone, so all replicas agree on them.
 """
@@ -21,19 +22,19 @@ from overfly.model.policy import CostPolicy, PricePolicy
 from overfly.orbits.ephemeris import KNOT_S
 from overfly.orbits.lru import LruCache
 from overfly.orbits.sky import Sky
+from overfly.planning.problem.backlog import Backlog
+from overfly.resources.demand import COLUMNS, ROWS, add_around, cell_of
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import BIN_S, BINS, Ints
+from overfly.resources.timelines import BIN_S, Ints
 
-Places = NDArray[np.int32]
-"""The place below each satellite, indexed by time bin and satellite. A place is a cell of a 3D grid around the Earth.
-"""
-
-_PLACES_ACROSS = 21
-"""The number of cubes across the Earth, which makes each about 600 km wide."""
-_CHUNK_BINS = 64
+_CHUNK_BINS, _AHEAD_BINS = 64, 112
+"""Ground tracks are computed this many time bins at once, and prices are forecast this many ahead."""
 _EARLY_BINS = 2
 """Prices rise this many time bins before a satellite reaches a busy place, as a step begun then may still be running.
 """
+_BEFORE_BINS, _AFTER_BINS = 19, 9
+"""An overflight shares a place's demand with those from 20 minutes before it to 10 minutes after."""
+_MIN_SHARERS, _MAX_LOAD = 0.06, 8
 
 
 def congestion(backlog_s: float, policy: CostPolicy) -> float:
@@ -41,9 +42,19 @@ def congestion(backlog_s: float, policy: CostPolicy) -> float:
     return float(np.interp(backlog_s, policy.backlogs_s, (0, 1)))
 
 
-def link_price(backlog_s: float, policy: CostPolicy) -> float:
-    """Return the cost of one second of link time at this backlog, in seconds of latency."""
-    return policy.airtime + congestion(backlog_s, policy) * (policy.congested_airtime - policy.airtime)
+def link_price(backlog: Backlog, policy: CostPolicy) -> float:
+    """Return the cost of one second of link time. It is low in a fleet without faults, where no relay fails."""
+    prices = policy.airtime * backlog.weight, policy.congested_airtime
+    return float(np.interp(backlog.seconds, policy.backlogs_s, prices))
+
+
+class Tracks(NamedTuple):
+    """The satellites' ground tracks. Both arrays are indexed by time bin and satellite."""
+
+    cell: NDArray[np.int32]
+    """The cell of the map of demand that lies below the satellite."""
+    sharers: NDArray[np.float32]
+    """The mean number of satellites that can see that cell, around that time."""
 
 
 class Prices(NamedTuple):
@@ -55,9 +66,11 @@ class Prices(NamedTuple):
     first_bin: int
     backlog_s: int
     notice_s: int
-    demand: NDArray[np.float64]
-    """For each place, the processor load that a satellite is expected to pick up by flying over it."""
-    places: Places
+    latency_s: float
+    """The typical latency of recent jobs."""
+    demand: NDArray[np.float32]
+    """For each cell, the seconds of processor time that are asked for near it in each second."""
+    tracks: Tracks
     load: NDArray[np.float32]
     """The expected processor load, indexed by satellite and time bin. The last bin stands for all later ones."""
     known: Ints
@@ -65,48 +78,46 @@ class Prices(NamedTuple):
 
 
 class PriceForecaster:
+    """Forecasts the price of processor time from the ledger's map of demand."""
+
     def __init__(self, sky: Sky, ledger: Ledger, policy: PricePolicy) -> None:
         self._sky, self._ledger, self._policy = sky, ledger, policy
-        self._chunks: LruCache[int, Places] = LruCache(8)
-        self._tracks: LruCache[int, tuple[Places, Ints]] = LruCache(2)
+        self._chunks: LruCache[int, Tracks] = LruCache(4)
+        self._spans: LruCache[int, Tracks] = LruCache(2)
 
     def prices(self, now_s: float) -> Prices:
-        ledger, policy, now = self._ledger, self._policy, int(now_s // BIN_S)
-        first = max(0, now - policy.past_s // BIN_S)
-        places, visits = self._tracks.get(now, self._track)
-        bins = np.arange(first, now + policy.ahead_s // BIN_S) % BINS
-        cameras_s = _by_place(ledger.camera_s[bins], places)
-        processors_s = ledger.processor_s[bins].sum(axis=1, dtype=np.int32).sum()
-        demand = cameras_s * (processors_s / max(1, cameras_s.sum()) / BIN_S) / visits
-        ahead = places[now - first + _EARLY_BINS :]
-        load, known = np.empty(ahead.T.shape, np.float32), np.zeros(len(ahead.T), np.int64)
-        return Prices(now, policy.backlog_s, policy.notice_s, demand, ahead, load, known)
+        demand, policy, now = self._ledger.demand, self._policy, int(now_s // BIN_S)
+        chunk, first = divmod(now + _EARLY_BINS, _CHUNK_BINS)
+        span, ahead = self._spans.get(chunk, self._span), slice(first, first + _AHEAD_BINS)
+        tracks = Tracks(span.cell[ahead], span.sharers[ahead])
+        load, known = np.empty(tracks.cell.T.shape, np.float32), np.zeros(len(tracks.cell.T), np.int64)
+        latency_s = demand.latency_s(now_s, policy.first_latency_s)
+        return Prices(
+            now, policy.backlog_s, policy.notice_s, latency_s, demand.rates(now_s), tracks, load, known
+        )
 
-    def _track(self, now: int) -> tuple[Places, Ints]:
-        """Return the place under each satellite in every bin of the forecast, and how often each place is visited."""
-        policy = self._policy
-        first, last = max(0, now - policy.past_s // BIN_S), now + policy.horizon_s // BIN_S
-        chunks = range(first // _CHUNK_BINS, last // _CHUNK_BINS + 1)
-        places = np.concatenate([self._chunks.get(chunk, self._locate) for chunk in chunks])
-        places = places[first % _CHUNK_BINS :][: last - first]
-        visited = places[: now + policy.ahead_s // BIN_S - first].ravel()
-        return places, np.bincount(visited, minlength=_PLACES_ACROSS**3) + policy.idle_visits
+    def _span(self, first: int) -> Tracks:
+        """Return the tracks that any forecast needs which starts in chunk `first`."""
+        chunks = (self._chunks.get(first + i, self._chunk) for i in range(2 + _AHEAD_BINS // _CHUNK_BINS))
+        return Tracks(*map(np.concatenate, zip(*chunks, strict=True)))
 
-    def _locate(self, chunk: int) -> Places:
-        times_s = (chunk * _CHUNK_BINS + np.arange(_CHUNK_BINS) + 0.5) * BIN_S
-        ephemeris = self._sky.ephemeris(times_s[0], times_s[-1])
-        km = ephemeris.km[np.rint((times_s - ephemeris.first_s) / KNOT_S).astype(np.int64)]
-        # A decayed satellite has no position. Put it at the Earth's centre, where there is no demand.
-        up = np.nan_to_num(km / np.linalg.norm(km, axis=-1, keepdims=True))
-        cubes = np.minimum((up + 1) / 2 * _PLACES_ACROSS, _PLACES_ACROSS - 1).astype(np.int32)
-        return np.asarray(cubes @ _PLACES_ACROSS ** np.arange(3), np.int32)
+    def _chunk(self, chunk: int) -> Tracks:
+        bins = chunk * _CHUNK_BINS + np.arange(-_BEFORE_BINS, _CHUNK_BINS + _AFTER_BINS)
+        times_s = (np.maximum(bins, 0) + 0.5) * BIN_S
+        ephemeris = self._sky.ephemeris(times_s[0], times_s[-1] + KNOT_S)
+        knots, shares = np.divmod((times_s - ephemeris.first_s) / KNOT_S, 1)
+        before, after = ephemeris.km[knots.astype(np.int64)], ephemeris.km[knots.astype(np.int64) + 1]
+        # A decayed satellite has no position. Put it over the North Pole, where there is no demand.
+        x, y, z = (before + (after - before) * shares[:, None, None]).transpose(2, 0, 1)
+        lat, lon = np.degrees(np.arctan2(z, np.hypot(x, y))), np.degrees(np.arctan2(y, x))
+        return _tracks(np.nan_to_num(lat, nan=90), np.nan_to_num(lon), self._ledger.demand.swath_deg)
 
 
 @njit(cache=True, inline="always")
-def cost_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
-    """Return the cost of using the satellite's processor from `start_s` to `end_s`, at the price of the midpoint."""
+def priced_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
+    """Return the satellite's processor time from `start_s` to `end_s`, multiplied by its price at the midpoint."""
     middle = (start_s + end_s) // 2 // BIN_S - prices.first_bin
-    at = min(max(middle, 0), len(prices.places) - 1)
+    at = min(max(middle, 0), _AHEAD_BINS - 1)
     if prices.known[satellite] <= at:
         _forecast_load(prices, satellite, at)
     return float(prices.load[satellite, at]) * (end_s - start_s)
@@ -114,19 +125,30 @@ def cost_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
 
 @njit(cache=True)
 def _forecast_load(prices: Prices, satellite: int, last: int) -> None:
-    """Compute the satellite's load up to time bin `last`, as a moving average of the demand at the places below it."""
-    load, places, fading = prices.load[satellite], prices.places[:, satellite], BIN_S / prices.backlog_s
+    """Compute the satellite's load up to time bin `last`, as a moving average of its share of the demand below it."""
+    load, (cell, sharers), fading = prices.load[satellite], prices.tracks, BIN_S / prices.backlog_s
     for i in range(prices.known[satellite], last + 1):
+        share = min(prices.demand[cell[i, satellite]] / sharers[i, satellite], _MAX_LOAD)
         open_share = min(1.0, i * BIN_S / prices.notice_s)
-        load[i] = load[i - 1] * (1 - fading) + prices.demand[places[i]] * open_share * fading if i else 0.0
+        load[i] = load[i - 1] * (1 - fading) + share * open_share * fading if i else 0.0
     prices.known[satellite] = last + 1
 
 
 @njit(cache=True)
-def _by_place(reserved_s: NDArray[np.int8], places: Places) -> NDArray[np.float64]:
-    total_s = np.zeros(_PLACES_ACROSS**3)
-    for i in range(len(reserved_s)):
-        for satellite in range(reserved_s.shape[1]):
-            if reserved_s[i, satellite]:
-                total_s[places[i, satellite]] += reserved_s[i, satellite]
-    return total_s
+def _tracks(lat: NDArray[np.float64], lon: NDArray[np.float64], swath_deg: float) -> Tracks:
+    """Return one chunk of tracks, from positions that run from `_BEFORE_BINS` before it to `_AFTER_BINS` after it."""
+    window, satellites = _BEFORE_BINS + _AFTER_BINS, lat.shape[1]
+    cell, sharers = (
+        np.empty((_CHUNK_BINS, satellites), np.int32),
+        np.empty((_CHUNK_BINS, satellites), np.float32),
+    )
+    views = np.zeros(ROWS * COLUMNS, np.float32)
+    for t in range(len(lat)):
+        for s in range(satellites):
+            add_around(views, lat[t, s], lon[t, s], swath_deg, 1)
+            if t >= window:
+                add_around(views, lat[t - window, s], lon[t - window, s], swath_deg, -1)
+        for s in range(satellites if t >= window else 0):
+            below = cell_of(lat[t - _AFTER_BINS, s], lon[t - _AFTER_BINS, s])
+            cell[t - window, s], sharers[t - window, s] = below, max(views[below] / window, _MIN_SHARERS)
+    return Tracks(cell, sharers)

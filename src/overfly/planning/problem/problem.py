@@ -37,7 +37,7 @@ class Problem:
         """The node number that stands for all stations, as a goal or as a holder."""
         self.now_s = math.ceil(request.now_s)
         self.backlog = Backlog(fleet, ledger, request.avoid, max(request.now_s, request.start_s))
-        self.link_price = link_price(self.backlog.seconds, self.policy.costs)
+        self.link_price = link_price(self.backlog, self.policy.costs)
         """The cost of one second of link time in this plan, in seconds of latency."""
         self.congestion = congestion(self.backlog.seconds, self.policy.costs)
         """How far `link_price` has risen, from 0 to 1. From one half on, no job gets a discount on it."""
@@ -61,6 +61,7 @@ class Problem:
         window_mb = min(link.min_mbps * window_s, fleet.ground_link.down_mbps * 60) / 8
         store_mb = fleet.plannable_storage_mb(fleet.names[self.smallest_store])
         self._batch_mb = min(self.policy.transfers.batch_mb, window_mb, store_mb / 32)
+        self._batches: dict[tuple[object, ...], tuple[list[Sequence[int]], NDArray[np.float64]]] = {}
 
     def parts(self, node: int, size_mb: float) -> int:
         """Return the share of the node's storage that `size_mb` takes, in parts of `FULL`."""
@@ -71,10 +72,16 @@ class Problem:
 
         Return the batches, and their sizes in MB.
         """
-        piece_mb = self.graph.artifacts[step].size_of(1)
-        each = max(1, int(self._batch_mb / max(piece_mb, 1e-6)))
-        batches = [pieces[i : i + each] for i in range(0, len(pieces), each)]
-        return batches, np.array([len(batch) * piece_mb for batch in batches])
+        if (key := (step, *pieces)) not in self._batches:
+            piece_mb = self.graph.artifacts[step].size_of(1)
+            each = max(1, int(self._batch_mb / max(piece_mb, 1e-6)))
+            batches = [pieces[i : i + each] for i in range(0, len(pieces), each)]
+            self._batches[key] = batches, np.array([len(batch) * piece_mb for batch in batches])
+        return self._batches[key]
+
+    def batches_mb(self, steps: Sequence[str]) -> NDArray[np.float64]:
+        """Return the sizes of the batches in which the whole outputs of `steps` travel."""
+        return np.concatenate([self.batches(step, self.graph.artifacts[step].pieces)[1] for step in steps])
 
     def sources(self, holders: Holders) -> tuple[Ints, Ints]:
         """Return the node numbers of `holders`, and when each has both the data and a command to send it."""

@@ -10,7 +10,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import cached_property
 from itertools import pairwise
 
@@ -64,20 +64,37 @@ class ResidualPlan:
     def work(self) -> Work:
         """Return the steps that the planner must schedule again, and the existing outputs that they can read."""
         graph, redo = self._graph, self.to_redo
-        captured = (pipeline for capture, pipeline in graph.pipelines.items() if capture not in redo)
-        unfinished = [[step for step in pipeline.steps if step.id in redo] for pipeline in captured]
         available = {step: a for step, a in self._artifacts.items() if step not in redo and a.is_available}
-        protected = {output.step for output in self.plan.protected} | {graph.job.product}
-        protected.update(step for pipeline in graph.pipelines.values() for step in pipeline.exports)
+        protected = {output.step for output in self.plan.protected} | graph.exports
         return Work(
             graph,
-            pipelines=[pipeline for capture, pipeline in graph.pipelines.items() if capture in redo],
-            merge=[step for step in graph.merge if step.id in redo],
-            unfinished=[steps for steps in unfinished if steps],
+            steps=redo,
             available=available,
             to_protect=[step for step in self._needed() if step in protected and step in available],
             old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
+            running={
+                step
+                for step in self._progress.begun & available.keys()
+                if min(available[step].holders[0].values()) > self._problem.now_s
+            },
         )
+
+    def without(self, captures: Collection[str]) -> "ResidualPlan":
+        """Return the residual plan of a repair that takes `captures` again, although their data still exists.
+
+        That data keeps its storage, but no longer has to be sent anywhere.
+        """
+        progress, now_s = self._progress, self._problem.now_s
+        lost = {step for step, capture in self._graph.capture_of.items() if capture in captures}
+        left = (copy for copy in progress.copies if copy.output.step in lost and copy.ready_s <= now_s)
+        progress = replace(
+            progress,
+            sound=progress.sound - lost,
+            waiting=progress.waiting - lost,
+            copies=tuple(copy for copy in progress.copies if copy.output.step not in lost),
+            leftovers=(*progress.leftovers, *left),
+        )
+        return ResidualPlan(self._problem, progress)
 
     def reservations(self, new_transfers: Iterable[Transfer] = ()) -> Rows:
         """Return the reservations that carry over from the old plan. They always fit in the ledger in its place.
@@ -261,7 +278,6 @@ class ResidualPlan:
         return saved_s + self._problem.policy.transfers.release_s if saved_s < NEVER else None
 
     def _is_intermediate(self, step: str) -> bool:
-        """Return whether only its own tile pipeline reads the output of `step`, and only one satellite holds it."""
-        pipeline = self._graph.pipelines.get(self._graph.capture_of.get(step, ""))
+        """Return whether the output of `step` is an intermediate one, and only one satellite holds it."""
         holders = set[int]().union(*self._artifacts[step].holders)
-        return pipeline is not None and step not in pipeline.exports and len(holders) <= 1
+        return step not in self._graph.exports and len(holders) <= 1

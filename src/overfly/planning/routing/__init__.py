@@ -1,1 +1,1 @@
-"""Planner stage 3: routes job data across the contact graph, using only unreserved link time and storage."""
+"""Routes job data across the contact graph, using only unreserved link time and storage."""

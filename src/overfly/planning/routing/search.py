@@ -2,7 +2,8 @@
 
 This is contact graph routing (CCSDS 734.3-B-1, Schedule-Aware Bundle Routing) with reservations: Dijkstra's search
 over nodes, so the time-expanded graph is never built. Nodes are ordered by arrival time plus a cost for the hops and
-link time used. So a route that uses more links is chosen only if the time that it saves exceeds that cost.
+link time used. So a route that uses more links is chosen only if the time that it saves exceeds that cost. Time counts
+for half as long as the batch is early enough anyway, because its reader would still be waiting for other data.
 
 - All stations are one node, numbered after the satellites. A route never leaves that node.
 - A route never passes through a source, because the sources hold the data already.
@@ -32,8 +33,8 @@ EVERYWHERE = -2
 KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIRTIME, SLOWEST = range(8)
 """The columns of a node's row in the search tree.
 
-KEY is the ARRIVAL time plus the route's costs. The batch LEAVES the PARENT node over CONTACT, which is -1 for a
-source. SINCE is the earliest that the batch could be on this node. AIRTIME is the route's total link time, and
+KEY is the `lateness` of its ARRIVAL plus the route's costs. The batch LEAVES the PARENT node over CONTACT, which is -1
+for a source. SINCE is the earliest that the batch could be on this node. AIRTIME is the route's total link time, and
 SLOWEST is that of its longest hop.
 """
 
@@ -51,10 +52,13 @@ class Network(NamedTuple):
     close_guard_s: int
     hop_guard_s: int
     stall_s: int
+    hold_until_s: int
+    """The time until which storage is reserved at a relay, or for a backup."""
     mb_per_mbit: float
     """The MB of job data that a link carries per megabit of capacity, after the share set aside for control traffic."""
     hop_cost_s: int
     airtime_cost: float
+    """The costs of a hop and of a second of link time, both in seconds of this job's latency."""
     max_nodes: int
     """A search without a goal stops after this many nodes, so that its cost does not grow with the fleet."""
     tree: Ints
@@ -64,9 +68,9 @@ class Network(NamedTuple):
     frontier: Frontier
 
 
-def network_for(problem: Problem, start_s: int, end_s: int, max_nodes: int) -> Network:
+def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
+    """Return the network of the contacts from `start_s` to `end_s`, in which links cost nothing yet."""
     settings, policy = problem.fleet.settings, problem.policy
-    is_urgent = problem.has_priority and not problem.is_repair
     return Network(
         contacts=problem.contacts.table(start_s, end_s),
         usable=problem.usable,
@@ -77,10 +81,11 @@ def network_for(problem: Problem, start_s: int, end_s: int, max_nodes: int) -> N
         close_guard_s=math.ceil(settings.close_guard_s),
         hop_guard_s=problem.hop_guard_s,
         stall_s=policy.transfers.stall_s,
+        hold_until_s=problem.hold_until_s,
         mb_per_mbit=(1 - settings.control_share) / 8,
-        hop_cost_s=policy.costs.hop_s,
-        airtime_cost=problem.link_price / (2 if is_urgent else 1),
-        max_nodes=max_nodes,
+        hop_cost_s=0,
+        airtime_cost=0.0,
+        max_nodes=NEVER,
         tree=np.full((problem.ground + 1, SLOWEST + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),
         frontier=new_frontier(problem.ground + 1),
@@ -92,6 +97,12 @@ def airtime_s(size_mb: float, mbps: float, mb_per_mbit: float) -> int:
     return max(1, math.ceil(size_mb / (mbps * mb_per_mbit)))
 
 
+@njit(cache=True, inline="always")
+def lateness(time_s: int, enough_s: int) -> int:
+    """Return `time_s` as the search counts it. Up to `enough_s`, only half of a gain in time counts."""
+    return (time_s + max(time_s, enough_s)) >> 1
+
+
 @njit(cache=True)
 def search(
     net: Network,
@@ -100,13 +111,14 @@ def search(
     ready_s: Ints,
     goal: int,
     size_mb: float,
+    enough_s: int,
     limit_s: int,
-    hold_until_s: int,
+    bound: int,
 ) -> int:
     """Find the best route for `size_mb` of data from any of `sources` to `goal`, and record it in `net.tree`.
 
-    Each source can send from its time in `ready_s`. Return the node at which the route ends, or -1 if no route
-    arrives by `limit_s` or the goal is EVERYWHERE. Nothing is reserved.
+    Each source can send from its time in `ready_s`. Return the node at which the route ends. Return -1 if no route
+    arrives by `limit_s` with a key under `bound`, or if the goal is EVERYWHERE. Nothing is reserved.
     """
     table, tree, usable, ground = net.contacts, net.tree, net.usable, net.satellites
     first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
@@ -116,11 +128,11 @@ def search(
         tree[reached[1 + i], KEY] = NEVER
     count = len(sources)
     for i, node in enumerate(sources):
-        reached[1 + i], size = node, offer(frontier, size, node, ready_s[i], False)
         tree[node] = 0
-        tree[node, KEY] = tree[node, ARRIVAL] = ready_s[i]
+        tree[node, KEY], tree[node, ARRIVAL] = lateness(ready_s[i], enough_s), ready_s[i]
         tree[node, SINCE], tree[node, CONTACT] = ready_s[i] - net.hop_guard_s - 1, -1
-    found, bound, settled = -1, NEVER, 0
+        reached[1 + i], size = node, offer(frontier, size, node, tree[node, KEY], False)
+    found, settled = -1, 0
     while size:
         node, size = take(frontier, size)
         key = tree[node, KEY]
@@ -130,45 +142,49 @@ def search(
         is_relay = tree[node, CONTACT] >= 0
         transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]
         parts = parts_of(size_mb, parts_per_mb[node]) + timelines.headroom
-        if is_relay and not has_room(level, store, tree[node, SINCE], hold_until_s, parts):
+        if is_relay and not has_room(level, store, tree[node, SINCE], net.hold_until_s, parts):
             continue
-        paid_s = key - tree[node, ARRIVAL] + net.hop_cost_s
+        paid_s = key - lateness(tree[node, ARRIVAL], enough_s) + net.hop_cost_s
         free_s = tree[node, ARRIVAL] + (net.hop_guard_s if is_relay else 0)
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
         for c in range(low, first[node + 1]):
+            if closes_s[c] <= free_s:
+                continue
             from_s = max(free_s, int(opens_s[c]) + net.open_guard_s)
-            if from_s >= limit_s or from_s + paid_s >= bound:
+            least = lateness(from_s, enough_s) + paid_s
+            if from_s >= limit_s or least >= bound:
                 break
             peer = min(peers[c], ground)
             to_beat = min(tree[peer, KEY], bound)
-            if from_s + paid_s >= to_beat or not usable[peers[c]] or (peer == ground and goal != ground):
+            if least >= to_beat or not usable[peers[c]] or (peer == ground and goal != ground):
                 continue
             if tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0:
                 continue
             air_s = airtime_s(size_mb, mbps[c], net.mb_per_mbit)
             cost_s = paid_s + int(net.airtime_cost * air_s)
-            last_s = min(int(closes_s[c]) - net.close_guard_s, limit_s, to_beat - cost_s - 1)
-            if from_s + air_s > last_s:
+            if lateness(from_s + air_s, enough_s) + cost_s >= to_beat:
                 continue
+            last_s = min(int(closes_s[c]) - net.close_guard_s, limit_s)
             start_s = first_gap(busy, transmitter + lanes[c], from_s, air_s, last_s)
-            if start_s == NEVER:
-                continue
             end_s, since_s = start_s + air_s, max(tree[node, SINCE], int(opens_s[c]))
+            peer_key = lateness(end_s, enough_s) + cost_s
+            if start_s == NEVER or peer_key >= to_beat:
+                continue
             if goal == ANY_NEIGHBOUR:
                 needs = parts_of(size_mb, parts_per_mb[peer]) + timelines.headroom
-                if not has_room(level, resources[STORE, peer], since_s, hold_until_s, needs):
+                if not has_room(level, resources[STORE, peer], since_s, net.hold_until_s, needs):
                     continue
             is_new = tree[peer, KEY] == NEVER
             if is_new:
                 count += 1
                 reached[count] = peer
-            tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = end_s + cost_s, end_s, start_s
+            tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = peer_key, end_s, start_s
             tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = c, node, since_s
             tree[peer, AIRTIME] = tree[node, AIRTIME] + air_s
             tree[peer, SLOWEST] = max(tree[node, SLOWEST], air_s)
             if goal in (peer, ANY_NEIGHBOUR):
-                found, bound = peer, end_s + cost_s
+                found, bound = peer, peer_key
             else:
-                size = offer(frontier, size, peer, end_s + cost_s, not is_new)
+                size = offer(frontier, size, peer, peer_key, not is_new)
     reached[0] = count
     return found

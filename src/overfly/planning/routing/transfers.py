@@ -17,6 +17,7 @@ from overfly.planning.routing.search import (
     PARENT,
     Network,
     airtime_s,
+    lateness,
     search,
 )
 from overfly.resources import timelines as tl
@@ -38,7 +39,6 @@ def route_batches(
     batches_mb: NDArray[np.float64],
     enough_s: int,
     limit_s: int,
-    hold_until_s: int,
 ) -> Ints:
     """Route each batch from `sources` to `goal`, reserve the routes on trial, and return all hops in batch order.
 
@@ -51,27 +51,25 @@ def route_batches(
     route = hops[:0].copy()
     count = cost_s = from_s = 0
     for batch, size_mb in enumerate(batches_mb):
-        arrival_s = NEVER
+        arrival_s, flows = NEVER, False
         if batch:
             flowing_s = route[-1, ENDS] + (route[:, ENDS] - route[:, BEGINS]).max() + net.stall_s
-            enough_s = max(enough_s, flowing_s)
-            before = timelines.log_length[0]
-            if _retime(net, timelines, route, from_s, size_mb, limit_s):
-                if _reserve(net, timelines, step, route, from_s, size_mb, goal, hold_until_s):
-                    arrival_s = route[-1, ENDS]
-                if arrival_s > min(enough_s, limit_s):
-                    undo(timelines, before)
-        if arrival_s > min(enough_s, limit_s):
-            end = search(
-                net, timelines, sources, ready_s, goal, size_mb, min(limit_s, arrival_s), hold_until_s
-            )
-            if end >= 0 and net.tree[end, KEY] < arrival_s + cost_s:
-                route = _trace(net, end)
-                from_s = net.tree[route[0, SENDER], ARRIVAL]
-                cost_s, arrival_s = net.tree[end, KEY] - route[-1, ENDS], route[-1, ENDS]
-            if arrival_s == NEVER or not _reserve(
-                net, timelines, step, route, from_s, size_mb, goal, hold_until_s
+            enough_s, before = max(enough_s, route[-1, ENDS]), timelines.log_length[0]
+            if _retime(net, timelines, route, from_s, size_mb, limit_s) and _reserve(
+                net, timelines, step, route, from_s, size_mb, goal
             ):
+                arrival_s = route[-1, ENDS]
+            flows = arrival_s <= min(max(enough_s, flowing_s), limit_s)
+            if not flows:
+                undo(timelines, before)
+        if not flows:
+            bound = NEVER if arrival_s == NEVER else lateness(arrival_s, enough_s) + cost_s
+            end = search(net, timelines, sources, ready_s, goal, size_mb, enough_s, limit_s, bound)
+            if end >= 0:
+                route = _trace(net, end)
+                from_s, arrival_s = net.tree[route[0, SENDER], ARRIVAL], route[-1, ENDS]
+                cost_s = net.tree[end, KEY] - lateness(arrival_s, enough_s)
+            if arrival_s == NEVER or not _reserve(net, timelines, step, route, from_s, size_mb, goal):
                 undo(timelines, mark)
                 return hops[:0]
         while count + len(route) > len(hops):
@@ -82,6 +80,17 @@ def route_batches(
                 hops[count, column] = hop[column]
             count += 1
     return hops[:count]
+
+
+@njit(cache=True)
+def totals(hops: Ints) -> tuple[int, int, int]:
+    """Return when every batch has finished its first hop, when every batch has arrived, and their total link time."""
+    saved_s = arrival_s = air_s = 0
+    for i, hop in enumerate(hops):
+        if i == 0 or hop[BATCH] != hops[i - 1, BATCH]:
+            saved_s = max(saved_s, hop[ENDS])
+        arrival_s, air_s = max(arrival_s, hop[ENDS]), air_s + hop[ENDS] - hop[BEGINS]
+    return saved_s, arrival_s, air_s
 
 
 @njit(cache=True)
@@ -130,13 +139,12 @@ def _reserve(
     from_s: int,
     size_mb: float,
     goal: int,
-    until_s: int,
 ) -> bool:
     """Reserve the route's link time, storage at each relay, and for a backup also storage at the destination.
 
     Return whether everything fits. If not, the caller must undo the reservations made so far.
     """
-    since_s = from_s - net.hop_guard_s - 1
+    since_s, until_s = from_s - net.hop_guard_s - 1, net.hold_until_s
     for i, hop in enumerate(route):
         node = hop[SENDER]
         transmitter = net.resources[TRANSMITTER, node] + net.contacts.lane[hop[_CONTACT]]

@@ -1,0 +1,98 @@
+"""Estimates when the outputs of each of a job's opportunities could reach each node, and at what cost."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from overfly.model.artifact import Artifact, Holders
+from overfly.planning.candidates.estimates import Arrivals, Quotas, spread, spread_all
+from overfly.planning.candidates.options import ON_BOARD, Group, Opportunity
+from overfly.planning.problem.job_graph import Work
+from overfly.planning.routing.search import EVERYWHERE
+from overfly.planning.tier import Tier
+from overfly.resources.timelines import NEVER
+
+_WIDE_NODES = 300
+"""A job whose inputs may lie far apart looks for its aggregator among this many satellites around each of them."""
+_OFFLOADS_PER_FLIGHT = 2
+"""The estimates assume that the links of one overflight can carry this many offloaded tiles."""
+
+
+class Estimates:
+    """All opportunities of a job, and for each a row of `arrivals`. The rest of the search is guided by these."""
+
+    def __init__(self, tier: Tier, work: Work, groups: list[Group]) -> None:
+        self._tier, self._work, self.groups = tier, work, groups
+        self.opportunities = [o for group in groups for o in (*group.existing, *group.captures)]
+        shape = len(self.opportunities), tier.problem.ground + 1
+        self.arrivals = Arrivals(np.full(shape, NEVER, np.int32), np.empty(shape, np.float32))
+        self.arrivals.cost[:] = np.array([opportunity.cost for opportunity in self.opportunities])[:, None]
+        # The aggregator of one scene's new tiles is near those. Any other may have to be far from each of its inputs.
+        self._is_local = not tier.is_thorough and groups[0].to_capture == len(work.branches)
+        nodes = tier.problem.policy.search.near_nodes if self._is_local else _WIDE_NODES
+        self._net = tier.net._replace(max_nodes=NEVER if tier.is_thorough else nodes)
+        self._goal, row = EVERYWHERE if work.merge else tier.problem.ground, 0
+        for group in groups:
+            for opportunity in group.existing:
+                self._spread_existing(opportunity, self.arrivals.time_s[row], self.arrivals.cost[row])
+                row += 1
+            self._spread_captures(group, Arrivals(self.arrivals.time_s[row:], self.arrivals.cost[row:]))
+            row += len(group.captures)
+
+    def quotas(self) -> Quotas:
+        """Return the limits on which opportunities can be used together."""
+        sources: dict[tuple[int, int | None, int, bool], int] = {}
+        options = [opportunity.option for opportunity in self.opportunities]
+        source = [
+            sources.setdefault((o.group, o.flight, o.branch, o.cut == ON_BOARD), len(sources))
+            for o in options
+        ]
+        allowed = [
+            1 if flight is None else NEVER if on_board else _OFFLOADS_PER_FLIGHT
+            for _, flight, _, on_board in sources
+        ]
+        columns = [o.group for o in options], [len(group.branches) for group in self.groups], source, allowed
+        return Quotas(*(np.array(column, np.int64) for column in columns))
+
+    def _spread_captures(self, group: Group, arrivals: Arrivals) -> None:
+        if not group.typical or not group.captures:
+            return
+        tier, problem = self._tier, self._tier.problem
+        rows = ((o.option.node, o.ready_s, o.option.cut == ON_BOARD) for o in group.captures)
+        nodes, ready_s, on_board = map(np.array, zip(*rows, strict=True))
+        slack_s = (
+            problem.policy.search.slack_s + max(0, tier.covered_s - ready_s[0]) if self._is_local else NEVER
+        )
+        spread_all(
+            self._net, tier.timelines, tier.objective, nodes, ready_s, self._goal,
+            problem.batches_mb(group.typical.exports), tier.is_thorough, on_board, len(group.branches),
+            slack_s, tier.limit_s, arrivals,
+        )  # fmt: skip
+
+    def _spread_existing(
+        self, opportunity: Opportunity, time_s: NDArray[np.int32], cost: NDArray[np.float32]
+    ) -> None:
+        """Fill in the row of an opportunity that uses existing data, whose pieces may lie on different satellites."""
+        tier, problem, option = self._tier, self._tier.problem, opportunity.option
+        time_s[:] = 0
+        for step in self.groups[option.group].branches[option.branch].outputs:
+            made = problem.graph.artifacts[step].made_at(option.node, opportunity.ready_s)
+            for pieces, holders in _by_holders(self._work.available.get(step, made)):
+                part_s = np.full_like(time_s, NEVER)
+                if in_orbit := {node: t for node, t in holders.items() if node != problem.ground}:
+                    spread(
+                        self._net, tier.timelines, tier.objective, *problem.sources(in_orbit), self._goal,
+                        problem.batches(step, pieces)[1], tier.is_thorough, tier.limit_s, part_s, cost,
+                    )  # fmt: skip
+                part_s[list(holders)] = list(holders.values())
+                np.maximum(time_s, part_s, out=time_s)
+
+
+def _by_holders(artifact: Artifact) -> list[tuple[list[int], Holders]]:
+    """Group the artifact's pieces by the nodes that hold them, with the time from which each has the whole group."""
+    groups: dict[frozenset[int], list[int]] = {}
+    for piece, holders in enumerate(artifact.holders):
+        groups.setdefault(frozenset(holders), []).append(piece)
+    return [
+        (pieces, {node: max(artifact.holders[piece][node] for piece in pieces) for node in sorted(nodes)})
+        for nodes, pieces in groups.items()
+    ]

@@ -1,0 +1,229 @@
+"""Lists the ways in which each branch of a job could be made.
+
+A tile can be captured in any overflight of its scene, and then be processed on board or be offloaded. In a repair, the
+data that still exists is one more option. So the same search decides whether to fetch a tile or to capture it again.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from overfly.model.artifact import Holders
+from overfly.planning.candidates.camera_reserve import open_overflights
+from overfly.planning.candidates.opportunities import READY, Load, find_offloads, find_on_board, finish
+from overfly.planning.candidates.overflights import Overflights, Scene
+from overfly.planning.problem.job_graph import Branch, TilePipeline, Work
+from overfly.planning.tier import CAMERAS, DOWNLINK_S, Tier
+from overfly.resources.catalog import CAMERA
+from overfly.resources.timelines import FULL, NEVER, first_gap
+
+ON_BOARD = NEVER
+"""The `cut` of an option in which the capturing satellite runs all of the tile's steps."""
+_OFFLOAD_HEADROOM = FULL // 3
+"""An offloaded tile is stored a second time, so it goes only through satellites whose stores stay this empty."""
+_OFFLOAD_SLACK_S = 600
+"""A tile is not offloaded if it would be ready this long after the others are expected at the aggregator."""
+_OFFLOAD_NODES = 12
+"""A tile is offloaded to one of about this many satellites around the one that has it."""
+_GATHERING_S = 25
+"""A first guess of how much longer each further tile makes the gathering at the aggregator."""
+_RECAPTURE_SHARE = 0.4
+"""A tile that has data already counts as this share of one, in how many opportunities are evaluated."""
+
+
+class Option(NamedTuple):
+    """One way to get a branch: where its data comes from, and which satellite runs its last steps."""
+
+    group: int
+    node: int
+    flight: int | None = None
+    """The overflight that captures the tile. It is None if the option uses the existing data of one branch."""
+    cut: int = ON_BOARD
+    """How many of the tile's steps run on the capturing satellite before `node` takes over."""
+    branch: int = -1
+    """The branch whose existing data is used, as an index into its group's."""
+
+
+class Opportunity(NamedTuple):
+    """One use of an option, with the time at which its branch would be ready and the cost up to then."""
+
+    ready_s: int
+    cost: float
+    option: Option
+
+
+@dataclass
+class Group:
+    """Branches that can take each other's opportunities: the tiles of one scene, or else a single branch."""
+
+    number: int
+    branches: list[Branch]
+    flights: Overflights
+    typical: TilePipeline | None = None
+    """The scene's median tile, which stands for all of them in the estimates."""
+    captures: list[Opportunity] = field(default_factory=list)
+    """The opportunities to capture a tile, soonest first."""
+    existing: list[Opportunity] = field(default_factory=list)
+    """The opportunities to use data that the branches have already."""
+
+    @property
+    def to_capture(self) -> int:
+        """How many of the branches have no data yet."""
+        return sum(branch.steps_left is None for branch in self.branches)
+
+
+def list_options(tier: Tier, work: Work, scenes: list[Scene]) -> list[Group]:
+    """Return the branches of `work` in groups, with their opportunities.
+
+    This also tells `tier` what latency to expect, which decides how many options are worth finding.
+    """
+    by_capture = {branch.pipeline.capture.id: branch for branch in work.branches if branch.pipeline}
+    groups = [
+        _on_board(tier, number, scene, [by_capture[pipeline.capture.id] for pipeline in scene.pipelines])
+        for number, scene in enumerate(scenes)
+    ]
+    no_flights = Overflights(np.empty(0, np.int64), *np.empty((2, 0, 1), np.int64))
+    for branch in (branch for branch in work.branches if branch.pipeline is None):
+        groups.append(Group(len(groups), [branch], no_flights))
+    gathered_s = _guess_gathering_s(tier, work, groups)
+    tier.expect(gathered_s + work.merge_s + DOWNLINK_S)
+    for group in groups:
+        group.existing = list(_from_existing(tier, work, group))
+        if group.typical and group.captures:
+            group.captures = _worth_evaluating(tier, group, group.typical, gathered_s)
+            group.captures += _offloaded(tier, group, group.typical, gathered_s + _OFFLOAD_SLACK_S)
+            group.captures.sort(key=lambda opportunity: opportunity.ready_s)
+    return groups
+
+
+def _on_board(tier: Tier, number: int, scene: Scene, branches: list[Branch]) -> Group:
+    """Return the scene's group, with the opportunities to capture a tile and process it on the same satellite.
+
+    Overflights are computed for the tier's first span, which is doubled for as long as it offers too few.
+    """
+    problem, graph = tier.problem, tier.problem.graph
+    tile = sorted(scene.pipelines, key=lambda pipeline: pipeline.size_mb)[len(branches) // 2]
+    waiting_mb = tile.size_mb if problem.is_large(tile.size_mb) else tile.capture.size_mb
+    load, capture_s = Load(graph.slots_s(tile.step_ids), float(waiting_mb)), graph.slot_s[tile.capture.id]
+    last_s, span_s = min(tier.limit_s, tier.covered_s + tier.horizon_s), tier.first_span_s
+    to_capture = sum(branch.steps_left is None for branch in branches)
+    while True:
+        until_s = min(scene.round_down_s(tier.covered_s + span_s), last_s)
+        every = scene.overflights(until_s)
+        flights = open_overflights(problem, every)
+        tier.shortages[CAMERAS] += len(every.satellite) - len(flights.satellite)
+        found = find_on_board(*tier.context, flights, capture_s, load, tier.limit_s, tier.shortages)
+        in_span = np.count_nonzero(found[:, READY] <= until_s + capture_s + load.steps_s.sum())
+        if until_s == last_s or in_span >= 3 * to_capture + 4 or not to_capture:
+            break
+        span_s *= 2
+    options = [Option(number, node, flight) for flight, node in enumerate(flights.satellite.tolist())]
+    captures = [Opportunity(ready_s, cost, options[flight]) for flight, ready_s, cost in found.tolist()]
+    return Group(number, branches, flights, tile, captures)
+
+
+def _guess_gathering_s(tier: Tier, work: Work, groups: list[Group]) -> int:
+    """Return a first guess of when the aggregator will have all its inputs."""
+    guess_s = tier.covered_s
+    for group in groups:
+        if early := group.captures[: group.to_capture * 3 // 2 + bool(group.to_capture)]:
+            guess_s = max(guess_s, early[-1].ready_s + _GATHERING_S * group.to_capture)
+    if progress := tier.problem.request.progress:
+        guess_s = max(guess_s, int(progress.plan.delivery_s) - work.merge_s, tier.problem.now_s + DOWNLINK_S)
+    return guess_s
+
+
+def _worth_evaluating(tier: Tier, group: Group, tile: TilePipeline, gathered_s: int) -> list[Opportunity]:
+    """Return the earliest of the group's captures: as many as the job is worth, and some for every tile."""
+    graph, policy = tier.problem.graph, tier.problem.policy.search
+    tiles = group.to_capture + _RECAPTURE_SHARE * (len(group.branches) - group.to_capture)
+    earliest = group.captures[: int(tier.effort * policy.opportunities_per_tile * (tiles + 1)) + 1]
+    last_s = max(earliest[-1].ready_s, tier.covered_s + DOWNLINK_S + graph.slots_s(tile.step_ids).sum())
+    if not group.to_capture and not tier.is_thorough:
+        last_s = min(last_s, gathered_s + policy.slack_s)
+    return [opportunity for opportunity in group.captures if opportunity.ready_s <= last_s]
+
+
+def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[Opportunity]:
+    """Return the opportunities to offload a tile from the group's overflights, raw or after about half of its work.
+
+    That is of use only if the tile is ready by `by_s`, and about as soon as the capturing satellite finishes its last.
+    """
+    graph, steps, found = tier.problem.graph, tile.step_ids, []
+    if not steps or tier.problem.is_large(tile.size_mb):
+        return []
+    done_s = np.cumsum(graph.slots_s(steps)) - graph.slots_s(steps)
+    halfway = int(np.abs(done_s - graph.slots_s(steps).sum() / 2).argmin())
+    cuts = {cut: (graph.slots_s(steps[:cut]), _Offload(tier, steps[cut:])) for cut in (0, halfway)}
+    capture_s, firsts_s = graph.slot_s[tile.capture.id], group.flights.start_s.min(axis=1)
+    for option, busy_until_s in {o.option: o.ready_s for o in group.captures}.items():
+        node, limit_s = option.node, min(busy_until_s + 100, by_s)
+        camera = tier.net.resources[CAMERA, node]
+        captured_s = (
+            first_gap(tier.timelines.busy, camera, firsts_s[option.flight], capture_s, limit_s) + capture_s
+        )
+        for cut, (before_s, offload) in cuts.items():
+            made_s, cost = finish(*tier.context, node, captured_s, before_s, limit_s)
+            for other, ready_s, more in offload.targets({node: made_s}, limit_s):
+                found.append(Opportunity(ready_s, cost + more, option._replace(node=other, cut=cut)))
+    return found
+
+
+def _from_existing(tier: Tier, work: Work, group: Group) -> Iterator[Opportunity]:
+    """Yield the opportunities to use the data that the group's branches have already.
+
+    Since a repair should change little, they get a discount against capturing the tile again.
+    """
+    discount = tier.problem.policy.costs.change_s / tier.weight
+    for index, branch in enumerate(group.branches):
+        if branch.steps_left is not None:
+            places = _places_to_finish(tier, work, branch.steps_left) if branch.steps_left else [[-1, 0, 0]]
+            for node, ready_s, cost in places:
+                yield Opportunity(ready_s, cost - discount, Option(group.number, node, branch=index))
+
+
+def _places_to_finish(tier: Tier, work: Work, steps: Sequence[str]) -> list[list[int]]:
+    """Return where `steps` could run on inputs that exist, as rows of the satellite, the end and the cost.
+
+    That is on a satellite that holds the inputs, or on another if that is sooner.
+    """
+    problem, offload = tier.problem, _Offload(tier, steps)
+    pieces = [holders for step in work.graph.reads(steps) for holders in work.available[step].holders]
+    whole_s = {node: max(h.get(node, NEVER) for h in pieces) for node in sorted(set().union(*pieces))}
+    # If no satellite has all the pieces, each is taken to get the rest as soon as they exist anywhere.
+    anywhere_s = max(min(holders.values()) for holders in pieces)
+    holders = {node: t for node, t in whole_s.items() if t < NEVER} or dict.fromkeys(whole_s, anywhere_s)
+    places = []
+    for node, ready_s in zip(holders, problem.sources(holders)[1], strict=True):
+        done_s, cost = finish(*tier.context, node, ready_s, offload.load.steps_s, tier.limit_s)
+        if done_s <= tier.limit_s:
+            places.append([node, done_s, int(cost)])
+    soonest_s = min((done_s for _, done_s, _ in places), default=tier.limit_s)
+    return places + offload.targets(holders, tier.limit_s if tier.is_thorough else soonest_s)
+
+
+class _Offload:
+    """The last steps of a tile, as work for a satellite that must first be sent their inputs."""
+
+    def __init__(self, tier: Tier, steps: Sequence[str]) -> None:
+        problem, graph = tier.problem, tier.problem.graph
+        self._tier, self._batches_mb = tier, problem.batches_mb(graph.reads(steps))
+        self.load = Load(graph.slots_s(steps), graph.size_mb([*graph.reads(steps), *steps]))
+        self._work_s = int(self.load.steps_s.sum())
+        self._net = tier.net._replace(max_nodes=_OFFLOAD_NODES)
+        self._timelines = tier.timelines._replace(headroom=max(tier.timelines.headroom, _OFFLOAD_HEADROOM))
+
+    def targets(self, holders: Holders, limit_s: int) -> list[list[int]]:
+        """Return the best satellites for the work if `holders` have its inputs, as rows of satellite, end and cost."""
+        tier, problem, policy = self._tier, self._tier.problem, self._tier.problem.policy.search
+        ready_s = min(holders.values())
+        if not policy.offloads or ready_s + self._work_s >= limit_s:
+            return []
+        arrive_by_s = min(limit_s - self._work_s, NEVER if tier.is_thorough else ready_s + policy.slack_s)
+        found = find_offloads(
+            self._net, self._timelines, problem.prices, tier.objective, problem.commanded_s,
+            *problem.sources(holders), self._batches_mb, self.load, arrive_by_s, limit_s, policy.offloads,
+        )  # fmt: skip
+        return list(found.tolist())

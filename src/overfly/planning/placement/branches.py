@@ -1,0 +1,212 @@
+"""Schedules a job's branches as far as one aggregator, each by the option that is best at that moment.
+
+Options wait in a queue, in order of their estimates. The first is scheduled in full, on what the earlier branches have
+left. If it then turns out worse than the next in the queue, it is undone and queued again with its real score. So only
+a few options are ever routed.
+"""
+
+import heapq
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from overfly.planning.candidates.arrivals import Estimates
+from overfly.planning.candidates.options import Group, Option
+from overfly.planning.candidates.ranking import Candidate
+from overfly.planning.placement.draft import Draft
+from overfly.planning.placement.storage import reserve_storage
+from overfly.planning.problem.job_graph import Branch, JobGraph, Work
+from overfly.planning.problem.objective import latency_cost
+from overfly.resources.timelines import NEVER
+
+_EARLINESS = 0.25
+"""While the aggregator waits for other tiles anyway, a tile's time counts only by this share."""
+_TOLERANCE_S = 30
+"""An option that turns out worse than the next in the queue by less than this is kept."""
+_ESTIMATE_ERROR_S = 120
+"""A schedule is taken to deliver at most this much sooner than its estimate."""
+_EARLY_FLIGHTS = 8
+
+
+class _Offer(NamedTuple):
+    """An entry in the queue of options."""
+
+    score_s: float
+    first_row: int
+    """The option's first row in the estimates, which decides between equal scores."""
+    option: Option
+    uses: int = 0
+    """How many branches have taken the option already."""
+    is_exact_at: int = -1
+    """The score is not an estimate as long as this many branches have been scheduled."""
+
+
+class BranchPlacer:
+    """Schedules all the branches of one job, for one aggregator after another."""
+
+    def __init__(self, draft: Draft, work: Work, estimates: Estimates) -> None:
+        self._draft, self._tier, self._work, self._estimates = draft, draft.tier, work, estimates
+        self._groups = estimates.groups
+        self._rows: dict[Option, list[int]] = {}
+        """For each option, the rows of its opportunities in the estimates."""
+        for row, opportunity in enumerate(estimates.opportunities):
+            self._rows.setdefault(opportunity.option, []).append(row)
+        self._ready_s = np.array([opportunity.ready_s for opportunity in estimates.opportunities])
+        self._orders = [_hardest_first(group, work.graph) for group in self._groups]
+        self._merge_mb, self._rest_s = work.graph.size_mb(work.merge), work.graph.shortest_merge_s(work.merge)
+
+    def place(self, candidate: Candidate, to_beat: float) -> bool:
+        """Schedule every branch as far as the candidate aggregator, and return whether they all fit.
+
+        It gives up as soon as the plan's score cannot be under `to_beat`. The caller must then undo what was added.
+        """
+        draft, aggregator, gathered_s = self._draft, candidate.aggregator, candidate.gathered_s - _TOLERANCE_S
+        scores_s = self._estimated_scores_s(aggregator, gathered_s)
+        queue = sorted(_Offer(scores_s[rows[0]], rows[0], option) for option, rows in self._rows.items())
+        left, placed, failures = self._in_order(scores_s), 0, 0
+        while placed < len(self._work.branches):
+            if not queue or failures > 2 * len(self._work.branches) + 8:
+                return False
+            offer, mark = heapq.heappop(queue), draft.mark()
+            option = offer.option
+            if (index := self._begin(option, left[option.group])) is None:
+                continue
+            branch = self._groups[option.group].branches[index]
+            arrival_s = self._finish(
+                option, branch, aggregator, gathered_s, self._gather_by_s(candidate, to_beat)
+            )
+            score_s = self._score_s(
+                arrival_s, gathered_s, (draft.cost - mark.cost) * self._scale(option, branch)
+            )
+            is_outdone = bool(queue) and score_s > queue[0].score_s + _TOLERANCE_S
+            if arrival_s < NEVER and is_outdone and offer.is_exact_at < placed:
+                heapq.heappush(queue, _Offer(score_s, offer.first_row, option, offer.uses, placed))
+                draft.undo(mark)
+            elif (
+                arrival_s < NEVER
+                and reserve_storage(draft, mark)
+                and self._leaves_room(aggregator, gathered_s)
+            ):
+                left[option.group].remove(index)
+                placed, gathered_s = placed + 1, max(gathered_s, arrival_s)
+                if self._least_score(candidate, gathered_s) >= to_beat:
+                    return False
+                later = self._rows[option][offer.uses + 1 :]
+                score_s = max(score_s, scores_s[later[0]]) if later else score_s + _TOLERANCE_S
+                heapq.heappush(queue, _Offer(score_s, offer.first_row, option, offer.uses + 1))
+            else:
+                failures += 1
+                draft.undo(mark)
+        return True
+
+    # Scores, in seconds of the job's latency
+
+    def _score_s(self, arrival_s: int, gathered_s: int, cost: float) -> float:
+        return (
+            _EARLINESS * arrival_s + (1 - _EARLINESS) * max(arrival_s, gathered_s) + self._tier.weight * cost
+        )
+
+    def _estimated_scores_s(self, aggregator: int, gathered_s: int) -> list[float]:
+        """Return `_score_s` for each opportunity. Those that were not seen to arrive come after all the others."""
+        tier, (times_s, costs) = self._tier, (column[:, aggregator] for column in self._estimates.arrivals)
+        times_s = np.where(
+            times_s < NEVER, times_s, tier.limit_s + np.maximum(self._ready_s - tier.covered_s, 0)
+        )
+        scores_s = (
+            _EARLINESS * times_s + (1 - _EARLINESS) * np.maximum(times_s, gathered_s) + tier.weight * costs
+        )
+        return list(scores_s.tolist())
+
+    def _scale(self, option: Option, branch: Branch) -> float:
+        """Return the factor that makes this tile's cost comparable with the estimates, which are of a typical tile."""
+        typical = self._groups[option.group].typical
+        is_capture = option.flight is not None
+        return typical.size_mb / branch.pipeline.size_mb if is_capture and typical and branch.pipeline else 1
+
+    # Bounds
+
+    def _least_score(self, candidate: Candidate, gathered_s: int) -> float:
+        """Return the lowest score that the plan can still have, if its tiles are gathered at `gathered_s` or later."""
+        delivery_s = max(gathered_s + self._rest_s, candidate.delivery_s - _ESTIMATE_ERROR_S)
+        return self._draft.cost + latency_cost(self._tier.objective, delivery_s)
+
+    def _gather_by_s(self, candidate: Candidate, to_beat: float) -> int:
+        """Return the time after which no tile may arrive, if the plan's score is to be under `to_beat`."""
+        if to_beat == math.inf:
+            return self._tier.limit_s
+        spare = to_beat - self._draft.cost - latency_cost(self._tier.objective, candidate.delivery_s)
+        return min(
+            self._tier.limit_s, int(candidate.delivery_s + max(0, spare) * self._tier.weight) - self._rest_s
+        )
+
+    def _leaves_room(self, aggregator: int, gathered_s: int) -> bool:
+        """Return whether the aggregator still has room for the merge stage, and for the tiles yet to be captured.
+
+        Otherwise the tiles that it captures or processes itself might fill its store.
+        """
+        if not self._work.merge:
+            return True
+        tiles = (b.pipeline for b in self._work.branches if b.pipeline and b.steps_left is None)
+        coming_mb = sum(tile.export_mb for tile in tiles if tile.capture.id not in self._draft.placed)
+        return self._draft.has_room(aggregator, self._merge_mb + coming_mb, gathered_s + self._rest_s)
+
+    # One branch
+
+    def _in_order(self, scores_s: list[float]) -> list[list[int]]:
+        """Return the indexes of each group's branches, in the order in which they take overflights.
+
+        A new capture goes to a tile that has no data, or else to the one whose data is hardest to fetch.
+        """
+        fetch_s = [[math.inf] * len(group.branches) for group in self._groups]
+        for (group, _, flight, _, branch), rows in self._rows.items():
+            if flight is None:
+                fetch_s[group][branch] = min(fetch_s[group][branch], scores_s[rows[0]])
+        return [
+            sorted(order, key=times_s.__getitem__, reverse=True)
+            for order, times_s in zip(self._orders, fetch_s, strict=True)
+        ]
+
+    def _begin(self, option: Option, left: list[int]) -> int | None:
+        """Return the first of the branches in `left` that `option` can serve, having scheduled its capture if any."""
+        if option.flight is None:
+            return option.branch if option.branch in left else None
+        group, flight = self._groups[option.group], option.flight
+        satellites, starts_s, ends_s = group.flights
+        for index in left:
+            tile, window_s = (
+                group.branches[index].pipeline,
+                (starts_s.item(flight, index), ends_s.item(flight, index)),
+            )
+            if tile and self._draft.capture(tile.capture.id, satellites.item(flight), *window_s):
+                return index
+        return None
+
+    def _finish(self, option: Option, branch: Branch, aggregator: int, enough_s: int, by_s: int) -> int:
+        """Schedule the branch's steps and send its outputs. Return from when `aggregator` has them, or NEVER."""
+        draft = self._draft
+        if option.flight is None or branch.pipeline is None:
+            draft.cost -= draft.problem.policy.costs.change_s / self._tier.weight
+            fits = draft.compute(branch.steps_left or (), option.node, by_s)
+        else:
+            steps, camera = branch.pipeline.step_ids, draft.placed[branch.pipeline.capture.id].node
+            fits = draft.compute(steps[: option.cut], camera, by_s)
+            fits = fits and draft.compute(steps[option.cut :], option.node, by_s)
+        return (
+            max(draft.bring(step, aggregator, enough_s, by_s) for step in branch.outputs) if fits else NEVER
+        )
+
+
+def _hardest_first(group: Group, graph: JobGraph) -> list[int]:
+    """Return the indexes of the group's branches, starting with those that the fewest early overflights can see.
+
+    Among equals, those that the merge stage reads first come first, and then the largest.
+    """
+    views = (group.flights.start_s[:_EARLY_FLIGHTS] < NEVER).sum(axis=0).tolist()
+
+    def difficulty(index: int) -> tuple[float, ...]:
+        outputs = group.branches[index].outputs
+        readers = (reader for step in outputs for reader in graph.artifacts[step].readers)
+        return views[index], min(graph.position.get(reader, 0) for reader in readers), -graph.size_mb(outputs)
+
+    return sorted(range(len(group.branches)), key=difficulty)

@@ -123,6 +123,15 @@ def test_a_relay_lets_go_once_it_knows_of_two_other_holders() -> None:
     assert b.is_confirmed_by(C) == ["released"]
 
 
+def test_a_detour_does_not_replace_the_route_of_a_later_repair() -> None:
+    b = Node()
+    b.gets(replace(SOURCE_ROUTE, issued_s=8))
+    b.gets(replace(SOURCE_ROUTE, route=(TO_B, DOWN), detours=1))
+    assert [route.route for route in b.store.pieces(OUTPUT)[0].source_routes] == [(TO_C, DOWN)]
+    assert [detour.arrival_s for detour in b.detours] == [None]
+    assert b.is_confirmed_by(C) == ["released"]
+
+
 def test_an_origin_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:
     b = Node()
     (held,) = b.store.add([(PIECE, DATA)])

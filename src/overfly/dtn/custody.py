@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store, is_intact
-from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
+from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Detour
 from overfly.model.plan import Hop, Output, Route
@@ -220,13 +220,19 @@ class Custody:
         onward = (
             None if self._on_ground or is_last_hop else replace(source_route, route=source_route.route[1:])
         )
-        held, is_new = None, piece.index not in self._store.pieces(piece.output)
+        held, is_new, detour = None, piece.index not in self._store.pieces(piece.output), None
+        if onward and onward.detours and (reserved := self._reserved_route(piece, onward)):
+            # A copy of the route makes this a new transit, as any other receipt does.
+            onward, detour = replace(reserved), onward
         if is_intact(piece, data) and self._owner.wants(piece.output.job) and self._has_room(data_bundle):
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer))
         if held is None:
             self._host.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return
         self._host.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
+        if detour:
+            journey = piece.output, piece.index, detour.destination, detour.issued_s
+            self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
         if self._is_reserved(source_route):
             self._unreserved.pop(held.key, None)
         elif is_new:
@@ -237,6 +243,15 @@ class Custody:
             self._owner.arrived(held)
         else:
             self.forward([Transit(held, onward)])
+
+    def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
+        """Return the route that a repair has since reserved for `piece` from here to the same destination, if any.
+
+        The detour then ends here. If it took the place of that route, it would break the repair.
+        """
+        held = self._store.pieces(piece.output).get(piece.index)
+        routes = (r for r in (held.source_routes if held else ()) if r.destination == detour.destination)
+        return next((r for r in routes if not r.detours and r.issued_s > detour.issued_s), None)
 
     def signal(self, peer: str, signal: CustodySignal) -> None:
         """Handle a custody signal from `peer`: complete the hops that it accepted, and reroute the refused pieces."""

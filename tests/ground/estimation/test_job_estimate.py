@@ -19,6 +19,7 @@ from tests.ground.one_job import (
     FLEET,
     JOB,
     MERGER,
+    OTHER,
     PLAN,
     PRODUCT,
     RELAY,
@@ -31,13 +32,22 @@ from tests.ground.one_job import (
 class Estimator(Ground):
     def __init__(self) -> None:
         super().__init__()
-        self.telemetry = JobTelemetry(command_paths={1: {CAMERA: (SITE, CAMERA)}})
+        self.telemetry, self.plan = JobTelemetry(command_paths={1: {CAMERA: (SITE, CAMERA)}}), PLAN
 
     def hears(self, satellite: str, **report: object) -> None:
         self.telemetry.add(*self.report(satellite, **report))
 
     def estimate(self, leaving: dict[str, float] | None = None) -> JobEstimate:
-        return JobEstimate(self.state, PLAN, self.telemetry, leaving)
+        return JobEstimate(self.state, self.plan, self.telemetry, leaving)
+
+    def repairs(self, without: Transfer) -> None:
+        """Adopt a plan that drops a transfer, and counts on the copies that are now expected at its destination."""
+        brought = without.output, FLEET.address(without.destination)
+        copies = tuple(
+            copy for copy in self.estimate().progress().copies if (copy.output, copy.node) == brought
+        )
+        transfers = tuple(transfer for transfer in self.plan.transfers if transfer != without)
+        self.plan = replace(self.plan, revision=2, transfers=transfers, copies=copies)
 
     def wants_backup(self, estimate: JobEstimate) -> bool:
         return Copies(self.state, JOB, self.telemetry, Attempts(self.state, self.telemetry)).wants_backup(
@@ -145,15 +155,48 @@ def test_a_holder_that_has_restarted_is_blamed_for_the_pieces_that_it_no_longer_
     assert estimate.is_delayed and estimate.blamed == {CAMERA}
 
 
-def test_a_detour_counts_until_its_holder_is_lost() -> None:
+def going_down_another_way() -> Estimator:
+    """The product has missed its pass, and is to come down a minute later by way of OTHER."""
+    ground = Estimator()
+    ground.at(1005)
+    detour = Detour(PRODUCT, 0, GROUND, 0, 1002, 1080, (STATION, MERGER), leaves_s=1040)
+    ground.hears(MERGER, ran=(Run(PRODUCT, 450),), holds=(Holding(PRODUCT, (0,)),), detours=(detour,))
+    return ground
+
+
+def test_a_detour_to_the_ground_counts_until_its_holder_is_lost() -> None:
+    ground = going_down_another_way()
+    assert not ground.estimate().is_delayed
+    ground.at(1030)
+    ground.goes_down(MERGER)
+    assert ground.estimate().is_delayed
+
+
+def test_a_detour_to_a_satellite_counts_only_once_it_has_arrived() -> None:
     ground = Estimator()
     ground.at(210)
     detours = tuple(Detour(CAPTURE, i, MERGER, 0, 205, 360, (RELAY, CAMERA), leaves_s=300) for i in (0, 1))
     ground.hears(CAMERA, ran=(Run(CAPTURE, 115),), holds=(Holding(CAPTURE, (0, 1)),), detours=detours)
-    assert not ground.estimate().is_delayed
-    ground.at(260)
-    ground.goes_down(CAMERA)
     assert ground.estimate().is_delayed
+    ground.at(370)
+    ground.hears(MERGER, holds=(Holding(CAPTURE, (0, 1)),))
+    assert not ground.estimate().is_delayed
+
+
+def test_a_repair_that_counted_on_a_detour_is_broken_as_soon_as_the_detour_fails() -> None:
+    ground = going_down_another_way()
+    ground.repairs(without=PLAN.transfers[1])
+    assert not ground.estimate().is_delayed
+    ground.at(1050)
+    ground.hears(OTHER, detours=(Detour(PRODUCT, 0, GROUND, 0, 1045, None, (STATION, SITE, OTHER)),))
+    assert ground.estimate().is_delayed
+
+
+def test_a_repair_does_not_make_a_copy_seem_too_late_for_the_step_that_has_read_it() -> None:
+    ground = Estimator()
+    ground.at(440)
+    ground.repairs(without=PLAN.transfers[0])
+    assert not ground.estimate().is_delayed
 
 
 def test_a_detour_that_arrives_after_the_next_slot_breaks_the_plan() -> None:

@@ -61,13 +61,16 @@ class JobEstimate:
         return min(sum(i in pieces for pieces in holders) for i in range(self._counts[output]))
 
     def progress(self) -> Progress:
-        """Return the estimate in the form that the planner repairs from."""
+        """Return the estimate in the form that the planner repairs from.
+
+        A copy keeps its date. With a later one, it would seem to come too late for a transfer that has left with it.
+        """
         copies = []
         for output in self._counts:
             for node, ready_s in self._surviving(output).items():
                 together: dict[float, list[int]] = {}
                 for piece, time_s in sorted(ready_s.items()):
-                    together.setdefault(max(time_s, self._now_s), []).append(piece)
+                    together.setdefault(time_s, []).append(piece)
                 copies += [Copy(output, tuple(pieces), node, time_s) for time_s, pieces in together.items()]
         return Progress(
             self._plan,
@@ -87,20 +90,12 @@ class JobEstimate:
 
     def _follow_timetable(self) -> None:
         """Walk through the plan's tasks and transfers, and record which will succeed and where their data will be."""
-        policy, lost = self._fleet.policy.detection, set()
-        for detour in self._telemetry.detours.values():
-            if detour.output in self._counts and detour.arrival_s is not None:
-                output, piece, node = detour.output, detour.piece, detour.destination
-                arrival_s = detour.arrival_s + policy.detour_slack_s
-                if self._can_leave(detour):
-                    self._expect(output, (piece,), node, arrival_s, arrival_s + policy.unreported_s)
-                else:
-                    lost.add((output, piece, node, arrival_s))
+        void = self._follow_detours()
         for copy in self._plan.copies:
             if copy.output in self._counts:
-                # A repair may have counted on a detour that has since been lost.
-                pieces = [i for i in copy.pieces if (copy.output, i, copy.node, copy.ready_s) not in lost]
-                self._expect(copy.output, pieces, copy.node, copy.ready_s, copy.ready_s + policy.unreported_s)
+                due_s = copy.ready_s + self._fleet.policy.detection.unreported_s
+                pieces = [i for i in copy.pieces if (copy.output, i, copy.node, copy.ready_s) not in void]
+                self._expect(copy.output, pieces, copy.node, copy.ready_s, due_s)
         transfers: dict[Output, list[Transfer]] = {}
         for transfer in sorted(self._plan.transfers, key=lambda s: s.route[0].start_s):
             transfers.setdefault(transfer.output, []).append(transfer)
@@ -113,6 +108,29 @@ class JobEstimate:
             self._add_reported(task.output, holders.get(task.output, ()))
             for transfer in transfers.get(task.output, ()):
                 self._follow_transfer(transfer)
+
+    def _follow_detours(self) -> set[tuple[Output, int, str, float]]:
+        """Expect the pieces that are on detours to the ground. Return the arrivals that will not happen after all.
+
+        Each is an output, a piece, a node and a time, on which a repair may have counted. A detour to a satellite
+        counts only once it has arrived. It gets only idle link time, and waiting for it costs more than a repair does.
+        """
+        policy, void = self._fleet.policy.detection, list(self._telemetry.cancelled)
+        for detour in self._telemetry.detours.values():
+            if detour.destination != GROUND or detour.output not in self._counts or detour.arrival_s is None:
+                continue
+            if self._can_leave(detour):
+                arrival_s = detour.arrival_s + policy.detour_slack_s
+                self._expect(
+                    detour.output, (detour.piece,), GROUND, arrival_s, arrival_s + policy.unreported_s
+                )
+            else:
+                void.append(detour)
+        return {
+            (d.output, d.piece, d.destination, d.arrival_s + policy.detour_slack_s)
+            for d in void
+            if d.arrival_s
+        }
 
     def _follow_task(self, task: Task) -> None:
         output, node = task.output, task.node

@@ -12,7 +12,7 @@ calm      the same without faults
 double    18,000 jobs with 5% churn
 triple    27,000 jobs with 5% churn
 stormy    9,000 jobs with 20% churn
-recovery  27,000 jobs with 5% churn, and none refused for the crosslinks' backlog until 13:00
+recovery  27,000 jobs with 5% churn, and admission control off until 13:00
 halved    18,000 jobs with 5% churn, and half of the satellites lost for good at 12:00
 """
 
@@ -56,8 +56,9 @@ class Day(NamedTuple):
 
     jobs_per_day: int
     churn: float
-    admission_from_h: float = 0
-    halved_at_h: float = 0
+    turn_h: float = 0
+    """The hour at which admission control begins, or at which half of the fleet is lost."""
+    is_halved: bool = False
 
 
 DAYS = {
@@ -66,8 +67,8 @@ DAYS = {
     "double": Day(18000, 0.05),
     "triple": Day(27000, 0.05),
     "stormy": Day(9000, 0.2),
-    "recovery": Day(27000, 0.05, admission_from_h=13),
-    "halved": Day(18000, 0.05, halved_at_h=12),
+    "recovery": Day(27000, 0.05, turn_h=13),
+    "halved": Day(18000, 0.05, turn_h=12, is_halved=True),
 }
 
 
@@ -107,8 +108,8 @@ def halve(fleet: Fleet, churn: list[Fault], at_s: float, seed: int) -> list[Faul
 
 def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
     changes = list(args.set)
-    if day.admission_from_h:
-        changes.insert(0, f"policy.admission.backlog_from_s = {day.admission_from_h * HOUR_S}")
+    if day.turn_h and not day.is_halved:
+        changes.insert(0, f"policy.admission.starts_s = {day.turn_h * HOUR_S}")
     study = Study(
         str(args.fleet),
         workload=args.workload and str(args.workload),
@@ -122,8 +123,8 @@ def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
         faults = read_faults(args.faults, fleet)
     else:
         faults = make_churn(fleet, args.seed, args.hours + CHURN_TAIL_H, rate) if rate else []
-    if day.halved_at_h:
-        faults = halve(fleet, faults, day.halved_at_h * HOUR_S, args.seed)
+    if day.is_halved:
+        faults = halve(fleet, faults, day.turn_h * HOUR_S, args.seed)
     write_faults(folder / "faults.jsonl", faults)
     return replace(scenario, faults_path=folder / "faults.jsonl", out=args.out or scenario.out)
 
@@ -187,8 +188,8 @@ def measure(args: argparse.Namespace, day: Day, folder: Path) -> Result:
     reasons = Counter(log.submits[-1].reason or "" for log in logs if log.refused)
     kinds = Counter(reason.partition(";")[0] for reason in reasons.elements())
     print("".join(f"\n{count} {reason}" for reason, count in kinds.most_common(5)))
-    if upset_h := day.admission_from_h or day.halved_at_h:
-        print(f"Back to normal {max(0, normal_from_h(logs) - upset_h):g} h after {upset_h:g}:00.")
+    if day.turn_h:
+        print(f"Back to normal {max(0, normal_from_h(logs) - day.turn_h):g} h after {day.turn_h:g}:00.")
     broken = [f"{rule} ({count})" for rule, count in verdict.counts.items()]
     if not record.summary.simulated and record.summary.speed < MIN_SPEED_SHARE * args.speed:
         broken.append(f"speed {record.summary.speed:.0f}")
@@ -255,6 +256,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--map", type=int, default=1, help="the seed of the generated jobs; default: 1")
     add("--jobs", type=int, help="in a day, in place of the scenario's; a workload file is resampled")
     add("--churn", type=float, help="in place of the scenario's, such as 0.1")
+    add("--turn-hour", type=int, help="in place of the hour that `recovery` or `halved` names")
     add("--workload", type=Path, help="play this file, and no generated day")
     add("--faults", type=Path, help="play this file, and no generated churn")
     add("--set", action="append", default=[], help="change the fleet file, as in 'policy.costs.hop_s = 30'")
@@ -278,6 +280,8 @@ def run(args: argparse.Namespace) -> bool:
             plot(results, args.plot)
         return all(result.check == "held" for result in results)
     day = DAYS[args.scenario]
+    if day.turn_h and args.turn_hour:
+        day = day._replace(turn_h=args.turn_hour)
     with tempfile.TemporaryDirectory(prefix="overfly-bench-") as scratch:
         if not args.record:
             play(args, scenario := write_inputs(args, day, Path(scratch)))

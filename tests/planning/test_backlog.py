@@ -2,12 +2,13 @@
 
 from functools import cache
 
+import pytest
 from msgspec.structs import replace
 
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import AdmissionPolicy, CostPolicy, Policy
 from overfly.planning.problem.backlog import Backlog
-from overfly.planning.refusals import CONGESTED
+from overfly.planning.refusals import CONGESTED, OVERCOMMITTED
 from tests.fleets import kestrel, kestrel_contacts
 from tests.planning.bench import HOUR_S, Bench, tiled
 
@@ -84,14 +85,18 @@ def test_a_fleet_without_faults_keeps_less_room_for_repairs() -> None:
     congested().admit(LARGE)
 
 
-def test_no_repair_is_refused_for_the_backlog() -> None:
-    bench = congested()
+@pytest.mark.parametrize("is_late", [False, True])
+def test_in_an_overcommitted_fleet_only_a_repair_that_is_late_anyway_must_wait(is_late: bool) -> None:
+    bench = congested(repair_backlog_s=0)
     plan = bench.admit(LARGE)
-    lost = {plan.tasks[-1].node}
-    progress = bench.after_loss(plan, lost, 1)
-    assert isinstance(bench.ask(PlanRequest(LARGE, 1, 0, 6 * HOUR_S, DOWN | lost, progress)), Plan)
+    lost, now_s = {task.node for task in plan.tasks}, 600
+    job = replace(LARGE, deadline_s=plan.delivery_s) if is_late else LARGE
+    progress = bench.after_loss(plan, lost, now_s)
+    answer = bench.ask(PlanRequest(job, now_s, 0, 6 * HOUR_S, DOWN | lost, progress))
+    assert isinstance(answer, Refusal) == is_late
+    assert not is_late or (answer.reason == OVERCOMMITTED and answer.retry_after_s > 0)
 
 
-def test_a_study_can_put_off_admission_against_the_backlog() -> None:
-    congested(backlog_from_s=60).admit(LARGE, 59, DOWN)
-    assert isinstance(congested(backlog_from_s=60).submit(LARGE, 60, DOWN), Refusal)
+def test_a_study_can_put_off_admission_control() -> None:
+    congested(starts_s=60).admit(LARGE, 59, DOWN)
+    assert isinstance(congested(starts_s=60).submit(LARGE, 60, DOWN), Refusal)

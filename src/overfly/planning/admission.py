@@ -6,6 +6,10 @@ margin when the processors are heavily reserved, and a share of each satellite's
 
 Crosslink time is kept for repairs in another way. The longer the crosslinks' backlog, the less of their time a new plan
 may take. So the jobs that would load them most are refused first, and the backlog stays short of a jam.
+
+A large loss can overcommit the fleet all the same. A job that will be late anyway then waits for its repair, so that
+those which can still be on time go first, as in the rule of Moore and Hodgson (1968). The late ones follow as the
+backlog falls, those that need least link time first, and all of them ahead of new jobs.
 """
 
 import math
@@ -31,12 +35,13 @@ class Admission:
         self._busy_share = 0.0
         self.headroom = 0
         """How much of each satellite's storage the plan must leave free, in parts of `FULL`."""
-        if not self._is_urgent and request.progress is None:
+        is_controlled = request.progress is None and request.now_s >= policy.starts_s
+        if is_controlled and not self._is_urgent:
             self.headroom = max(0, min(int(policy.storage_share * FULL), (FULL - 2 * largest_parts) // 2))
             from_s, (busy, saturated) = max(request.now_s, request.start_s), policy.processor_loads
             pressure = (ledger.processor_load(from_s, from_s + 3600) - busy) / (saturated - busy)
             self._busy_share = policy.busy_margin_share * min(max(pressure, 0), 1)
-        margin_s = 0 if request.progress else self._margin_s(request.due_s - request.start_s)
+        margin_s = self._margin_s(request.due_s - request.start_s) if is_controlled else 0
         self.deliver_by_s = request.due_s - margin_s
 
     def earliest_deadline_s(self, delivery_s: float) -> float:
@@ -58,18 +63,26 @@ class Admission:
 
 
 def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
-    """Return a refusal if `plan` is a first plan that takes more crosslink time than the backlog allows.
+    """Return a refusal if `plan` adds more crosslink time than the backlog allows.
 
-    The refusal says when the backlog will have fallen enough for such a plan, unless other jobs add to it.
+    That applies to a first plan, and to a repair that delays its job beyond the deadline. The refusal says when the
+    backlog will have fallen enough for such a plan, unless other jobs add to it.
     """
     policy, request = problem.policy.admission, problem.request
-    hops = (hop for transfer in plan.transfers for hop in transfer.route)
+    hops = (
+        hop for transfer in plan.transfers if transfer.issued_s == request.now_s for hop in transfer.route
+    )
     taken_s = sum(hop.end_s - hop.start_s for hop in hops if not problem.fleet.is_station(hop.to))
-    if problem.is_repair or not taken_s or request.now_s < policy.backlog_from_s:
-        return None
     low_s, high_s = policy.backlogs_s
     limit_s = low_s + (high_s - low_s) * policy.crosslink_s / (policy.crosslink_s + taken_s)
     limit_s += policy.urgent_backlog_s if request.job.priority == "urgent" else 0
-    if problem.backlog.seconds <= limit_s:
+    limit_s += policy.repair_backlog_s if request.progress else 0
+    if not taken_s or problem.backlog.seconds <= limit_s:
         return None
-    return Refusal(refusals.CONGESTED, retry_after_s=problem.backlog.falls_after_s(limit_s))
+    wait_s = problem.backlog.falls_after_s(limit_s)
+    if request.progress is None:
+        return Refusal(refusals.CONGESTED, retry_after_s=wait_s)
+    tolerated_s = request.progress.plan.delivery_s + problem.policy.repair.tolerated_delay_s
+    if plan.delivery_s <= max(request.start_s + request.job.deadline_s, tolerated_s):
+        return None
+    return Refusal(refusals.OVERCOMMITTED, plan.delivery_s + wait_s - request.start_s, wait_s)

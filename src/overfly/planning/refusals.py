@@ -27,6 +27,7 @@ NO_MARGIN = "it could meet its deadline, but not with the margin of time that is
 CONGESTED = (
     "the crosslinks are congested, and their time is kept for repairs and for jobs that need less of it"
 )
+OVERCOMMITTED = "the fleet has more work than its crosslinks can carry in time"
 NOT_RESERVED = "the plan that was to be repaired no longer holds its reservations"
 NO_UPLINK = "the uplinks have no room for its commands"
 

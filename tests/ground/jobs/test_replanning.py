@@ -1,13 +1,17 @@
 """What makes a job be planned again, and what makes it be given up. `one_job.py` has the plan."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.jobs.actions import RequestPlan
 from overfly.ground.jobs.events import OutageAnnounced
 from overfly.model.messages import Holding, Run
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Output, Refusal
 from overfly.model.policy import RepairPolicy
+from overfly.planning.refusals import OVERCOMMITTED
 from tests.ground.jobs.transcript import LIVE, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, uplink
 
@@ -16,12 +20,12 @@ NO_ROOM = Refusal("the stores are full")
 HOLDS_CAPTURE = {"ran": (Run(CAPTURE, 115),), "holds": (Holding(CAPTURE, (0, 1)),)}
 
 
-def repaired() -> Transcript:
-    """The camera was lost with its capture, and another satellite takes it again half an hour later."""
+def repaired(delay_s: float = 1800) -> Transcript:
+    """The camera was lost with its capture, and another satellite takes it again `delay_s` later."""
     job = Transcript().start()
     job.at(150)
     job.loses(CAMERA)
-    job.planned(recapture(2, delay_s=1800))
+    job.planned(recapture(2, delay_s))
     job.saved()
     job.hears(OTHER, revision=2)
     job.hears(MERGER, revision=2)
@@ -131,7 +135,6 @@ def test_a_capture_that_turns_up_again_is_tried_first() -> None:
     job.at(400)
     job.state.detector.hear(CAMERA, 0, 400)
     assert job.hears(CAMERA, **HOLDS_CAPTURE)[0] == "spare to camera"  # No plan looks after that attempt.
-    job.regains(CAMERA)
     assert (job.actions[-1].basis.tasks[0].output, job.actions[-1].by_s) == (
         CAPTURE,
         2820 - POLICY.min_gain_s,
@@ -148,3 +151,75 @@ def test_a_replaced_attempt_is_superseded_only_once_its_successor_is_saved() -> 
     job.saved()
     job.at(2000)
     assert "log superseded" in job.hears(OTHER, revision=2, ran=(Run(successor, 1915),), saved=(successor,))
+
+
+def test_a_replaced_attempt_is_kept_while_its_satellite_may_still_come_back_with_it() -> None:
+    job, successor = repaired(delay_s=300), Output("a", "cap", 2)
+    job.at(420)
+    job.hears(OTHER, revision=2, ran=(Run(successor, 415),))
+    job.saved()
+    job.at(500)
+    assert "log superseded" not in job.hears(
+        OTHER, revision=2, ran=(Run(successor, 415),), saved=(successor,)
+    )
+
+
+def test_a_capture_that_turns_up_is_revived_after_any_number_of_repairs() -> None:
+    job = repaired(delay_s=200)
+    job.at(400)
+    job.hears(OTHER, revision=2, on_plan=False, dropped=(Output("a", "cap", 2),))
+    job.planned(recapture(3, delay_s=2400))
+    job.saved()
+    job.at(500)
+    job.regains(CAMERA)
+    job.planned(NO_ROOM)
+    job.at(510)
+    assert "plan improved" not in job.hears(CAMERA, holds=(Holding(CAPTURE, (0,)),))
+    job.at(520)
+    job.hears(CAMERA, holds=(Holding(CAPTURE, (0, 1)),))
+    request = job.controller.plan_request(job.actions[-1], from_s=525)
+    assert [task.inputs for task in request.progress.plan.tasks] == [(), (CAPTURE,)]
+    assert {(copy.output, copy.node) for copy in request.progress.copies} == {(CAPTURE, CAMERA)}
+
+
+def test_the_return_of_a_node_that_was_never_blamed_starts_no_search() -> None:
+    job = repaired()
+    job.at(400)
+    job.loses(RELAY)
+    job.at(500)
+    assert "plan improved" not in job.regains(RELAY)
+
+
+def test_repairs_that_break_one_after_another_are_spaced_further_and_further() -> None:
+    job, times_s = repaired(), []
+    job.at(200)
+    for revision in range(3, 8):
+        job.hears(OTHER, revision=revision - 1, on_plan=False, dropped=(Output("a", "cap", revision - 1),))
+        while not isinstance(job.actions[-1], RequestPlan):
+            job.timer_fires()
+        times_s.append(job.clock.now_s)
+        job.planned(recapture(revision, delay_s=1800))
+        job.saved()
+        job.at(job.clock.now_s + 1)
+    assert [later_s - sooner_s for sooner_s, later_s in pairwise(times_s)] == [45, 90, 180, 360]
+
+
+def test_a_parked_job_waits_as_long_as_it_is_told() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    assert job.planned(Refusal(OVERCOMMITTED, 12_000, retry_after_s=2000)) == ["extend storage"]
+    job.planned(replace(PLAN, revision=2, command_routes={}, is_repaired=True))
+    assert job.saved()[-1] == "timer 2150"
+    assert job.timer_fires()[-1] == "plan plan_broken"
+
+
+def test_a_job_that_an_overcommitted_fleet_cannot_finish_fails_at_once() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    assert job.planned(Refusal(OVERCOMMITTED, 10_800 + 5 * 3600, retry_after_s=2000)) == ["save failed"]
+    assert (
+        job.write.history.record.reason
+        == f"{OVERCOMMITTED}, and it would be 5 hours late; set back by {RELAY}"
+    )

@@ -260,7 +260,7 @@ class JobController:
         if not isinstance(plan, Plan):
             return self._decide(self._replanner.refused(asked, plan, self.record, live) if asked else None)
         if asked:
-            self._replanner.planned(asked, plan)
+            self._replanner.planned(asked, live)
         self._copies.replan(live.plan, plan)
         chosen, cause = {task.output for task in plan.tasks}, asked.cause if asked else "plan_broken"
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
@@ -291,7 +291,14 @@ class JobController:
         if state is State.SAVING_STATUS:
             return self._wait()
         self._actions.append(
-            act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision})
+            act.Log(
+                "replanned",
+                {
+                    "about": self._replanner.blamed,
+                    "revision": plan.revision,
+                    "cause": self.live.revisions[-1].cause,
+                },
+            )
         )
         self._issue_commands(use_reserved_routes=True)
         self._replanner.check_outages(plan)

@@ -8,11 +8,15 @@ announced, and when its product is overdue. A review estimates the job's state a
 | `plan_broken` | the product would come late, or never | there is one |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
-| `improved` | a node is back, or a step began early, after a repair | it is clearly sooner |
+| `improved` | after a repair, a node or a lost output is back, or a step began early | it is clearly sooner |
 
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
-repair may have cost half an hour. That is why a node's return also causes a search for a faster plan. Most such
-searches gain nothing, so they are put off while the planners are behind.
+repair may have cost half an hour. That is why the return of a node that was blamed causes a search for a faster plan.
+Most such searches gain nothing, so they are put off while the planners are behind.
+
+Repairs that break one after another show that ground control does not yet know who is down. So each doubles the wait
+for the next. A job is *stalled* while it has no repair, and *parked* if that is because the fleet is overcommitted: see
+`planning/admission.py`. Only a job whose plan a fault has broken is ever parked or given up.
 """
 
 import math
@@ -70,6 +74,8 @@ class Replanner:
         self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
         self.needs_review = False
         self._may_improve = False
+        self._returned: set[str] = set()
+        """The nodes that have come back since the last review."""
         self._stall = _Stall()
         self.blamed: list[str] = []
         """The nodes that are blamed for the latest setback."""
@@ -82,6 +88,8 @@ class Replanner:
     # What calls for a review
 
     def reported(self, event: Reported, plan: Plan) -> None:
+        if self._attempts.revival.has_turned_up(event.telemetry.node, plan):
+            self.needs_review = self._may_improve = True
         if not event.report.on_plan:
             self.needs_review = True
             for run in (run for run in event.report.runs if run.end_s >= event.telemetry.at_s):
@@ -90,7 +98,8 @@ class Replanner:
 
     def node_changed(self, node: str) -> None:
         self.needs_review = True
-        self._may_improve |= node not in self._state.detector.down
+        if node not in self._state.detector.down:
+            self._returned.add(node)
 
     def check_outages(self, plan: Plan) -> None:
         """Schedule a review if the plan needs a node during a planned outage. Call this for each new plan or outage."""
@@ -162,6 +171,8 @@ class Replanner:
 
         If outputs that were thought lost have been reported again, a plan that reuses them is tried first.
         """
+        is_back = any(not self._returned.isdisjoint(revision.about) for revision in live.revisions)
+        self._may_improve, self._returned = self._may_improve or is_back, set()
         if not self._may_improve or self._planners_are_behind():
             return None
         self._may_improve, plan, policy = False, live.plan, self._policy
@@ -175,7 +186,7 @@ class Replanner:
         ):
             return None
         request = RequestPlan("improved", plan, self.blamed, plan.delivery_s - policy.min_gain_s)
-        revived = self._attempts.revive(plan)
+        revived = self._attempts.revival.revive(plan)
         return replace(request, basis=revived, otherwise=request) if revived else request
 
     # The planner's turn
@@ -197,14 +208,16 @@ class Replanner:
             live.job, from_s, record.start_s, due_s, avoid, progress, afresh=asked.cause == "improved"
         )
 
-    def planned(self, asked: RequestPlan, plan: Plan) -> None:
-        """Note that the request `asked` has produced `plan`, and set the earliest time for the next review."""
+    def planned(self, asked: RequestPlan, live: LiveJob) -> None:
+        """Note that the request `asked` has produced a new plan, and set the earliest time for the next review."""
         self.blamed = asked.about
         if asked.cause == "outage":
             self._wait(self._policy.min_gap_s)
         elif asked.cause != "improved":
             self._stall = _Stall()
-            self._wait(self._policy.min_gap_s * max(1, plan.revision / self._policy.many_revisions) ** 2)
+            since_s = self._state.now_s - self._policy.backoff_s
+            recent = sum(r.at_s > since_s and r.cause in ("plan_broken", "copy_lost") for r in live.revisions)
+            self._wait(self._policy.min_gap_s * 2 ** max(0, recent - 1))
 
     def refused(
         self, asked: RequestPlan, refusal: Refusal | None, record: JobRecord, live: LiveJob
@@ -221,7 +234,11 @@ class Replanner:
         stall.since_s = now_s if stall.since_s is None else stall.since_s
         if is_broken and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
             return GiveUp(f"no new plan could be found ({refusal.reason})")
-        self._wait(self._policy.retry_s, then_review=True)
+        if is_broken and refusal.retry_after_s is not None and refusal.earliest_deadline_s is not None:
+            late_s = record.start_s + refusal.earliest_deadline_s - record.due_s
+            if late_s > self._policy.grace_s:
+                return GiveUp(f"{refusal.reason}, and it would be {late_s / 3600:.0f} hours late")
+        self._wait(max(self._policy.retry_s, refusal.retry_after_s or 0), then_review=True)
         return self._extend_storage(record, live) if is_broken else None
 
     def _extend_storage(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:

@@ -25,7 +25,8 @@ class Backlog:
         terminals = max(1, ledger.terminals * (1 - down_share) ** 2)
         self.weight = float(np.interp(down_share, (0, policy.churn_share), (policy.calm_weight, 1)))
         """How much link time counts, up to 1. It is low while no satellite is down."""
-        self._scale, self._span_s = self.weight / terminals, policy.span_s
+        self._scale = self.weight / terminals if from_s >= fleet.policy.admission.starts_s else 0.0
+        self._span_s = policy.span_s
         self.seconds = self._at(from_s)
 
     def falls_after_s(self, level_s: float) -> float:

@@ -8,6 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody, Transit
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.jobs.replanning import Replanner
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.future import spawn
@@ -16,7 +18,7 @@ from overfly.model.messages import Command
 from overfly.model.policy import RepairPolicy
 from overfly.satellite import payload
 from overfly.satellite.core import SatelliteCore
-from tests.simulation.stage import SUBMITTED_S, Stage, chain, diamond
+from tests.simulation.stage import SUBMITTED_S, Stage, chain, diamond, slow_join
 
 Patch = pytest.MonkeyPatch
 
@@ -108,6 +110,24 @@ def skip_the_lineage_check(patch: Patch) -> None:
     )
 
 
+def a_lost_capture(folder: Path, patch: Patch) -> Stage:
+    stage = Stage(folder, slow_join())
+    stage.strike("dropout", stage.until("captured")["node"], for_s=9000)
+    return stage
+
+
+def take_each_repair_for_broken(patch: Patch) -> None:
+    is_delayed, review_s = JobEstimate.is_delayed.fget, Replanner.next_review_s
+    patch.setattr(
+        JobEstimate, "is_delayed", property(lambda self: self._plan.is_repaired or is_delayed(self))
+    )
+    patch.setattr(
+        Replanner,
+        "next_review_s",
+        lambda self, plan: self._not_before_s if plan.is_repaired else review_s(self, plan),
+    )
+
+
 @pytest.mark.parametrize(
     ("story", "plant", "caught_by"),
     [
@@ -115,6 +135,7 @@ def skip_the_lineage_check(patch: Patch) -> None:
         (a_leader_cut_off_while_it_plans, acknowledge_before_the_commit, "promise-1.vanished"),
         (a_leader_paused_for_hours, write_without_the_fence, "promise-4.status"),
         (a_command_to_join_two_captures, skip_the_lineage_check, "promise-3.lineage"),
+        (a_lost_capture, take_each_repair_for_broken, "repairs:"),
     ],
 )
 def test_a_planted_bug_is_caught(

@@ -2,7 +2,8 @@
 
 import hashlib
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -28,10 +29,12 @@ from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
+from overfly.traffic.faults import Fault
 from tests.swarm.copies import CopyBound
 
 CHECKS_TO_CATCH_UP = 4
 """This many checks outlast any write to the records. A leader's memory may differ from them for that long."""
+PLANS_PER_FAULT = 3
 
 
 class Invariants:
@@ -151,6 +154,21 @@ class Invariants:
         if not self._ledger.fits([self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0])]):
             self._flag("over-reservation", f"{job} is committed to capacity that another job holds")
         self._ledger.apply([reservations])
+
+
+def excess_repairs(events: Iterable[Mapping[str, Any]], faults: Sequence[Fault]) -> Iterator[str]:
+    """Yield each job that has had more new plans than the faults so far can explain, since repairs cause no repairs.
+
+    One fault may take several: to get round it, as word of it comes in, and to gain from the node's return.
+    """
+    plans: Counter[str] = Counter()
+    flagged = set()
+    for event in (event for event in events if event["event"] == "replanned"):
+        job, begun = event["job"], sum(fault.at <= event["t"] for fault in faults)
+        plans[job] += 1
+        if plans[job] > PLANS_PER_FAULT * (begun + 1) and job not in flagged:
+            flagged.add(job)
+            yield f"at {event['t']:.1f} s, {job} has had {plans[job]} new plans for {begun} faults"
 
 
 def has_intact_segments(archive: Archive) -> bool:

@@ -1,5 +1,6 @@
 """Generates small random workloads, with any DAG, repeated keys, invalid jobs and cancellations."""
 
+from collections.abc import Sequence
 from random import Random
 from typing import Any
 
@@ -10,13 +11,14 @@ Place = tuple[float, float]
 OPS = ("cloud_mask", "orthorectify", "mosaic", "change")
 
 
-def random_workload(rng: Random, span_s: float) -> list[Submission]:
+def random_workload(rng: Random, span_s: float, loads: Sequence[int]) -> list[Submission]:
+    """Return as many jobs as one of `loads` says, submitted within `span_s`."""
     bursts_s = [rng.uniform(0, span_s) for _ in range(2)]
     # Jobs that all image one place compete for the same satellites.
     hot_spot = _place(rng) if rng.random() < 0.4 else None
 
     lines: list[Submission] = []
-    for number in range(rng.choice((3, 6, 10, 18, 40))):
+    for number in range(rng.choice(loads)):
         at_s = round(rng.choice(bursts_s) if rng.random() < 0.4 else rng.uniform(0, span_s), 1)
         job = _job(rng, f"job-{number}", hot_spot)
         cancel_at_s = at_s + rng.choice((0, 5, 300, 1500, 4000)) if rng.random() < 0.12 else None

@@ -8,11 +8,13 @@ is left running.
 import hashlib
 import math
 from collections.abc import Iterator
+from functools import partial
 from random import Random
 
 from overfly.ground.records.schema import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
 from overfly.traffic.faults import STRIKES, Fault, Kind
+from overfly.traffic.generate import make_churn
 from tests.swarm.invariants import has_intact_segments
 from tests.swarm.trial import Event, Trial
 
@@ -70,6 +72,16 @@ class Nemesis:
             self._world.timeline.at(round(rng.uniform(0, span_s), 1), rng.choice(targets))
         trial.busy_until_s = max(trial.busy_until_s, span_s)
         trial.listeners.append(self._on_event)
+
+    def churn(self, rate: float) -> None:
+        """Also take down this share of the satellites each hour. In one run of four, half of them go down at once."""
+        faults = make_churn(self._fleet, self._rng.getrandbits(32), self._span_s / 3600, rate)
+        if self._rng.random() < 0.25:
+            at_s, satellites = round(self._rng.uniform(0, self._span_s / 2), 1), self._fleet.satellites
+            half = self._rng.sample(satellites, len(satellites) // 2)
+            faults += [Fault(at_s, "dropout", satellite.name, for_s=4 * 3600) for satellite in half]
+        for fault in faults:
+            self._world.timeline.at(fault.at, partial(self.offer, fault))
 
     # Targets
 

@@ -16,6 +16,11 @@ from tests.swarm.trial import Trial
 
 JOBS_SPAN_S = 3600
 FAULTS_SPAN_S = 7200
+FIRST_OVERLOADED = 1_000_000
+"""The seeds from this one on give their fleet more jobs than it can take, and churn besides their other faults."""
+LOADS = (3, 6, 10, 18, 40)
+OVERLOADS = (150, 300, 600)
+CHURN_RATES = (0.05, 0.2, 0.5)
 
 
 class Result(NamedTuple):
@@ -36,9 +41,14 @@ def play(seed: int, folder: Path | None = None) -> Result:
     shape = list(SHAPES)[seed % len(SHAPES)]
     conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
     noise = _noise(rng) if "noise" in conditions else None
-    trial = Trial(folder, shape, random_workload(rng, JOBS_SPAN_S), seed, noise)
+    is_overloaded = seed >= FIRST_OVERLOADED
+    workload = random_workload(rng, JOBS_SPAN_S, OVERLOADS if is_overloaded else LOADS)
+    trial = Trial(folder, shape, workload, seed, noise)
     if "faults" in conditions:
-        Nemesis(trial, rng, FAULTS_SPAN_S)
+        nemesis = Nemesis(trial, rng, FAULTS_SPAN_S)
+        if is_overloaded:
+            nemesis.churn(rng.choice(CHURN_RATES))
+    conditions += ", overloaded" * is_overloaded
     try:
         with infrequent_gc():
             outcome = trial.judge()

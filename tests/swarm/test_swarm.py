@@ -7,9 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from tests.swarm.seeds import play
+from tests.swarm.seeds import FIRST_OVERLOADED, play
 
 SEEDS, BATCH = 240, 12
+OVERLOADED_SEEDS = 6
 
 
 def problems(seeds: range) -> dict[int, list[str]]:
@@ -19,6 +20,13 @@ def problems(seeds: range) -> dict[int, list[str]]:
 @pytest.mark.parametrize("first", range(0, SEEDS, BATCH))
 def test_every_promise_holds(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
+
+
+@pytest.mark.parametrize("seed", range(FIRST_OVERLOADED, FIRST_OVERLOADED + OVERLOADED_SEEDS))
+def test_every_promise_holds_in_an_overloaded_fleet(seed: int) -> None:
+    result = play(seed)
+    assert result.problems == []
+    assert result.figures["refused"] > 0
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

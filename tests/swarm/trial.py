@@ -22,7 +22,7 @@ from overfly.traffic.record import FAULTS
 from overfly.traffic.scenario import Scenario
 from overfly.traffic.workload import Submission, write_workload
 from tests.swarm.fleets import SHAPES, contacts_of
-from tests.swarm.invariants import Invariants, leftovers
+from tests.swarm.invariants import Invariants, excess_repairs, leftovers
 
 SETTLING_S = 14 * 3600
 """The time allowed after the last job and fault: the longest deadline, the six hours after it, and a margin."""
@@ -106,6 +106,8 @@ class Trial:
         problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
+        if self.faults and not self._noise:
+            problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, self.faults)]
         if not self.faults and not self._noise:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             problems += [f"calm: with no fault, {event}" for event in failures]

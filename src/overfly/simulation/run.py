@@ -170,9 +170,12 @@ class Simulation:
 
     def finish(self) -> Summary:
         world, timeline = self.world, self.world.timeline
-        last_round = self.analysts.last_round()
+        had_settled, last_round = self.settled, self.analysts.last_round()
         while not last_round.done:
             self.run(1)
+        # A satellite that reboots meanwhile may get back pieces whose deletion was not yet on its disk.
+        while had_settled and not self.settled and timeline.now_s < self.limit_s:
+            self.run(STRIDE_S)
         if self._partitions:
             self._partitions.finish()
         memory_mb = _memory_mb()

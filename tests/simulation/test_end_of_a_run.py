@@ -1,0 +1,29 @@
+"""A run ends only once the satellites' stores are empty, whatever happens while its clients ask one last time."""
+
+from pathlib import Path
+
+from overfly.audit.check import check
+from overfly.simulation.run import STRIDE_S, Simulation
+from overfly.traffic.faults import Fault, write_faults
+from overfly.traffic.record import FAULTS
+from overfly.traffic.scenario import Scenario
+from overfly.traffic.workload import Submission, write_workload
+from tests.simulation.stage import SUBMITTED_S, chain
+from tests.swarm.fleets import SHAPES, contacts_of
+
+
+def test_a_run_goes_on_if_a_last_reboot_brings_deleted_pieces_back(tmp_path: Path) -> None:
+    scenario = Scenario(tmp_path / "fleet.toml", tmp_path / "workload.jsonl", None, tmp_path / "record")
+    scenario.fleet_path.write_text(SHAPES["dense"].text())
+    write_workload(scenario.workload_path, [Submission(SUBMITTED_S, chain())])
+    simulation = Simulation(scenario, 0, contacts=contacts_of("dense"))
+    simulation.start()
+    while not simulation.settled:
+        simulation.run(STRIDE_S)
+    world = simulation.world
+    satellites = (satellite.name for satellite in world.fleet.satellites)
+    node = next(name for name in satellites if world.machines[name].disk.after_crash().holds_pieces())
+    simulation.injector.add(reboot := Fault(world.timeline.now_s, "reboot", node, for_s=0.5))
+    simulation.finish()
+    write_faults(scenario.out / FAULTS, [reboot])
+    assert check(scenario.out).violations == []

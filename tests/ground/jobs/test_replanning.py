@@ -182,6 +182,18 @@ def test_a_capture_that_turns_up_is_revived_after_any_number_of_repairs() -> Non
     assert {(copy.output, copy.node) for copy in request.progress.copies} == {(CAPTURE, CAMERA)}
 
 
+def test_good_news_soon_after_a_search_waits_for_the_next_one() -> None:
+    job = repaired()
+    job.at(400)
+    job.regains(CAMERA)
+    job.planned(NO_ROOM)
+    job.at(420)
+    assert "plan improved" not in job.regains(CAMERA)
+    job.hears(CAMERA, revision=2)
+    assert job.timer.at_s == 400 + POLICY.improve_gap_s
+    assert job.timer_fires() == ["plan improved"]
+
+
 def test_the_return_of_a_node_that_was_never_blamed_starts_no_search() -> None:
     job = repaired()
     job.at(400)

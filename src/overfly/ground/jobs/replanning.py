@@ -12,7 +12,7 @@ announced, and when its product is overdue. A review estimates the job's state a
 
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
 repair may have cost half an hour. That is why the return of a node that was blamed causes a search for a faster plan.
-Most such searches gain nothing, so they are put off while the planners are behind.
+Most such searches gain nothing, so they are spaced out, and are put off while the planners are behind.
 
 Repairs that break one after another show that ground control does not yet know who is down. So each doubles the wait
 for the next. A job is *stalled* while it has no repair, and *parked* if that is because the fleet is overcommitted: see
@@ -74,6 +74,8 @@ class Replanner:
         self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
         self.needs_review = False
         self._may_improve = False
+        self._improve_s = 0.0
+        """The earliest time for the next search for a faster plan."""
         self._returned: set[str] = set()
         """The nodes that have come back since the last review."""
         self._stall = _Stall()
@@ -89,7 +91,7 @@ class Replanner:
 
     def reported(self, event: Reported, plan: Plan) -> None:
         if self._attempts.revival.has_turned_up(event.telemetry.node, plan):
-            self.needs_review = self._may_improve = True
+            self.needs_review, self._may_improve, self._improve_s = True, True, 0.0
         if not event.report.on_plan:
             self.needs_review = True
             for run in (run for run in event.report.runs if run.end_s >= event.telemetry.at_s):
@@ -109,7 +111,7 @@ class Replanner:
         due_s = (
             0 if self.needs_review else min(self._outage_review_s, plan.delivery_s + self._policy.overdue_s)
         )
-        return max(self._not_before_s, due_s)
+        return max(self._not_before_s, min(due_s, self._improve_s if self._may_improve else math.inf))
 
     # The review
 
@@ -171,23 +173,28 @@ class Replanner:
 
         If outputs that were thought lost have been reported again, a plan that reuses them is tried first.
         """
+        now_s, plan, policy = self._state.now_s, live.plan, self._policy
         is_back = any(not self._returned.isdisjoint(revision.about) for revision in live.revisions)
-        self._may_improve, self._returned = self._may_improve or is_back, set()
-        if not self._may_improve or self._planners_are_behind():
+        self._returned.clear()
+        self._may_improve = (self._may_improve or is_back) and self._is_worth_improving(live)
+        if not self._may_improve or now_s < self._improve_s:
             return None
-        self._may_improve, plan, policy = False, live.plan, self._policy
-        worthwhile_s = max(
-            self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
-        )
-        if (
-            plan.delivery_s < worthwhile_s
-            or plan.revision > policy.many_revisions
-            or 2 * live.reruns > policy.max_reruns
-        ):
+        self._improve_s = now_s + policy.improve_gap_s
+        if self._planners_are_behind():
             return None
+        self._may_improve = False
         request = RequestPlan("improved", plan, self.blamed, plan.delivery_s - policy.min_gain_s)
         revived = self._attempts.revival.revive(plan)
         return replace(request, basis=revived, otherwise=request) if revived else request
+
+    def _is_worth_improving(self, live: LiveJob) -> bool:
+        """Return whether the job has lost time, has time left in which to win it back, and has repairs to spare."""
+        plan, policy = live.plan, self._policy
+        worthwhile_s = max(
+            self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
+        )
+        has_repairs = plan.revision <= policy.many_revisions and 2 * live.reruns <= policy.max_reruns
+        return plan.delivery_s >= worthwhile_s and has_repairs
 
     # The planner's turn
 

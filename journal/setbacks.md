@@ -84,6 +84,8 @@ A review found that an announced outage made the same untouched job 137 s late. 
 store, and its job could not be given up, since nothing had set it back. Such a plan is now refused, and the outage is
 handled as a fault when it comes.
 
+Giving jobs up has since gone: see [storage](storage.md).
+
 ## What it costs
 
 The p95 wait on the slice above was 72.3 min before, 71.8 min with the new log and the eviction, and 72.9 min once repairs also kept the

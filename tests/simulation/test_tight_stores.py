@@ -173,6 +173,19 @@ def test_a_satellite_that_comes_back_with_an_ended_jobs_data_gets_no_work_until_
     stage.keeps_every_promise()
 
 
+def test_a_satellite_that_restarts_with_outputs_that_it_can_no_longer_evict_gets_no_work_meanwhile(
+    tmp_path: Path,
+) -> None:
+    no_repair_reserves_room_for_them = "repair.settle_wall_s = 1e6"
+    stage = Stage(tmp_path, chain(), shape="tight", policy=no_repair_reserves_room_for_them)
+    maker, state = stage.until("computed", step="mask")["node"], stage.ground_control.state
+    stage.strike("reboot", maker, for_s=1)
+    while not state.detector.boot_s(maker):
+        stage.run(1)
+    assert held_mb(stage, maker) > booked_mb(stage, maker, stage.now_s + 7200) + 400
+    assert maker in state.stores.overfull and maker in state.to_avoid()
+
+
 def test_the_room_of_data_that_a_repair_gave_up_for_lost_stays_reserved_until_its_holder_reports(
     tmp_path: Path,
 ) -> None:

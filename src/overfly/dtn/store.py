@@ -73,18 +73,18 @@ class Store:
         self._serial = 0
         self.jobs: dict[str, dict[Output, dict[int, Held]]] = {}
         self.used_mb = 0.0
+        self._found: list[Held] = []
 
     def load(self) -> None:
         """Rebuild the index from the disk, and log each piece as `kept`."""
-        found = []
         for held in [_decode(label) for _, label in self._disk.labels(PIECES)]:
             if held.piece.index in self.pieces(held.piece.output):
                 self._disk.delete(PIECES, held.key)  # Salvaging the disk has brought back an earlier copy.
             else:
                 self._index(held)
-                found.append(held)
+                self._found.append(held)
             self._serial = max(self._serial, int(held.key))
-        self._log_runs("kept", found)
+        self._log_runs("kept", self._found)
 
     def pieces(self, output: Output) -> dict[int, Held]:
         outputs = self.jobs.get(output.job)
@@ -96,6 +96,14 @@ class Store:
     def size_mb(self, job: str) -> float:
         outputs = self.jobs.get(job, {}).values()
         return sum(len(pieces) * next(iter(pieces.values())).piece.size_mb for pieces in outputs)
+
+    def found_mb(self) -> dict[str, float]:
+        """Return, by job, how much of what was on the disk at the start is still there."""
+        self._found = [held for held in self._found if self.holds(held)]
+        sizes_mb: dict[str, float] = {}
+        for held in self._found:
+            sizes_mb[held.job] = sizes_mb.get(held.job, 0.0) + held.piece.size_mb
+        return sizes_mb
 
     def everything(self) -> list[Held]:
         return [held for job in self.jobs for held in self.of_job(job)]

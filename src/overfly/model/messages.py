@@ -154,6 +154,8 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     A job that is not listed has nothing there.
     """
+    found_mb: dict[str, float] = {}
+    """How much of that was on the disk when the satellite started. It may have been saved, so it cannot be evicted."""
 
 
 COMPRESS_FROM_BYTES = 8000

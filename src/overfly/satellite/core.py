@@ -347,6 +347,7 @@ class SatelliteCore(Agent):
             tuple(self._missed_contacts),
             self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
             self._stored_mb(),
+            self.store.found_mb(),
         )
         self._telemetry_due, self._to_report, self._missed_contacts = False, {}, []
         self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))

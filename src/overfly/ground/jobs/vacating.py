@@ -7,8 +7,9 @@ the ledger and in the records. It is freed satellite by satellite, as their tele
 Most satellites report often enough anyway. The others, and those that still list the job, are told again that it has
 ended, and they answer that.
 
-A satellite that is down may never answer. No plan uses it, so its reservations are dropped. If it comes back, or is
-rolled back, with more such data than its spare storage holds, it is kept out of new plans until it has freed that.
+A satellite that is down may never answer. No plan uses it, so its reservations are dropped. It may come back with that
+data, and after a restart it cannot evict anything that it finds on its disk. While such data is more than its
+reservations and its spare storage hold, it is kept out of new plans.
 """
 
 import math
@@ -88,9 +89,21 @@ class Vacating:
         ]
         spare_mb = state.fleet.capabilities[node].storage_mb - state.fleet.plannable_storage_mb(node)
         state.stores.overfull.discard(node)
-        if sum(telemetry.stored_mb[key] for key in strays) > spare_mb:
-            state.stores.overfull.add(node)
+        stuck_mb = telemetry.found_mb | {key: telemetry.stored_mb[key] for key in strays}
+        if sum(stuck_mb.values()) > spare_mb:
+            unreserved_mb = sum(max(0, mb - self._reserved_mb(key, node)) for key, mb in stuck_mb.items())
+            state.stores.overfull.update([node] if unreserved_mb > spare_mb else [])
         return strays
+
+    def _reserved_mb(self, key: str, node: str) -> float:
+        """Return how much storage the job has reserved on `node` until it ends."""
+        rows, number = (
+            self._ledger.unpack(self._ledger.held.get(key, Reservations(key))),
+            self._state.fleet.index[node],
+        )
+        is_there = self._ledger.resources.node[rows[:, tl.RESOURCE]] == number
+        parts = rows[is_there & (rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0), tl.PARTS].sum()
+        return float(parts / self._ledger.resources.parts_per_mb[number])
 
     async def watch(self) -> None:
         """For as long as this site leads, free the storage that has been vacated and ask about the rest."""

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from benchmarks.alternatives import cgr, planned, raw_down
 from benchmarks.alternatives.network import MAX_LATENCY_S, Result, build_network
@@ -43,6 +44,8 @@ def requests_of(workload: Sequence[Submission], fleet: Fleet) -> list[Request]:
 
 
 def play(design: str, fleet: Fleet, requests: Sequence[Request]) -> Result:
+    # These designs book no passes, so every antenna goes into their standing contact plan.
+    fleet = replace(fleet, stations=tuple(replace(station, bookable=0) for station in fleet.stations))
     contacts = ContactPlan(fleet)
     end_s = max(request.start_s + max(request.job.deadline_s, MAX_LATENCY_S) for request in requests)
     tasking = Tasking(fleet, contacts, end_s)

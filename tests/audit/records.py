@@ -177,7 +177,10 @@ class Draft:
         (self.folder / "faults.jsonl").write_text(_jsonl(self.faults, "at"))
         (self.folder / "history.jsonl").write_text(_jsonl(self.history, "returned"))
         (self.folder / "events" / "all.jsonl").write_text(_jsonl(self.events, "t"))
-        rows = ["a,b,start_s,end_s,mbps,control_mb", *(",".join(map(str, row)) for row in self.contacts)]
+        rows = [
+            "a,b,start_s,end_s,mbps,control_mb,added_s",
+            *(",".join(map(str, row)) for row in self.contacts),
+        ]
         (self.folder / "contacts.csv").write_text("\n".join(rows) + "\n")
         return self.folder
 

@@ -42,6 +42,32 @@ def test_one_pass_at_a_time_per_antenna(draft: Draft, contact: list[object], nod
     draft.breaks(Rule.TERMINALS, f"antennas of {node}")
 
 
+def test_word_of_an_added_pass_needs_an_earlier_contact(draft: Draft) -> None:
+    draft.contacts[3].append(201)
+    draft.passes()
+    draft.contacts[3][-1] = 210
+    draft.breaks(Rule.CONTACT, "brings e-000 word that left the ground after 202.0 s")
+
+
+def test_an_added_pass_cannot_carry_the_word_of_itself(draft: Draft) -> None:
+    draft.contacts[2].append(0)
+    draft.breaks(Rule.CONTACT, "no chain of earlier contacts")
+
+
+def test_word_of_an_added_pass_may_come_by_a_crosslink(draft: Draft) -> None:
+    draft.contacts.append([CAMERA, "beta", 100, 200, 400, 0, 85])
+    draft.passes()
+    draft.contacts[-1][2] = 75
+    draft.breaks(Rule.CONTACT, "brings e-001 word")
+
+
+def test_an_added_pass_needs_time_to_repoint_like_any_other(draft: Draft) -> None:
+    draft.contacts.append([WORKER, "beta", 230, 270, 400, 0, 100])
+    draft.passes()
+    draft.contacts[-1][2] = 225
+    draft.breaks(Rule.TERMINALS, "antennas of e-000")
+
+
 def test_a_command_cannot_outrun_the_contacts(draft: Draft) -> None:
     draft.event("ordered", node=CAMERA)["t"] = 70
     draft.breaks(Rule.ORDER, "no chain of contacts")

@@ -6,6 +6,7 @@ A sends the piece, and so is its origin. It is to go from A to B to C, and from 
 import pytest
 from msgspec.structs import replace
 
+from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store, cut
@@ -17,6 +18,7 @@ from overfly.model.plan import Hop, Output, Route
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import FLEET, STATION, A, B, C
+from tests.fleets import small
 
 OUTPUT = Output("port-17", "ortho", 1)
 ((PIECE, DATA),) = cut(OUTPUT, b"pixels", 1, 100, {"ortho": 1}, expires_s=9000)
@@ -37,7 +39,10 @@ class Node:
         self.detours: list[Detour] = []
         self._transcript: list[str] = []
         self._sent: dict[str, DataBundle] = {}
-        self.links, self.store = Links(self, self), Store(self, on_corrupt=lambda _: None)
+        self.links, self.store = (
+            Links(self, self, Bookings(self, small(), 1)),
+            Store(self, on_corrupt=lambda _: None),
+        )
         self.custody = Custody(self, FLEET, self.links, self.store, self)
         self.store.load()
         self.now_s += 10

@@ -6,12 +6,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from overfly.dtn.bookings import Bookings
 from overfly.dtn.forwarding import MAX_REROUTES, Forwarder
 from overfly.dtn.links import NEVER_OPENED_S, Links
 from overfly.model.bundles import ControlBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.plan import Hop, Route
+from tests.fleets import small
 
 NOW_S = 2 * NEVER_OPENED_S
 OTHER = {"a": "b", "b": "a"}
@@ -35,7 +37,7 @@ def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[ControlB
     posts = {}
     for name, peer in OTHER.items():
         host = SimpleNamespace(name=name, now=lambda: NOW_S, transmit=lambda *sent: air.append(sent))
-        links = Links(host, SimpleNamespace(route=route))
+        links = Links(host, SimpleNamespace(route=route), Bookings(host, small(), 1))
         links.opened(Contact(peer, 0, 600, 100))  # Both have just started, and have missed no contact.
         posts[name] = Forwarder(host, links, name, pytest.fail)
     posts["a"].send(GROUND, b"")
@@ -72,7 +74,7 @@ def test_a_control_bundle_left_over_from_a_sound_window_stays_with_that_peer(
         return (hop("elsewhere", 5000),) if "b" in avoid else (hop("b", 610),)
 
     host = SimpleNamespace(name="a", now=lambda: 600)
-    links = Links(host, SimpleNamespace(route=route))
+    links = Links(host, SimpleNamespace(route=route), Bookings(host, small(), 1))
     post = Forwarder(host, links, "a", pytest.fail)
     links.closed(Contact("b", 0, 600, 100), broken=False)
     post.review([ControlBundle("a", "b", 9000, b"", (hop("b", booked_s),))])

@@ -50,6 +50,7 @@ def test_shells_are_walker_deltas():
         ("storage_mb = 128_000", "storage_mb = true", "`storage_mb` must be a number above 0, not true"),
         ("00:00:00Z", "00:00:00", "`epoch` must be .*with its zone.*not 2027-01-04T00:00:00$"),
         ("lat =  64.80", "lat = 164.80", r"station 2 \(fairbanks\): `lat` must .* from -90 to 90, not 164.8"),
+        ("antennas = 3 }", "antennas = 3, bookable = 3 }", "`bookable` is 3 of 3 antennas; lower it"),
         ("antennas = 3 }", "antennas = 2.5 }", "`antennas` must be a whole number .*not 2.5"),
         ("control = true", 'control = "yes"', "true or false"),
         (", control = true", "", "add `control = true`"),

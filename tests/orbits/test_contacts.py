@@ -55,6 +55,13 @@ def planned(make):
     return fleet, ContactPlan(fleet)
 
 
+def elevation_deg(km, station):
+    lat, lon = np.radians([station.lat, station.lon])
+    line = km - wgs84.latlon(station.lat, station.lon).itrs_xyz.km
+    up = np.array([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+    return np.degrees(np.arcsin(line @ up / np.linalg.norm(line, axis=1)))
+
+
 FLEETS = pytest.mark.parametrize("make", [kestrel, small, flock, slow, rigid, crowd])
 
 
@@ -71,11 +78,7 @@ def test_geometry_holds_throughout_every_contact(make):
         assert start_s % link.tick_s == end_s % link.tick_s == 0 <= start_s < end_s
         during = slice(int(start_s), int(end_s) + 1)
         if a in km and b in stations:
-            lat, lon = np.radians([stations[b].lat, stations[b].lon])
-            line = km[a][during] - wgs84.latlon(stations[b].lat, stations[b].lon).itrs_xyz.km
-            up = np.array([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
-            elevation_deg = np.degrees(np.arcsin(line @ up / np.linalg.norm(line, axis=1)))
-            assert elevation_deg.min() >= fleet.ground_link.min_elevation_deg
+            assert elevation_deg(km[a][during], stations[b]).min() >= fleet.ground_link.min_elevation_deg
             assert mbps == fleet.ground_link.down_mbps
             checked.add("pass")
         elif a in km and b in km:
@@ -115,6 +118,38 @@ def test_each_terminal_and_antenna_serves_one_contact_and_repoints(make):
             assert all(table.end_s[one] + repoint_s <= table.start_s[two] for one, two in pairwise(rows))
         for rows in by_peer.values():
             assert all(table.end_s[one] < table.start_s[two] for one, two in pairwise(rows))
+
+
+def test_a_pass_could_be_booked_in_any_opening():
+    fleet, plan = planned(kestrel)
+    table, nodes, repoint_s = plan.table(0, SPAN_S), len(fleet.names), fleet.ground_link.repoint_s
+    timescale, checked = load.timescale(builtin=True), 0
+    for number, satellite in list(enumerate(fleet.satellites))[::12]:
+        for row in range(table.first[nodes + number], table.first[nodes + number + 1]):
+            station, start_s, end_s = (
+                fleet.stations[table.peer[row] - len(fleet.satellites)],
+                table.start_s[row],
+                table.end_s[row],
+            )
+            km = earth_fixed_km(fleet, earth_satellite(satellite, timescale), np.arange(start_s, end_s + 1))
+            assert elevation_deg(km, station).min() >= fleet.ground_link.min_elevation_deg
+            around = plan.of(satellite.name, start_s - repoint_s, end_s + repoint_s)
+            assert not any(fleet.is_station(contact.peer) for contact in around)
+            standing = slice(table.first[table.peer[row]], table.first[table.peer[row] + 1])
+            assert table.lane[standing].max() < table.lane[row] < station.antennas
+            checked += 1
+    assert checked > 100
+
+
+def test_antennas_are_kept_for_booking_only_where_satellites_compete_for_them():
+    def bookable(fleet, **station):
+        stations = tuple(replace(old, **station) for old in fleet.stations)
+        return set(ContactPlan(replace(fleet, stations=stations)).bookable_antennas.values())
+
+    assert bookable(kestrel()) == {1}
+    assert bookable(kestrel(), antennas=1) == bookable(kestrel(), antennas=16) == bookable(small()) == {0}
+    assert bookable(kestrel(), bookable=0) == {0}
+    assert bookable(small(), antennas=3, bookable=2) == {2}
 
 
 def linked_at(rows, time_s):

@@ -36,6 +36,9 @@ CONTACTS = [Contact(peer, 0, 86_400, 100) for peer in (A, C, STATION)]
 class FixedContacts:
     """Stands in for the contact plan."""
 
+    def __init__(self) -> None:
+        self.bookable_antennas: dict[str, int] = {}
+
     def of(self, *_: object) -> list[Contact]:
         return CONTACTS
 

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from overfly.audit.answers import check_answers
-from overfly.audit.commands import check_commands
+from overfly.audit.commands import check_added_contacts, check_commands
 from overfly.audit.contacts import check_contacts
 from overfly.audit.context import Audit
 from overfly.audit.crossings import Crossings
@@ -75,6 +75,7 @@ def _check_jobs(audit: Audit, logs: Sequence[JobLog]) -> Figures:
         check_status(audit, log)
         check_feasibility(audit, log)
     check_commands(audit, logs)
+    check_added_contacts(audit)
     audit.verdict.figures |= job_figures(audit, logs)
     check_summary(audit, logs)
     return repair_figures(audit, logs)

@@ -1,5 +1,7 @@
 """Checks that a satellite hears of a job only through contacts, and only after the job's plan is committed.
 
+Likewise, word of a contact that is not in the standing plan must reach each satellite in it through earlier contacts.
+
 The check is lenient: it assumes that a command crosses an open contact instantly, and may wait at any node.
 """
 
@@ -27,13 +29,32 @@ def check_commands(audit: Audit, logs: Sequence[JobLog]) -> None:
                 audit.flag(Rule.ORDER, f"{_named(command)}, before any `booked`")
             else:
                 commands.append((command, issued_s))
-    departures_s = _latest_departures_s(audit, [command for command, _ in commands])
+    departures_s = _latest_departures_s(audit, [(command.node, command.t) for command, _ in commands])
     for (command, issued_s), latest_s in zip(commands, departures_s, strict=True):
         if latest_s < issued_s - SKEW_S:
             audit.flag(
                 Rule.ORDER,
                 f"{_named(command)} and booked at {issued_s:.1f} s, but no chain of contacts brings it a command "
                 f"that left the ground after {latest_s:.1f} s",
+            )
+
+
+def check_added_contacts(audit: Audit) -> None:
+    ends = [
+        (contact, node, contact.added_s)
+        for contact in audit.record.contacts
+        if contact.added_s is not None
+        for node in (contact.a, contact.b)
+        if node not in audit.stations
+    ]
+    # Ask just before the contact counts as open, so that it cannot carry the word of itself.
+    arrivals = [(node, contact.start_s - SKEW_S - 0.001) for contact, node, _ in ends]
+    for (contact, node, added_s), latest_s in zip(ends, _latest_departures_s(audit, arrivals), strict=True):
+        if latest_s < added_s - SKEW_S:
+            audit.flag(
+                Rule.CONTACT,
+                f"{contact} was added at {added_s:.1f} s, but no chain of earlier contacts brings {node} word that "
+                f"left the ground after {latest_s:.1f} s",
             )
 
 
@@ -53,8 +74,9 @@ def _issued_s(audit: Audit, log: JobLog, command: Ordered) -> float | None:
     return (naming or earlier)[0].t if earlier else None
 
 
-def _latest_departures_s(audit: Audit, commands: Sequence[Ordered]) -> list[float]:
-    """Return, for each command, the latest time at which it can have left the ground and still arrived when it did.
+def _latest_departures_s(audit: Audit, arrivals: Sequence[tuple[str, float]]) -> list[float]:
+    """Return, for each satellite and time in `arrivals`, the latest time at which a command can have left the ground
+    and still reached that satellite by then.
 
     One sweep through time handles all the commands. It tracks, for each satellite, the latest departure from the
     ground that can have reached it. Satellites that are connected by open contacts share that time. A connected group
@@ -62,7 +84,7 @@ def _latest_departures_s(audit: Audit, commands: Sequence[Ordered]) -> list[floa
     a command arrives.
     """
     contacts = audit.record.contacts
-    moments = [(command.t, _ASK, i) for i, command in enumerate(commands)]
+    moments = [(time_s, _ASK, i) for i, (_, time_s) in enumerate(arrivals)]
     last_s = max(moments)[0] if moments else -math.inf
     for i, c in enumerate(contacts):
         if c.start_s - SKEW_S > last_s:
@@ -88,10 +110,10 @@ def _latest_departures_s(audit: Audit, commands: Sequence[Ordered]) -> list[floa
             departures_s.update(dict.fromkeys(group, latest_s))
         return departures_s[satellite]
 
-    answers = [0.0] * len(commands)
+    answers = [0.0] * len(arrivals)
     for now_s, what, i in sorted(moments):
         if what == _ASK:
-            answers[i] = share(commands[i].node, now_s)
+            answers[i] = share(arrivals[i][0], now_s)
             continue
         a, b = contacts[i].a, contacts[i].b
         if what == _OPEN:

@@ -41,6 +41,8 @@ class Contact(NamedTuple):
     end_s: float
     mbps: float
     control_mb: float
+    added_s: float | None = None
+    """When the ground decided on the contact, if it is not in the standing plan."""
 
     def __str__(self) -> str:
         return f"contact {self.a} - {self.b} ({self.start_s:.1f} to {self.end_s:.1f} s)"
@@ -173,13 +175,14 @@ def _read_contacts(path: Path, fleet: Fleet) -> list[Contact]:
         try:
             numbers = [float(row[name]) for name in ("start_s", "end_s", "mbps")]
             numbers.append(float(row.get("control_mb") or 0))
+            numbers += [float(row["added_s"])] if row.get("added_s") else []
             a, b = (fleet.names[fleet.index[row[end]]] for end in "ab")
             if not (all(map(math.isfinite, numbers)) and numbers[0] < numbers[1] and numbers[2] > 0):
                 raise ValueError
         except (KeyError, TypeError, ValueError):
             raise InputError(
                 f"{path}, line {rows.line_num}: not a contact. Under the header a,b,start_s,end_s,mbps a row "
-                "needs two nodes of the fleet, a start before its end, and a positive rate."
+                "needs two nodes of the fleet, a start before its end, and a positive rate. An `added_s` is a time."
             ) from None
         contacts.append(Contact(a, b, *numbers))
     return sorted(contacts, key=lambda contact: contact.start_s)

@@ -1,4 +1,4 @@
-// The globe. Positions and contacts follow from the fleet file; the colours are the leader's state estimate.
+// The globe. Positions and standing contacts follow from the fleet file; booked passes and colours come from the leader.
 
 import { $, blank, colour } from "./dom.js";
 import { subsolar } from "./sky.js";
@@ -100,8 +100,12 @@ export class Globe {
   #drawContacts(context, nodes, contacts, overview, nowS) {
     const pair = (a, b) => Math.min(a, b) * nodes.length + Math.max(a, b);
     const reserved = (overview?.load.carrying ?? []).filter(([, , startS, endS]) => startS <= nowS && nowS < endS);
-    const carrying = new Set(reserved.map(([a, b]) => pair(a, b)));
-    const live = contacts.filter(([a, b]) => [a, b].every((i) => overview?.down[nodes[i].name] === undefined));
+    const number = (name) => nodes.findIndex((node) => node.name === name);
+    const booked = (overview?.booked_passes ?? [])
+      .filter((pass) => pass.start_s <= nowS && nowS < pass.end_s)
+      .map((pass) => [number(pass.satellite), number(pass.station)]);
+    const carrying = new Set([...reserved, ...booked].map(([a, b]) => pair(a, b)));
+    const live = [...contacts, ...booked].filter(([a, b]) => [a, b].every((i) => overview?.down[nodes[i].name] === undefined));
     const passes = live.filter(([, b]) => nodes[b].isStation).length;
     $("#contacts").textContent = `${live.length - passes} crosslinks open\n${passes} passes open`;
     for (const [isPass, isBusy, alpha, lineWidth] of [

@@ -4,6 +4,7 @@ import math
 from abc import abstractmethod
 from collections.abc import Sequence
 
+from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody, CustodyOwner
 from overfly.dtn.forwarding import Forwarder
 from overfly.dtn.links import Links
@@ -27,7 +28,8 @@ class Agent(CustodyOwner):
         self.linked_s = -math.inf
         """When a contact last came up here."""
         self.router = Router(fleet, contacts)
-        self.links = Links(host, self.router)
+        self.bookings = Bookings(host, fleet, contacts.bookable_antennas.get(host.name, 1))
+        self.links = Links(host, self.router, self.bookings)
         self.store = Store(host, self._report_corrupt_piece)
         self.custody = Custody(host, fleet, self.links, self.store, self)
         self.forwarder = Forwarder(host, self.links, fleet.address(host.name), self.read_control_bundle)
@@ -62,7 +64,14 @@ class Agent(CustodyOwner):
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:
-        """Handle the end of `contact`: reroute the bundles that were to use it, and report it as missed if `broken`."""
+        """Handle the end of `contact`: reroute the bundles that were to use it, and report it as missed if `broken`.
+
+        A booked pass that never came up says nothing about the peer's health, since the peer may not have had word of
+        it. It is a failure only for the pieces that waited for it, and ground control hears of their detours.
+        """
+        is_unanswered = contact.is_booked and contact.peer not in self.links.up
+        if is_unanswered:
+            broken = self.custody.waits_for(contact)
         cut_until_s = contact.end_s if contact.peer in self.links.up else 0
         self.links.closed(contact, broken=broken)
         self.forwarder.review([bundle for bundle in unsent if isinstance(bundle, ControlBundle)])
@@ -70,10 +79,11 @@ class Agent(CustodyOwner):
         if broken and contact.start_s >= self.boot_s:
             about = [contact.peer, self.host.name]
             self.host.log("failure", kind="missed_contact", about=about, jobs=sorted(jobs))
-            linked_s, is_alone = max(self.boot_s, self.linked_s), not self.links.up
-            self.report_missed_contact(
-                MissedContact(contact.peer, self.host.now(), cut_until_s, linked_s, is_alone)
-            )
+            if not is_unanswered:
+                linked_s, is_alone = max(self.boot_s, self.linked_s), not self.links.up
+                self.report_missed_contact(
+                    MissedContact(contact.peer, self.host.now(), cut_until_s, linked_s, is_alone)
+                )
 
     def receive(self, peer: str, bundle: Bundle) -> None:
         if isinstance(bundle, ControlBundle):

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store, is_intact
 from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
+from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Detour
 from overfly.model.plan import Hop, Output, Route
@@ -105,7 +106,7 @@ class Custody:
     def resume(self) -> None:
         """Send on the pieces that were in custody before a restart."""
         self.forward(
-            [Transit(held, route) for held in self._store.everything() for route in held.source_routes]
+            [self._transit(held, route) for held in self._store.everything() for route in held.source_routes]
         )
 
     def send(self, pieces: Iterable[tuple[Held, SourceRoute]]) -> None:
@@ -113,9 +114,10 @@ class Custody:
 
         The routes are not written to disk, because ground control sends its commands again after a restart.
         """
-        transits = [Transit(held, source_route) for held, source_route in pieces]
-        for transit in transits:
-            transit.held.source_routes.append(transit.source_route)
+        transits = []
+        for held, source_route in pieces:
+            held.source_routes.append(source_route)
+            transits.append(self._transit(held, source_route))
         self.forward(transits)
 
     def cancel(self, job: str, unwanted: Callable[[Held, SourceRoute], bool]) -> None:
@@ -191,6 +193,11 @@ class Custody:
             waiting, self._waiting, self._first_opens_s = self._waiting, [], math.inf
             self.forward(waiting)
 
+    def waits_for(self, contact: Contact) -> bool:
+        """Return whether any piece is waiting for `contact`."""
+        hops = (transit.hop for transit in self._waiting if self._is_current(transit))
+        return any((hop.to, hop.opens_s) == (contact.peer, contact.start_s) for hop in hops)
+
     def link_down(self, peer: str) -> set[str]:
         """Reroute the pieces that were to be sent to `peer`, whose contact has ended or failed.
 
@@ -242,7 +249,7 @@ class Custody:
                 self._received.setdefault(held.job, []).append((self._host.now(), source_route.origin, held))
             self._owner.arrived(held)
         else:
-            self.forward([Transit(held, onward)])
+            self.forward([self._transit(held, onward)])
 
     def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
         """Return the route that a repair has since reserved for `piece` from here to the same destination, if any.
@@ -299,6 +306,13 @@ class Custody:
         """Return whether a plan has reserved storage here for a piece that comes by `source_route`."""
         is_expected = source_route.destination == self._host.name and not source_route.spare
         return self._on_ground or not source_route.detours or is_expected
+
+    def _transit(self, held: Held, source_route: SourceRoute) -> Transit:
+        """Return the transit of a piece along one of its routes, and prepare for a booked pass if that comes next."""
+        transit = Transit(held, source_route)
+        if booked := transit.hop.booked_pass(self._host.name, source_route.issued_s):
+            self._links.bookings.expect(booked, partial(self._is_current, transit))
+        return transit
 
     def _is_current(self, transit: Transit) -> bool:
         """Return whether `transit` is still valid: its route is not replaced or cancelled, and its piece is stored."""

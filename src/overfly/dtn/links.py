@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection
 
+from overfly.dtn.bookings import Bookings
 from overfly.model.contact import Contact
 from overfly.model.plan import Hop, Route
 from overfly.model.ports import Host
@@ -16,9 +17,10 @@ NEVER_OPENED_S = 60
 
 
 class Links:
-    def __init__(self, host: Host, router: Router) -> None:
+    def __init__(self, host: Host, router: Router, bookings: Bookings) -> None:
         self._host = host
         self._router = router
+        self.bookings = bookings
         self._last: dict[str, Contact] = {}
         self.up: dict[str, Contact] = {}
         self.missed_s: dict[str, float] = {}
@@ -48,9 +50,11 @@ class Links:
         return contact is not None and contact.start_s == hop.opens_s
 
     def is_gone(self, hop: Hop) -> bool:
-        """Return whether the hop's contact has ended or failed."""
+        """Return whether the hop's contact has ended or failed, or is a booked pass that began without this node."""
         if self.is_open(hop):
             return False
+        if hop.booked_until_s and self._host.now() >= hop.opens_s and not self.bookings.has_pointed(hop):
+            return True
         last = self._last.get(hop.to)
         if last is not None and last.start_s >= hop.opens_s:
             return True

@@ -1,8 +1,9 @@
-"""A ground station's logic: it relays control bundles, and holds downlinked products until two sites store them."""
+"""A ground station's logic: it relays control bundles, points for booked passes, and holds downlinked products."""
 
 import hashlib
 import math
 from collections import deque
+from functools import partial
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -18,7 +19,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
 from overfly.model.messages import MissedContact
-from overfly.model.plan import Output
+from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
 from overfly.orbits.contacts import ContactPlan
 
@@ -36,6 +37,7 @@ class StationCore(Agent):
         self.calls = Calls(host, self.membership, self.tell)
         self.products = ProductStore(host, fleet, self.store, self.membership, self.calls, self.report_damage)
         self._large = LargeProductTransfer(host, self.store, self.calls, self.products.has)
+        self._schedule = msg.BookedPasses((0, 0), ())
         self._unsent: deque[msg.Message] = deque(maxlen=MAX_UNSENT)
         self._reported_s: dict[str, float] = {}
         self._live_sites: dict[str, float] = {}
@@ -61,6 +63,10 @@ class StationCore(Agent):
                 self.membership.hear(message)
                 if message is self.membership.lead and message.term != before:
                     self.leader_changed()
+            case msg.BookedPasses() if message.version > self._schedule.version:
+                known, self._schedule = set(self._schedule.passes), message
+                for booked in (booked for booked in message.passes if booked not in known):
+                    self.bookings.expect(booked, partial(self._is_booked, booked))
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
             case msg.Forward() if is_intact(message.piece, message.data):
@@ -85,7 +91,10 @@ class StationCore(Agent):
                 self.calls.replied(message)
 
     def heartbeat(self) -> msg.Heartbeat:
-        return msg.Heartbeat(self.host.name, self.boot_s, self.linked_s)
+        return msg.Heartbeat(self.host.name, self.boot_s, self.linked_s, schedule=self._schedule.version)
+
+    def _is_booked(self, booked: BookedPass) -> bool:
+        return booked in self._schedule.passes
 
     def leader_changed(self) -> None:
         """Send a new leader the messages queued while there was none, and a report on each job with pieces here."""

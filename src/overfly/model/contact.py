@@ -9,3 +9,5 @@ class Contact(Struct, frozen=True, gc=False):
     end_s: float
     out_mbps: float
     """The data rate towards the peer. The rate from the peer is the same, except in a ground pass."""
+    is_booked: bool = False
+    """Whether this is a pass that was booked on demand, and so is not in the standing contact plan."""

@@ -50,6 +50,18 @@ class Station(Table, frozen=True):
     lon: Longitude
     antennas: Annotated[int, Meta(ge=1, le=100)]
     control: bool = False
+    bookable: Annotated[int, Meta(ge=0, le=99)] | None = None
+    """How many of the antennas are left out of the standing contact plan, to be booked on demand for products.
+
+    If the file leaves it out, it is chosen to suit the fleet: see `orbits/blocks.py`.
+    """
+
+    def __post_init__(self) -> None:
+        if self.bookable is not None and self.bookable >= self.antennas:
+            raise ValueError(
+                f"`bookable` is {self.bookable} of {self.antennas} antennas; lower it, since at least one must keep "
+                "the satellites in touch"
+            )
 
 
 class Hardware(Table, frozen=True):
@@ -116,6 +128,7 @@ class Capabilities(Struct, frozen=True):
 LARGE_REAL_MB = 16
 SMALLEST_PIECE_MB = 0.001
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
+_LEAST_POINTING_S = 5
 
 
 class Settings(Table, frozen=True):
@@ -225,6 +238,11 @@ class Fleet(Struct, frozen=True, dict=True):
         It is usually more than `control_share`, so that tuning that setting changes neither.
         """
         return max(self.settings.control_share, _MARGIN_SHARE)
+
+    @property
+    def pointing_s(self) -> float:
+        """How long before a booked pass its two ends should have word of it, and turn towards each other."""
+        return max(self.ground_link.repoint_s, self.settings.command_guard_s, _LEAST_POINTING_S)
 
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from overfly.model.outage import PlannedOutage
+from overfly.model.plan import BookedPass
 
 
 class LinkLoad(Struct, frozen=True):
@@ -50,3 +51,5 @@ class Overview(Struct, frozen=True):
     """For each node in the fleet's order, when it sent the latest message that has arrived from it."""
     outages: tuple[PlannedOutage, ...]
     load: Load
+    booked_passes: tuple[BookedPass, ...] = ()
+    """The passes that are booked on demand, and are open now or begin in the next few minutes."""

@@ -123,6 +123,9 @@ class Host(NodeClock, Protocol):
         misses the deadline.
         """
 
+    def point(self, contact: Contact) -> None:
+        """Have the radio open a booked pass that has not begun, as it opens the standing contacts by itself."""
+
     def transmit(self, peer: str, bundle: Bundle) -> None:
         """Hand a bundle to the radio, between `link_up` and `link_down` for that peer."""
 

@@ -31,13 +31,14 @@ _SHELL_KM, _HORIZON_KM, _SPEED_KM_S = 7000, 5000, 7.5
 
 
 class _Contacts(NamedTuple):
-    """Crosslinks and passes, as rows with the columns defined in `terminals.py`. Times are ticks since the epoch."""
+    """Crosslinks, passes and openings, as rows with the columns in `terminals.py`. Times are ticks since 0."""
 
     crosslinks: Ints
     passes: Ints
+    openings: Ints
 
 
-_NONE = _Contacts(np.empty((0, COLUMNS), np.int32), np.empty((0, COLUMNS), np.int32))
+_NONE = _Contacts(*np.empty((3, 0, COLUMNS), np.int32))
 
 
 class BlockPlanner:
@@ -75,6 +76,7 @@ class BlockPlanner:
         return _Contacts(
             spanning(around.crosslinks, self._crosslink_rules.repoint),
             spanning(around.passes, self._pass_rules.repoint),
+            _NONE.openings,
         )
 
     def _fill(self, first: int, ticks: int, fixed: _Contacts) -> _Contacts:
@@ -88,8 +90,8 @@ class BlockPlanner:
         links = np.full((len(self._fleet.satellites), self._fleet.crosslink.terminals, ticks), FREE, np.int32)
         between = self._crosslinks(ephemeris, first, links, fixed.crosslinks - shift)
         relays = links if self._is_dense else links[:0]
-        down = self._passes(ephemeris, first * self._tick_s, relays, fixed.passes - shift)
-        return _Contacts(between + shift, down + shift)
+        down, openings = self._passes(ephemeris, first * self._tick_s, relays, fixed.passes - shift)
+        return _Contacts(between + shift, down + shift, openings + shift)
 
     def _crosslinks(self, ephemeris: Ephemeris, first: int, busy: Ints, fixed: Ints) -> Ints:
         rules, start_s, ticks = self._crosslink_rules, first * self._tick_s, busy.shape[2]
@@ -101,13 +103,14 @@ class BlockPlanner:
         near = stretches(tracks, 60 // self._tick_s, rules.shortest, rules.reach_km, self._tuning.neighbours)
         return crosslinks.assign(tracks, near, busy, rules)
 
-    def _passes(self, ephemeris: Ephemeris, start_s: float, links: Ints, fixed: Ints) -> Ints:
+    def _passes(self, ephemeris: Ephemeris, start_s: float, links: Ints, fixed: Ints) -> tuple[Ints, Ints]:
+        """Return the standing passes, and the openings that they leave."""
         fleet, ticks = self._fleet, links.shape[2]
         busy = np.full((len(fleet.names), max(s.antennas for s in fleet.stations), ticks), FREE, np.int32)
         sight, end_s = Sight(fleet.ground_link.min_elevation_deg), start_s + ticks * self._tick_s
         found = []
         for node, station in enumerate(fleet.stations, len(fleet.satellites)):
-            busy[node, station.antennas :] = ABSENT
+            busy[node, station.antennas - self.bookable_antennas[station.name] :] = ABSENT
             point = ground_point(station.lat, station.lon)
             screened = screen(ephemeris, point, 0, sight, start_s, end_s)
             seen = windows(ephemeris, screened, point, sight, start_s, end_s)
@@ -118,25 +121,40 @@ class BlockPlanner:
             mark(busy, contact, self._pass_rules.repoint, True)
         rows = np.concatenate(found).astype(np.int32)
         rows = rows[np.argsort(rows[:, passes.FIRST], kind="stable")]
-        return passes.assign(rows, busy, links, self._pass_rules)
+        standing = passes.assign(rows, busy, links, self._pass_rules)
+        return standing, self._on_bookable_antennas(passes.find_openings(rows, busy, self._pass_rules))
+
+    def _on_bookable_antennas(self, openings: Ints) -> Ints:
+        """Return a row with a contact's columns for each of `openings` and each bookable antenna of its station."""
+        fleet, found = self._fleet, [_NONE.openings]
+        for node, station in enumerate(fleet.stations, len(fleet.satellites)):
+            here = openings[openings[:, passes.STATION] == node]
+            for antenna in range(station.antennas - self.bookable_antennas[station.name], station.antennas):
+                rows = np.zeros((len(here), COLUMNS), np.int32)
+                rows[:, [A, B, START, END]], rows[:, LANE_B] = here, antenna
+                found.append(rows)
+        return np.concatenate(found)
 
     def _table(self, contacts: _Contacts) -> ContactTable:
         link, ground = self._fleet.crosslink, self._fleet.ground_link
-        rows = np.concatenate(contacts)
+        rows, openings = np.concatenate((contacts.crosslinks, contacts.passes)), contacts.openings
         is_pass = np.arange(len(rows)) >= len(contacts.crosslinks)
         rows[is_pass, LANE_A] = link.terminals
         mbps = np.clip(rows[:, KBPS] / 1000, max(link.min_mbps, 1e-6), link.max_mbps)
-        start_s, end_s = (np.tile(rows[:, edge] * float(self._tick_s), 2) for edge in (START, END))
+        down_mbps, up_mbps = (np.where(is_pass, rate, mbps) for rate in (ground.down_mbps, ground.up_mbps))
+        every, nodes = np.concatenate([rows, rows, openings]), len(self._fleet.names)
+        start_s, end_s = (every[:, edge] * float(self._tick_s) for edge in (START, END))
         order = np.argsort(start_s, kind="stable")
         columns = (
-            np.concatenate([rows[:, B], rows[:, A]]),
+            np.concatenate([rows[:, B], rows[:, A], openings[:, B]]),
             start_s,
             end_s,
-            np.concatenate([np.where(is_pass, rate, mbps) for rate in (ground.down_mbps, ground.up_mbps)]),
-            np.concatenate([rows[:, LANE_A], rows[:, LANE_B]]),
+            np.concatenate([down_mbps, up_mbps, np.full(len(openings), ground.down_mbps)]),
+            np.concatenate([rows[:, LANE_A], rows[:, LANE_B], openings[:, LANE_B]]),
         )
-        sender = np.concatenate([rows[:, A], rows[:, B]])
-        return tabulate(len(self._fleet.names), sender[order], [c[order] for c in columns], self.longest_s)
+        sender = np.concatenate([rows[:, A], rows[:, B], nodes + openings[:, A]])
+        senders = nodes + len(self._fleet.satellites)
+        return tabulate(senders, sender[order], [c[order] for c in columns], self.longest_s)
 
     def _rules_for_crosslinks(self) -> crosslinks.Rules:
         link, settings = self._fleet.crosslink, self._fleet.settings
@@ -179,6 +197,24 @@ class BlockPlanner:
         and their next.
         """
         return max(1, math.ceil(at_least_s / self._tick_s))
+
+    @cached_property
+    def bookable_antennas(self) -> dict[str, int]:
+        """For each station, how many antennas are left out of the standing plan.
+
+        Unless the fleet file says, that is half of them where satellites compete for antennas and can relay commands
+        for each other. Elsewhere the standing plan gives a satellite most of the passes that it could have anyway.
+        """
+        elevation = math.radians(self._fleet.ground_link.min_elevation_deg)
+        reach = math.acos(_GRAZING_SPHERE_KM / _SHELL_KM * math.cos(elevation)) - elevation
+        in_sight = len(self._fleet.satellites) * (1 - math.cos(reach)) / 2
+
+        def chosen(antennas: int) -> int:
+            return antennas // 2 if self._is_dense and in_sight >= self._tuning.crowded * antennas else 0
+
+        return {
+            s.name: chosen(s.antennas) if s.bookable is None else s.bookable for s in self._fleet.stations
+        }
 
     @cached_property
     def _is_dense(self) -> bool:

@@ -47,6 +47,8 @@ class ContactPlan:
         self._fleet = fleet
         self._planner = BlockPlanner(fleet, tuning)
         self._block_s = self._planner.block_s
+        self.bookable_antennas = self._planner.bookable_antennas
+        """For each station, how many antennas the standing plan leaves free to be booked on demand."""
         self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
         self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
         self._tables: LruCache[_Span, ContactTable] = LruCache(12)

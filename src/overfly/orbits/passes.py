@@ -2,6 +2,9 @@
 
 Commands and products are small compared with what a pass carries, so how often a satellite has a pass matters more
 than how long it lasts. Afterwards each pass is extended into any time that is still free.
+
+A station's bookable antennas are left out. An *opening* is a time in which a pass could be booked on one of them: the
+satellite is in sight, and the standing passes leave its radio free.
 """
 
 import heapq
@@ -70,6 +73,29 @@ def assign(windows: Ints, busy: Ints, links: Ints, rules: Rules) -> Ints:
         _spread(busy, contact, windows[window_of[i]], rules)
         contacts[i] = contact
     return contacts
+
+
+@kernel
+def find_openings(windows: Ints, busy: Ints, rules: Rules) -> Ints:
+    """Return the parts of the visibility `windows` in which `busy` leaves the satellite's radio free, as windows.
+
+    The radio is also free for the time to repoint after each. None is longer than `rules.longest`.
+    """
+    found = []
+    for window in windows:
+        tick = window[FIRST]
+        while tick < window[LAST]:
+            limit = min(window[LAST], tick + rules.longest) + rules.repoint
+            end = free_until(busy, window[SATELLITE], 0, tick, limit) - rules.repoint
+            if end > tick:
+                opening = window.copy()
+                opening[FIRST], opening[LAST] = tick, end
+                found.append(opening)
+            tick = max(end, tick + 1)
+    openings = np.empty((len(found), windows.shape[1]), np.int32)
+    for i, opening in enumerate(found):
+        openings[i] = opening
+    return openings
 
 
 @kernel

@@ -14,7 +14,11 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 
 class ContactTable(NamedTuple):
-    """Every contact once in each direction, grouped by sender and then sorted by start. It is read-only."""
+    """Every contact once in each direction, grouped by sender and then sorted by start. It is read-only.
+
+    After the contacts come the openings in which passes can be booked (see `passes.py`), with a row for each bookable
+    antenna. In a fleet of `nodes` nodes, those of satellite `n` are listed as if node `nodes + n` were their sender.
+    """
 
     first: Ints
     """Node `n` sends in the rows from `first[n]` up to `first[n + 1]`."""
@@ -23,7 +27,10 @@ class ContactTable(NamedTuple):
     end_s: Floats
     mbps: Floats
     lane: NDArray[np.int16]
-    """The index of the sender's terminal or antenna. A satellite's ground radio is numbered after its terminals."""
+    """The index of the sender's terminal or antenna. A satellite's ground radio is numbered after its terminals.
+
+    For an opening, it is the index of the station's antenna.
+    """
     longest_s: float
     """An upper bound on a contact's length. A contact that is open at time `t` starts no earlier than `t - longest_s`.
     """

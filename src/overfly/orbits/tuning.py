@@ -35,6 +35,8 @@ class Tuning(Struct, frozen=True):
     pass_s: float = 120
     """How long a satellite gets a station's antenna at a time. It keeps the antenna longer if no other needs it."""
     shortest_pass_s: float = 60
+    crowded: float = 2
+    """A dense fleet's station has bookable antennas if this many satellites for each antenna are usually in sight."""
     relay_s: float = 50
     """The assumed delay of relaying over one crosslink, when a dense fleet's antennas go to those who waited longest.
 

@@ -41,10 +41,14 @@ PURPOSES = (
     "backup",
     "command",
     "vacate",
+    "pass",
 )
-CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND, VACATE = range(len(PURPOSES))
+CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND, VACATE, PASS = range(
+    len(PURPOSES)
+)
 """What a reservation is for. An intermediate output is one that only its own tile pipeline reads. VACATE is storage
-that no plan uses any more, but that its satellite has not yet reported free."""
+that no plan uses any more, but that its satellite has not yet reported free. PASS is a satellite's radio or a station's
+antenna, for a booked pass and the repointing after it."""
 
 UNTIL_JOB_ENDS = 1
 """A flag: the satellite may have to keep this data until it learns that the job has ended. So the storage is reserved

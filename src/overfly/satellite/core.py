@@ -7,6 +7,7 @@ already.
 
 import math
 from collections.abc import Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -123,7 +124,15 @@ class SatelliteCore(Agent):
         tasks = assignment.to_run()
         self._camera.assign(command, [task for task in tasks if task.target is not None])
         self._processor.assign(command, [task for task in tasks if task.target is None])
+        for transfer in command.transfers:
+            if booked := transfer.route[0].booked_pass(self.host.name, transfer.issued_s):
+                self.bookings.expect(booked, partial(self._is_waiting, transfer))
         self._send_ready(assignment, *assignment.to_send)
+
+    def _is_waiting(self, transfer: Transfer) -> bool:
+        """Return whether the job's latest command has `transfer`, and its pieces have not been handed to custody."""
+        assignment = self._assignments.get(transfer.output.job)
+        return assignment is not None and transfer in assignment.to_send.get(transfer.output, ())
 
     def _release(self, release: Release) -> None:
         """Delete the surplus pieces that `release` names, if that is still safe, and report what is left."""

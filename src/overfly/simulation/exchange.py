@@ -29,19 +29,21 @@ _CHECK_WALL_S = 1.0
 
 
 class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
-    """One message sent over a simulated contact: either a bundle, or a notice that helps to simulate a `miss` fault."""
+    """One message sent over a simulated contact: either a bundle, or a notice from one end's radio to the other's."""
 
     sender: str
     receiver: str
     control: ControlBundle | None = None
     signal: CustodySignal | None = None
     data: DataBundle | None = None
-    notice: Literal["offer", "cut"] | None = None
-    """Set instead of a bundle, to simulate a `miss` fault.
+    notice: Literal["offer", "cut", "call"] | None = None
+    """Set instead of a bundle.
 
-    "offer" means that the sender has queued job data, which triggers any such fault pending at the receiver. "cut"
-    means that such a fault at the sender has cut the contact.
+    "offer" means that the sender has queued job data, which triggers any `miss` fault pending at the receiver. "cut"
+    means that such a fault at the sender has cut the contact. "call" means that the sender has pointed for a booked
+    pass that begins on this tick and ends at `until_s`.
     """
+    until_s: float = 0
 
     @classmethod
     def of(cls, sender: str, receiver: str, bundle: Bundle) -> "Frame":

@@ -7,6 +7,7 @@ from typing import Protocol
 
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
+from overfly.model.contact import Contact
 from overfly.model.ports import Planners, PlugIns, Records
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
@@ -30,11 +31,13 @@ class Machine:
         timeline: Timeline,
         events: Events,
         *,
+        point: Callable[[Contact], None],
         transmit: Callable[[str, Bundle], None],
         tell: Callable[[str, bytes], None],
     ) -> None:
         self._timeline = timeline
         self._events = events
+        self.point = point
         self.transmit = transmit
         self.tell = tell
         self._deferred: list[Callable[[], None]] = []

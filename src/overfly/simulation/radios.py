@@ -83,6 +83,8 @@ class Radios:
         self._due: dict[float, list[End]] = {}
         """For the time of each scheduled tick, the contact ends that may have finished sending a bundle by then."""
         self._notices: list[Frame] = []
+        self._calls: dict[tuple[str, str], tuple[float, float]] = {}
+        """For a node and a peer, the start and end of the last booked pass on which that peer has called the node."""
         self.exchange = Exchange()
         self.off_air: set[str] = set()
         """The nodes that are down, paused or blacked out, including those that other processes simulate."""
@@ -97,6 +99,15 @@ class Radios:
     def start(self) -> None:
         self._schedule_contacts(0.0)
         self._due_on(self._next_tick_s())
+
+    def point(self, node: str, contact: Contact) -> None:
+        """Open a booked pass at `node` when it begins, if its peer has pointed for it too and both are on the air."""
+        machine = self._machines[node]
+        a, b = sorted((node, contact.peer), key=self._fleet.index.__getitem__)
+        machine.at(
+            contact.start_s - self._tick_s / 2,
+            partial(self._call, End(machine, contact, (a, b, contact.start_s))),
+        )
 
     def transmit(self, sender: str, peer: str, bundle: Bundle) -> None:
         end, now_s = self._ends[sender][peer], self._timeline.now_s
@@ -170,12 +181,39 @@ class Radios:
             if not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, [row], first=False))
 
+    def _call(self, end: End) -> None:
+        """Tell the peer that this end has pointed for a booked pass, just before that begins."""
+        contact = end.contact
+        if self._timeline.now_s < contact.start_s:
+            self._notify(Frame(end.machine.name, contact.peer, notice="call", until_s=contact.end_s))
+        self._timeline.at(
+            max(self._timeline.now_s, contact.start_s + HANDSHAKE_S), partial(self._open_booked, end)
+        )
+
+    def _open_booked(self, end: End) -> None:
+        """Open one end of a booked pass if its peer has called, and else report it as broken. It is tried only once."""
+        node, contact, (a, b, start_s) = end.machine.name, end.contact, end.key
+        was_called = self._calls.pop((node, contact.peer), None) == (start_s, contact.end_s)
+        is_in_time = self._timeline.now_s == start_s + HANDSHAKE_S and end.machine.running
+        if was_called and is_in_time and self.off_air.isdisjoint((a, b)):
+            self.control_bytes[end.key] += SESSION_BYTES if node == a else 0
+            self._ends[node][contact.peer] = end
+            end.machine.core.link_up(contact)
+            self._timeline.at(contact.end_s, partial(self._end_on_time, end))
+        else:
+            end.machine.at(
+                min(start_s + NEVER_UP_S, contact.end_s), partial(self._report_down, end, broken=True)
+            )
+
     def _close(self, rows: list[Row]) -> None:
         for a, b, start_s, _, _ in rows:
             for end in (self._ends[a].get(b), self._ends[b].get(a)):
                 if end is not None and end.contact.start_s == start_s:
-                    end.carrying = False
-                    end.machine.call(partial(self._report_down, end, broken=False))
+                    self._end_on_time(end)
+
+    def _end_on_time(self, end: End) -> None:
+        end.carrying = False
+        end.machine.call(partial(self._report_down, end, broken=False))
 
     def _sever(self, end: End, notice_s: float) -> None:
         if end.carrying:
@@ -234,7 +272,9 @@ class Radios:
             self._due_on(now_s + self._tick_s)
         for frame in self.exchange.swap(frames):
             receiver = self._ends[frame.receiver].get(frame.sender)
-            if receiver is not None and receiver.carrying:
+            if frame.notice == "call":
+                self._calls[frame.receiver, frame.sender] = now_s, frame.until_s
+            elif receiver is not None and receiver.carrying:
                 self._receive(receiver, frame)
 
     def _receive(self, end: End, frame: Frame) -> None:

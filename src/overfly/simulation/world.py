@@ -91,7 +91,8 @@ class World:
 
     def _build(self, name: str, disk: MemoryDisk) -> Machine:
         transmit, tell = partial(self.radios.transmit, name), partial(self.terrestrial.tell, name)
-        machine = Machine(name, disk, self.timeline, self.events, transmit=transmit, tell=tell)
+        point = partial(self.radios.point, name)
+        machine = Machine(name, disk, self.timeline, self.events, point=point, transmit=transmit, tell=tell)
         self.machines[name] = machine
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)

@@ -4,11 +4,13 @@ No node ever reads the record. It includes a copy of the run's input files, so t
 this folder alone.
 """
 
+import heapq
 import json
 import shutil
 import tempfile
 from collections.abc import Iterable, Mapping
 from itertools import chain
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -28,6 +30,9 @@ HISTORY = "history.jsonl"
 CONTACTS = "contacts.csv"
 SUMMARY = "summary.json"
 EVENTS_FOLDER = "events"
+
+_Row = tuple[str, str, float, float, float]
+"""A contact's two nodes, its start and end times, and its rate in Mbit/s."""
 
 
 class Record:
@@ -84,15 +89,32 @@ class Record:
 
     def write_contacts(
         self,
-        rows: Iterable[tuple[str, str, float, float, float]],
+        rows: Iterable[_Row],
         control_bytes: Mapping[tuple[str, str, float], int],
     ) -> None:
+        """Write `contacts.csv`: the standing contacts in `rows`, and the booked passes that both ends pointed for.
+
+        Nothing may be logged after this call, which reads the event logs.
+        """
+        self.close()
+        added_s = self._booked_passes()
         with (self.folder / CONTACTS).open("w", encoding="utf-8") as file:
-            file.write("a,b,start_s,end_s,mbps,control_mb\n")
-            for a, b, start_s, end_s, mbps in rows:
-                file.write(
-                    f"{a},{b},{start_s},{end_s},{mbps},{control_bytes.get((a, b, start_s), 0) / 1e6:.6f}\n"
-                )
+            file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
+            for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
+                a, b, start_s, end_s, mbps = row
+                control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
+                file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
+
+    def _booked_passes(self) -> dict[_Row, float]:
+        """Return each booked pass that both ends pointed for, and when ground control decided on it."""
+        events = read_events(self.folder / EVENTS_FOLDER, ("pointed",))
+        pointed = {(e["node"], e["peer"], e["start_s"], e["end_s"]): e for e in events}
+        fleet = load_fleet(self.folder / FLEET)
+        return {
+            (a, b, start_s, end_s, fleet.ground_link.down_mbps): event["added_s"]
+            for (a, b, start_s, end_s), event in pointed.items()
+            if fleet.is_station(b) and (b, a, start_s, end_s) in pointed
+        }
 
     def close(self) -> None:
         for log in self._logs.values():

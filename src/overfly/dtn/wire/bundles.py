@@ -136,7 +136,7 @@ class Codec:
             if name not in self._names and name != GROUND:
                 raise WireError(f"{place}: no node is called {name[:80]!r}")
         for hop in route:
-            times_s += (hop.opens_s, hop.start_s, hop.end_s)
+            times_s += (hop.opens_s, hop.start_s, hop.end_s, hop.booked_until_s)
         if any(map(math.isnan, times_s)):
             raise WireError(f"{place}: a time is not a number")
 

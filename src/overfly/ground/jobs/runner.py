@@ -10,6 +10,7 @@ from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.vacating import Vacating
+from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob, refusal_for_size
 from overfly.ground.records.writer import FencedWriter
@@ -32,9 +33,11 @@ class JobRunner:
         planners: PlannerQueue,
         uplinks: Uplinks,
         incidents: IncidentLog,
+        passes: PassSchedule,
     ) -> None:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._uplinks, self._incidents = planners, uplinks, incidents
+        self.passes = passes
         self.controllers: dict[str, JobController] = {}
         self.vacating = Vacating(host, state, writer, committer, uplinks)
         self._dependents = Dependents()
@@ -46,6 +49,7 @@ class JobRunner:
         It does nothing until it gets `Started`.
         """
         self._dependents.add(record.key, live.relied_on)
+        self.passes.follow(live.plan)
         self._endings[record.key] = Future()
         controller = self.controllers[record.key] = JobController(
             self._state,
@@ -139,6 +143,7 @@ class JobRunner:
                 await self._writer.mark_logged(record.key)
         if live is not controller.live:
             self._dependents.add(record.key, live.relied_on)
+            self.passes.follow(live.plan)
             self._planners.note_saved(record.key)
         self.handle(controller, events.Saved(record, live))
 
@@ -146,4 +151,5 @@ class JobRunner:
         controller = self.controllers[key]
         await self.vacating.close(controller.live, controller.record.due_s + EXPIRY_S)
         self._dependents.forget(key)
+        self.passes.forget(key)
         del self.controllers[key], self._endings[key]

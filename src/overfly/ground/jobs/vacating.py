@@ -10,6 +10,8 @@ ended, and they answer that.
 A satellite that is down may never answer. No plan uses it, so its reservations are dropped. It may come back with that
 data, and after a restart it cannot evict anything that it finds on its disk. While such data is more than its
 reservations and its spare storage hold, it is kept out of new plans.
+
+The job's booked passes stay reserved in the same way until they are over, since their ends may have pointed for them.
 """
 
 import math
@@ -35,9 +37,11 @@ JOBS_PER_READ = 2000
 
 
 class _Unvacated(NamedTuple):
-    """The storage that one ended job still has reserved."""
+    """What one ended job still has reserved."""
 
     rows: Rows
+    """The reservations of storage."""
+    passes: Rows
     since_s: dict[str, float]
     """The satellites concerned. Only a report after the time given can free the room, as data was still due."""
 
@@ -57,24 +61,18 @@ class Vacating:
         """Reserve the storage that the records say was not yet vacated under the last leader."""
         async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
             reservations = Reservations(entry.key.removeprefix(VACATING), entry.value)
-            rows = self._ledger.unpack(reservations)
-            self._jobs[reservations.owner] = _Unvacated(
-                rows, dict.fromkeys(self._nodes(rows), self._state.now_s)
-            )
+            self._jobs[reservations.owner] = self._unvacated(reservations, {})
             self._committer.release([reservations])
 
     async def close(self, live: LiveJob, expires_s: float) -> None:
         """Take an ended job's plan out of the records and the ledger, except for the storage that may be in use."""
-        key, now_s, last_uses_s = live.job.key, self._state.now_s, live.last_uses_s()
-        rows = self._ledger.unpack(live.plan.reservations)
-        rows = rows[rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0]
-        rows[:, tl.END] = np.maximum(rows[:, tl.END], math.ceil(expires_s))
-        since_s = {node: min(last_uses_s.get(node, now_s), now_s) for node in self._nodes(rows)}
-        left = self._left(key, _Unvacated(rows, since_s))
+        key, unvacated = live.job.key, self._unvacated(live.plan.reservations, live.last_uses_s())
+        unvacated.rows[:, tl.END] = np.maximum(unvacated.rows[:, tl.END], math.ceil(expires_s))
+        left = self._left(key, unvacated)
         remaining = self._pack(key, left)
         await self._writer.close(remaining)
         self._committer.release([remaining])
-        if left.since_s:
+        if remaining.packed:
             self._jobs[key] = left
 
     def heard(self, telemetry: Telemetry, open_jobs: Container[str]) -> list[str]:
@@ -115,8 +113,15 @@ class Vacating:
             for first in range(0, len(changed), JOBS_PER_WRITE):
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
 
+    def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float]) -> _Unvacated:
+        """Return the part of a job's `reservations` that can outlast its plan."""
+        rows, now_s = self._ledger.unpack(reservations), self._state.now_s
+        stores = rows[rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0]
+        since_s = {node: min(last_uses_s.get(node, now_s), now_s) for node in self._nodes(stores)}
+        return _Unvacated(stores, rows[rows[:, tl.PURPOSE] == tl.PASS], since_s)
+
     def _left(self, key: str, old: _Unvacated) -> _Unvacated:
-        """Return `old` without the satellites that are down or free of the job, or nothing once the data expires."""
+        """Return `old` without past passes, expired data, and the satellites that are down or free of the job."""
         state, has_expired = self._state, self._state.now_s > old.rows[:, tl.END].max(initial=0)
         since_s = {
             node: time_s
@@ -125,9 +130,10 @@ class Vacating:
             and node not in state.detector.down
             and state.stores.since(node, key, time_s) != 0
         }
-        if len(since_s) == len(old.since_s):
+        passes = old.passes[old.passes[:, tl.END] > state.now_s]
+        if len(since_s) == len(old.since_s) and len(passes) == len(old.passes):
             return old
-        return _Unvacated(old.rows[[node in since_s for node in self._nodes(old.rows)]], since_s)
+        return _Unvacated(old.rows[[node in since_s for node in self._nodes(old.rows)]], passes, since_s)
 
     async def _free(self, lefts: dict[str, _Unvacated]) -> None:
         remaining = [self._pack(key, left) for key, left in lefts.items()]
@@ -136,7 +142,9 @@ class Vacating:
             tuple(VACATING + r.owner for r in remaining if not r.packed),
         )
         self._committer.release(remaining)
-        self._jobs = {key: left for key, left in (self._jobs | lefts).items() if left.since_s}
+        self._jobs = {
+            key: left for key, left in (self._jobs | lefts).items() if left.since_s or len(left.passes)
+        }
 
     def _ask(self, lefts: Iterable[tuple[str, _Unvacated]]) -> None:
         """Tell each satellite that has owed an answer for a while which of its jobs have ended."""
@@ -160,4 +168,5 @@ class Vacating:
         ]
 
     def _pack(self, key: str, left: _Unvacated) -> Reservations:
-        return self._ledger.pack(key, left.rows) if left.since_s else Reservations(key)
+        rows = np.concatenate((left.rows, left.passes))
+        return self._ledger.pack(key, rows) if len(rows) else Reservations(key)

@@ -17,7 +17,7 @@ from overfly.model.overview import Overview
 from overfly.model.ports import Host
 from overfly.orbits.contacts import ContactPlan
 from overfly.resources.ledger import Ledger
-from overfly.resources.utilization import load_of
+from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
 FRESH_WALL_S = 0.9
 """How long an overview is cached before a new one is made."""
@@ -69,6 +69,7 @@ class Admin:
             tuple(int(time_s) if time_s >= 0 else None for time_s in heard_s),
             tuple(outage for outage in state.outages if outage.until_s > now_s),
             load_of(fleet, self._contacts, self._ledger, now_s),
+            self._jobs.passes.between(now_s, now_s + CARRYING_AHEAD_S),
         )
 
     async def _announce(self, outage: PlannedOutage) -> Answer:

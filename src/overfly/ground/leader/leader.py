@@ -16,6 +16,7 @@ from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LIVE, decode_live, encode, read_all
@@ -60,8 +61,16 @@ class Leader:
         self.committer = Committer(fleet, host.planners, self.term)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
+        self.passes = PassSchedule(host, term, tell)
         self.jobs = JobRunner(
-            host, state, self.writer, self.committer, self.planners, self._uplinks, self.incidents
+            host,
+            state,
+            self.writer,
+            self.committer,
+            self.planners,
+            self._uplinks,
+            self.incidents,
+            self.passes,
         )
         self.admissions = Admissions(
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
@@ -91,6 +100,7 @@ class Leader:
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
             self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
+        self.passes.begin()
         self.term.spawn(self._start_inherited_jobs)
         self.term.spawn(self._watch_nodes)
         self.term.spawn(self.jobs.vacating.watch)
@@ -106,6 +116,7 @@ class Leader:
             case msg.Alarm():
                 self.incidents.alarm(message.kind, message.about, message.jobs, message.station, message.at_s)
             case msg.Heartbeat():
+                self.passes.hear(message)
                 if self._hear(message.station, message.boot_s, message.linked_s):
                     self._node_changed(message.station)
             case msg.StationReport():

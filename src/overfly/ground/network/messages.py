@@ -6,7 +6,7 @@ from overfly.model.bundles import ControlBundle, Piece
 from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import MissedContact
 from overfly.model.outage import PlannedOutage
-from overfly.model.plan import Output
+from overfly.model.plan import BookedPass, Output
 from overfly.model.principal import Principal
 
 
@@ -37,6 +37,16 @@ class Heartbeat(_Message, frozen=True):
 
     While `term` is 0, the sender is still loading its jobs.
     """
+    schedule: tuple[int, int] = (0, 0)
+    """The version of the last `BookedPasses` that the sender has taken in."""
+
+
+class BookedPasses(_Message, frozen=True):
+    """All the coming passes that are booked at the receiving station."""
+
+    version: tuple[int, int]
+    """The leader's term, and how often it has changed this station's schedule."""
+    passes: tuple[BookedPass, ...]
 
 
 class Uplink(_Message, frozen=True):
@@ -206,6 +216,7 @@ class Reply(_Message, frozen=True):
 
 Message = (
     Heartbeat
+    | BookedPasses
     | Uplink
     | Downlinked
     | MissedPass

@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
 from overfly.model.bundles import Bundle
+from overfly.model.contact import Contact
 from overfly.model.ports import Clock, Planners, Records
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
@@ -86,6 +87,9 @@ class ProcessHost:
 
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)
+
+    def point(self, contact: Contact) -> None:
+        self.radio.point(contact)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         self.radio.transmit(peer, bundle)

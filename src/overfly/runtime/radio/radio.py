@@ -1,10 +1,12 @@
 """A node's radio, its only way to reach its neighbours: one paced TCPCL session for each contact in the plan.
 
-The radio opens every contact of the contact plan, for as long as it runs. It accepts a connection only from a node with
-which it has a contact now. `link.py` handles what happens within one contact.
+The radio opens every contact of the contact plan for as long as it runs, and each booked pass that the core points it
+for. It accepts a connection only from a node with which it has a contact now. `link.py` handles what happens within one
+contact.
 """
 
 import asyncio
+import bisect
 import csv
 import socket
 from collections.abc import Callable, Mapping
@@ -63,6 +65,8 @@ class Radio:
         """For each peer, the link whose window is open."""
         self._callers: dict[Connection, float] = {}
         """The incoming connections that have not yet identified their node, and when each arrived."""
+        self._pointed_early: list[Contact] = []
+        """The booked passes that the core pointed for as it started, before the radio was listening."""
         self._server: asyncio.Server | None = None
 
     async def start(self, core: Node) -> None:
@@ -85,7 +89,21 @@ class Radio:
         self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)
         self._meter = self._meter_path.open("a", buffering=1, newline="")
         self._read_plan(under_way=True)
+        for contact in self._pointed_early:
+            self.point(contact)
         self._clock.at(self._clock.now(), self._round)
+
+    def point(self, contact: Contact) -> None:
+        """Create the link for a contact, and set timers to open and end it."""
+        if self._server is None:
+            self._pointed_early.append(contact)
+            return
+        link, clock = Link(self._context, contact, self._addresses[contact.peer]), self._clock
+        bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
+        if link.dials:
+            clock.at(contact.start_s - self._context.timeouts.dial_ahead_s, link.dial)
+        clock.at(contact.start_s, partial(self._open, link))
+        clock.at(contact.end_s + SKEW_S, partial(self._end, link))
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         if self._server is not None:
@@ -125,7 +143,7 @@ class Radio:
                 del self._callers[connection]
 
     def _read_plan(self, *, under_way: bool = False) -> None:
-        """Create a link for each of this node's next contacts, and set timers to open and end it.
+        """Point for each of this node's next contacts in the standing plan.
 
         Reading resumes where the last call stopped, so the core gets `link_down` even for a contact that passed while
         the node was paused. With `under_way`, contacts that have already begun are included.
@@ -135,12 +153,7 @@ class Radio:
         for contact in self._contacts.of(self._name, from_s, self._read_to_s):
             new = contact.end_s > from_s if under_way else contact.start_s >= from_s
             if new and contact.start_s < self._read_to_s:
-                link = Link(self._context, contact, self._addresses[contact.peer])
-                self._links.append(link)
-                if link.dials:
-                    clock.at(contact.start_s - timeouts.dial_ahead_s, link.dial)
-                clock.at(contact.start_s, partial(self._open, link))
-                clock.at(contact.end_s + SKEW_S, partial(self._end, link))
+                self.point(contact)
 
     def _open(self, link: Link) -> None:
         # The core identifies a link by its peer, so the previous contact with this peer must end first.

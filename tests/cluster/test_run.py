@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from overfly.audit.check import check
+from overfly.audit.record import read_record
 from overfly.audit.verdict import render
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_workload
@@ -21,20 +22,30 @@ from tests.cluster.fleets import (
     survivors,
     three_site_fleet,
 )
+from tests.swarm.fleets import BOOKING_SHAPES, fleet_of
 
 JOBS = 24
 
 
-def arguments(folder: Path, faults: list[Fault]) -> list[object]:
+def arguments(folder: Path, faults: list[Fault], fleet: Path | None = None) -> list[object]:
     workload = make_workload(1, JOBS, 0.5, max_tiles=3, max_lat_deg=60, deadline_s=6 * 3600)
     write_workload(folder / "workload.jsonl", workload)
     write_faults(folder / "faults.jsonl", faults)
     inputs = ["--workload", folder / "workload.jsonl", "--faults", folder / "faults.jsonl"]
-    return ["run", "--fleet", three_site_fleet(folder), *inputs, "--out", folder / "out", "--speed", 120]
+    return [
+        "run",
+        "--fleet",
+        fleet or three_site_fleet(folder),
+        *inputs,
+        "--out",
+        folder / "out",
+        "--speed",
+        120,
+    ]
 
 
-def play(folder: Path, faults: list[Fault], *options: str) -> dict[str, Any]:
-    with overfly(*arguments(folder, faults), *options) as launcher:
+def play(folder: Path, faults: list[Fault], *options: str, fleet: Path | None = None) -> dict[str, Any]:
+    with overfly(*arguments(folder, faults, fleet), *options) as launcher:
         _, said = launcher.communicate(timeout=2 * PATIENCE_WALL_S)
     assert launcher.returncode == 0, said
     verdict = check(folder / "out")
@@ -48,6 +59,20 @@ def test_without_faults_every_job_is_delivered(tmp_path: Path) -> None:
     summary = play(tmp_path, [])
     assert (summary["delivered"], summary["late"]) == (JOBS, 0)
     assert not (tmp_path / "out" / "disks").exists()
+
+
+def test_products_come_down_in_booked_passes_though_every_station_has_restarted(tmp_path: Path) -> None:
+    (tmp_path / "crowded.toml").write_text(BOOKING_SHAPES["crowded"].text())
+    stations = fleet_of("crowded").stations
+    faults = [Fault(600 + 400 * i, "reboot", station.name, for_s=20) for i, station in enumerate(stations)]
+    assert play(tmp_path, faults, fleet=tmp_path / "crowded.toml")["delivered"] == JOBS
+    booked = [contact for contact in read_record(tmp_path / "out").contacts if contact.added_s is not None]
+    stored = events(tmp_path / "out", "stored")
+    assert any(
+        (e["from"], e["node"]) == (c.a, c.b) and faults[-1].at < c.start_s < e["t"] < c.end_s
+        for c in booked
+        for e in stored
+    )
 
 
 @pytest.mark.parametrize("options", [(), ("--tls",)], ids=["plain", "tls"])

@@ -4,9 +4,10 @@ import math
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
+from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.model.plan import Output, Plan, PlanRequest, Route, Task, Transfer
+from overfly.model.plan import BookedPass, Output, Plan, PlanRequest, Route, Task, Transfer
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.sky import Sky
 
@@ -22,6 +23,7 @@ class Validator:
         self.fleet, self.contacts, self.sky = fleet, contacts, Sky(fleet)
         self.settings = fleet.settings
         self._slots: dict[str, list[tuple[object, float, float]]] = {}
+        self._passes: dict[str, tuple[BookedPass, ...]] = {}
         self._holds: dict[str, list[tuple[str, float, float, float]]] = {}
 
     def add(self, request: PlanRequest, plan: Plan) -> None:
@@ -43,6 +45,9 @@ class Validator:
         for transfer in set(transfers) - old_transfers:
             self._check_transfer(request, chosen[transfer.output.step], transfer, resting)
             self._check_ordered(request, plan, transfer.source, transfer.route[0].start_s)
+        self._passes[job.key] = plan.booked_passes()
+        for booked in set(plan.booked_passes()) - set(progress.plan.booked_passes() if progress else ()):
+            self._check_pass(plan, booked)
         product = chosen[job.product]
         down_s = max(resting[product.output, i][GROUND] for i in self.pieces(product))
         assert math.isclose(plan.delivery_s, down_s, abs_tol=1)
@@ -63,6 +68,13 @@ class Validator:
         for lane, slots in lanes.items():
             for (_, end_s), (start_s, _) in pairwise(sorted(slots)):
                 assert end_s <= start_s + EPSILON, f"{lane} is booked twice at {start_s}"
+        changes, repoint_s = defaultdict(list), self.fleet.ground_link.repoint_s
+        for booked in (booked for passes in self._passes.values() for booked in passes):
+            for node in (booked.satellite, booked.station):
+                changes[node] += [(booked.start_s, 1), (booked.end_s + repoint_s, -1)]
+        for node, steps in changes.items():
+            most = max(accumulate(step for _, step in sorted(steps)))
+            assert most <= self.contacts.bookable_antennas.get(node, 1), f"{node} has {most} passes at once"
         assert self.fullest_mb() <= self.fleet.satellite.storage_mb * (1 - self.settings.spare_storage_share)
 
     def fullest_mb(self) -> float:
@@ -129,6 +141,10 @@ class Validator:
         assert transfer.needed_s >= transfer.arrival_s
         for sender, hop in zip(nodes, transfer.route, strict=False):
             contacts = self.contacts.of(sender, hop.start_s, hop.end_s)
+            if hop.booked_until_s:
+                contacts = [
+                    Contact(hop.to, hop.opens_s, hop.booked_until_s, self.fleet.ground_link.down_mbps)
+                ]
             (contact,) = (c for c in contacts if (c.peer, c.start_s) == (hop.to, hop.opens_s))
             assert hop.start_s >= contact.start_s + self.settings.open_guard_s
             assert hop.start_s >= ready_s + self.settings.hop_guard_s
@@ -136,6 +152,18 @@ class Validator:
             mb_per_s = contact.out_mbps / 8 * (1 - self.settings.control_share)
             assert hop.end_s - hop.start_s >= size_mb / mb_per_s - EPSILON
             ready_s = hop.end_s
+
+    def _check_pass(self, plan: Plan, booked: BookedPass) -> None:
+        """The satellite has word of the pass in time, and its radio is clear of standing passes."""
+        routes = [s.route for s in plan.transfers if s.booked_pass == booked]
+        words = (
+            route[-2] if len(route) > 1 else plan.command_routes[booked.satellite].route[-1]
+            for route in routes
+        )
+        repoint_s = self.fleet.ground_link.repoint_s
+        assert min(hop.end_s for hop in words) + repoint_s <= booked.start_s
+        around = self.contacts.of(booked.satellite, booked.start_s - repoint_s, booked.end_s + repoint_s)
+        assert not any(self.fleet.is_station(contact.peer) for contact in around)
 
     def _check_ordered(self, request: PlanRequest, plan: Plan, node: str, start_s: float) -> None:
         command = plan.command_routes[node]

@@ -20,7 +20,7 @@ from overfly.traffic.scenario import Scenario
 from overfly.traffic.workload import Submission, write_workload
 from tests.fleets import kestrel, small
 from tests.simulation.stage import chain, diamond
-from tests.swarm.fleets import SHAPES, contacts_of, fleet_of
+from tests.swarm.fleets import ALL_SHAPES, contacts_of, fleet_of
 from tests.swarm.nemesis import KINDS
 
 SHAPE = "dense"
@@ -31,9 +31,9 @@ def small_shards(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(partitions, "SATELLITES_PER_SHARD", 4)
 
 
-def faults_of_every_kind(rng: Random) -> list[Fault]:
+def faults_of_every_kind(rng: Random, shape: str) -> list[Fault]:
     """Return a fault for each satellite, a second `miss` for some, and faults on the ground."""
-    fleet = fleet_of(SHAPE)
+    fleet = fleet_of(shape)
     faults = [
         Fault(20, "reboot", fleet.sites[0], for_s=60),
         Fault(900, "isolate", nodes=fleet.sites[1:2], for_s=300),
@@ -48,22 +48,22 @@ def faults_of_every_kind(rng: Random) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.at)
 
 
-def new_simulation(folder: Path, seed: int) -> Simulation:
+def new_simulation(folder: Path, seed: int, shape: str = SHAPE) -> Simulation:
     folder.mkdir()
     scenario = Scenario(folder / "fleet.toml", folder / "jobs", folder / "faults", folder / "record")
-    scenario.fleet_path.write_text(SHAPES[SHAPE].text())
+    scenario.fleet_path.write_text(ALL_SHAPES[shape].text())
     jobs = [chain(f"chain-{i}", lon=25 * i - 170) if i % 3 else diamond(f"diamond-{i}") for i in range(14)]
     write_workload(scenario.workload_path, [Submission(10 + i // 3 * 300, job) for i, job in enumerate(jobs)])
-    write_faults(scenario.faults_path, faults_of_every_kind(Random(seed)))
-    return Simulation(scenario, seed, contacts=contacts_of(SHAPE))
+    write_faults(scenario.faults_path, faults_of_every_kind(Random(seed), shape))
+    return Simulation(scenario, seed, contacts=contacts_of(shape))
 
 
 def die(*_: object) -> None:
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def record_of(folder: Path, seed: int, processes: Processes) -> dict[str, bytes]:
-    with closing(new_simulation(folder, seed)) as simulation:
+def record_of(folder: Path, seed: int, processes: Processes, shape: str = SHAPE) -> dict[str, bytes]:
+    with closing(new_simulation(folder, seed, shape)) as simulation:
         simulation.start(processes)
         while simulation.world.timeline.now_s < simulation.limit_s and not simulation.settled:
             simulation.run(STRIDE_S)
@@ -80,6 +80,12 @@ def test_the_record_is_the_same_as_in_one_process(tmp_path: Path, seed: int, pro
     spread = record_of(tmp_path / "spread", seed, processes)
     assert spread == record_of(tmp_path / "alone", seed, Processes())
     assert check(tmp_path / "spread" / "record").violations == []
+
+
+def test_booked_passes_open_alike_whichever_processes_their_ends_are_in(tmp_path: Path) -> None:
+    spread = record_of(tmp_path / "spread", 0, Processes(2, 0), "crowded")
+    assert spread == record_of(tmp_path / "alone", 0, Processes(), "crowded")
+    assert any(not row.endswith(b",") for row in spread["contacts.csv"].splitlines()[1:])
 
 
 def test_a_partition_that_is_killed_ends_the_run_with_an_error(tmp_path: Path) -> None:

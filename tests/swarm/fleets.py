@@ -28,10 +28,14 @@ class Shape(NamedTuple):
     crosslink_mbps: float = 200
     down_mbps: float = 400
     range_km: float = 8000
+    bookable: int = 0
 
     def text(self) -> str:
+        antennas = (
+            f"antennas = {1 + self.bookable}, bookable = {self.bookable}" if self.bookable else "antennas = 2"
+        )
         stations = ",\n".join(
-            f'  {{ name = "{name}", lat = {lat}, lon = {lon}, antennas = 2, control = {str(i < self.sites).lower()} }}'
+            f'  {{ name = "{name}", lat = {lat}, lon = {lon}, {antennas}, control = {str(i < self.sites).lower()} }}'
             for i, (name, lat, lon) in enumerate(_PLACES[: self.stations])
         )
         return f"""\
@@ -91,11 +95,17 @@ SHAPES = {
     "slow": Shape(12, 3, sites=3, stations=4, crosslink_mbps=25, down_mbps=40),
     "one-site": Shape(16, 4, sites=1, stations=3),
 }
+BOOKING_SHAPES = {
+    "crowded": Shape(48, 6, sites=3, stations=4, bookable=1),
+    "crowded-slow": Shape(40, 5, sites=5, stations=5, down_mbps=40, bookable=2),
+}
+"""Fleets with more satellites in sight than standing antennas, so that products often go down in booked passes."""
+ALL_SHAPES = SHAPES | BOOKING_SHAPES
 
 
 @cache
 def fleet_of(shape: str) -> Fleet:
-    return parse_fleet(SHAPES[shape].text(), Path())
+    return parse_fleet(ALL_SHAPES[shape].text(), Path())
 
 
 @cache

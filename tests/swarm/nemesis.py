@@ -67,6 +67,8 @@ class Nemesis:
             self._on_trigger,
             self._on_trigger,
         )
+        if any(self._world.contacts.bookable_antennas.values()):
+            targets += (self._end_of_a_booked_pass,) * 3 + (self._on_pointing,) * 2
         targets = rng.sample(targets, rng.randint(1, 6))
         for _ in range(rng.choice((2, 5, 12, 30))):
             self._world.timeline.at(round(rng.uniform(0, span_s), 1), rng.choice(targets))
@@ -99,6 +101,13 @@ class Nemesis:
 
     def _aggregator(self) -> None:
         self._strike_one([task.node for plan in self._plans() for task in plan.tasks if len(task.inputs) > 1])
+
+    def _end_of_a_booked_pass(self) -> None:
+        passes = (booked for plan in self._plans() for booked in plan.booked_passes())
+        self._strike_one([node for booked in passes for node in (booked.satellite, booked.station)])
+
+    def _on_pointing(self) -> None:
+        self._triggers.append("pointed")
 
     def _all_holders(self) -> None:
         holders: dict[object, list[str]] = {}

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
-from tests.swarm.fleets import SHAPES
+from tests.swarm.fleets import BOOKING_SHAPES, SHAPES
 from tests.swarm.jobs import random_workload
 from tests.swarm.nemesis import Nemesis
 from tests.swarm.trial import Trial
@@ -17,7 +17,9 @@ from tests.swarm.trial import Trial
 JOBS_SPAN_S = 3600
 FAULTS_SPAN_S = 7200
 FIRST_OVERLOADED = 1_000_000
-"""The seeds from this one on give their fleet more jobs than it can take, and churn besides their other faults."""
+"""Every other million seeds give their fleet more jobs than it can take, and churn besides their other faults."""
+FIRST_BOOKING_SEED = 2_000_000
+"""The seeds from this one on play the fleets that book passes on demand."""
 LOADS = (3, 6, 10, 18, 40)
 OVERLOADS = (150, 300, 600)
 CHURN_RATES = (0.05, 0.2, 0.5)
@@ -38,10 +40,11 @@ def play(seed: int, folder: Path | None = None) -> Result:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
     rng = Random(seed)
-    shape = list(SHAPES)[seed % len(SHAPES)]
+    shapes = list(BOOKING_SHAPES if seed >= FIRST_BOOKING_SEED else SHAPES)
+    shape = shapes[seed % len(shapes)]
     conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
     noise = _noise(rng) if "noise" in conditions else None
-    is_overloaded = seed >= FIRST_OVERLOADED
+    is_overloaded = seed // FIRST_OVERLOADED % 2 == 1
     workload = random_workload(rng, JOBS_SPAN_S, OVERLOADS if is_overloaded else LOADS)
     trial = Trial(folder, shape, workload, seed, noise)
     if "faults" in conditions:

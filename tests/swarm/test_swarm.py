@@ -7,17 +7,20 @@ from pathlib import Path
 
 import pytest
 
-from tests.swarm.seeds import FIRST_OVERLOADED, play
+from tests.swarm.seeds import FIRST_BOOKING_SEED, FIRST_OVERLOADED, play
 
 SEEDS, BATCH = 240, 12
 OVERLOADED_SEEDS = 6
+BOOKING_SEEDS = 48
 
 
 def problems(seeds: range) -> dict[int, list[str]]:
     return {result.seed: result.problems[:3] for result in map(play, seeds) if result.problems}
 
 
-@pytest.mark.parametrize("first", range(0, SEEDS, BATCH))
+@pytest.mark.parametrize(
+    "first", [*range(0, SEEDS, BATCH), *range(FIRST_BOOKING_SEED, FIRST_BOOKING_SEED + BOOKING_SEEDS, BATCH)]
+)
 def test_every_promise_holds(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
 

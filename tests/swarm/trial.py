@@ -21,7 +21,7 @@ from overfly.traffic.faults import STRIKES, Fault, write_faults
 from overfly.traffic.record import FAULTS
 from overfly.traffic.scenario import Scenario
 from overfly.traffic.workload import Submission, write_workload
-from tests.swarm.fleets import SHAPES, contacts_of
+from tests.swarm.fleets import ALL_SHAPES, contacts_of
 from tests.swarm.invariants import Invariants, excess_repairs, leftovers
 
 SETTLING_S = 14 * 3600
@@ -49,7 +49,7 @@ class Trial:
         """Start a run on one of the swarm's fleets. `policy` has lines for the fleet file's `[policy]` table."""
         folder.mkdir(parents=True, exist_ok=True)
         scenario = Scenario(folder / "fleet.toml", folder / "workload.jsonl", None, folder / "record")
-        scenario.fleet_path.write_text(SHAPES[shape].text() + (policy and f"\n[policy]\n{policy}\n"))
+        scenario.fleet_path.write_text(ALL_SHAPES[shape].text() + (policy and f"\n[policy]\n{policy}\n"))
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, contacts_of(shape))
         self._noise = noise

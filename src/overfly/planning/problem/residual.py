@@ -205,11 +205,31 @@ class ResidualPlan:
         match purpose:
             case tl.CAPTURE | tl.COMPUTE | tl.TRANSMIT:
                 return (purpose, step, node, start_s) in uses or start_s < self._problem.commanded_s[node]
+            case tl.PASS:
+                return self._is_pass_kept(row, node)
             case tl.HOLD | tl.HOLD_INTERMEDIATE:
                 # A pipeline that is given up still runs, and needs its storage, until the satellite hears of that.
                 is_given_up = self._graph.capture_of.get(self._graph.steps[step].id) in self.to_redo
                 return is_given_up and start_s < self._problem.commanded_s[node]
         return purpose == tl.COMMAND
+
+    def _is_pass_kept(self, row: Row, node: int) -> bool:
+        """Return whether a transfer that goes ahead uses a booked pass, or `node` points for it before it hears."""
+        problem, fleet, name = self._problem, self._fleet, self._fleet.names[node]
+        told_s = (
+            problem.now_s + fleet.settings.command_guard_s
+            if fleet.is_station(name)
+            else problem.commanded_s[node]
+        )
+        return row.start_s - fleet.pointing_s < told_s or any(
+            name in (booked.satellite, booked.station) and row.start_s <= booked.start_s < row.end_s
+            for booked in filter(None, (transfer.booked_pass for transfer in self._going_ahead))
+        )
+
+    @cached_property
+    def _going_ahead(self) -> list[Transfer]:
+        """The old plan's transfers that stay in the new one, or that can no longer be stopped."""
+        return [*self.transfers, *filter(self._is_past_recall, self.plan.transfers)]
 
     def _remaining_uses(self) -> set[_Use]:
         """Return what the tasks that stand, and the transfers that go ahead, will use."""
@@ -219,7 +239,7 @@ class ResidualPlan:
             for step, task in self.tasks.items()
             if step in self._progress.sound and step not in self.to_redo
         }
-        for transfer in (*self.transfers, *filter(self._is_past_recall, self.plan.transfers)):
+        for transfer in self._going_ahead:
             step, sender = position[transfer.output.step], transfer.source
             for hop in transfer.route:
                 uses.add((tl.TRANSMIT, step, index[sender], int(hop.start_s)))

@@ -6,6 +6,7 @@ link time used. So a route that uses more links is chosen only if the time that 
 for half as long as the batch is early enough anyway, because its reader would still be waiting for other data.
 
 - All stations are one node, numbered after the satellites. A route never leaves that node.
+- The last hop to the ground is a standing pass, or one that can be booked: see `booking.py`.
 - A route never passes through a source, because the sources hold the data already.
 - A relay needs storage from when the batch could first arrive, which may be before its reserved link time. It needs
   that until the job ends, since a fault could strand the batch there.
@@ -22,6 +23,7 @@ from overfly.orbits.contacts import ContactTable
 from overfly.orbits.frontier import Frontier, new_frontier, offer, take
 from overfly.orbits.table import first_row_from
 from overfly.planning.problem.problem import Problem
+from overfly.planning.routing.booking import first_booking
 from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room
 
@@ -37,6 +39,18 @@ KEY is the `lateness` of its ARRIVAL plus the route's costs. The batch LEAVES th
 for a source. SINCE is the earliest that the batch could be on this node. AIRTIME is the route's total link time, and
 SLOWEST is that of its longest hop.
 """
+
+
+class BookingRules(NamedTuple):
+    """The times and costs of booking a pass."""
+
+    commanded_s: Ints
+    """For each satellite, when it can have the plan's command."""
+    radio_lane: int
+    pointing_s: int
+    slack_s: int
+    repoint_s: int
+    cost_s: int
 
 
 class Network(NamedTuple):
@@ -59,6 +73,7 @@ class Network(NamedTuple):
     hop_cost_s: int
     airtime_cost: float
     """The costs of a hop and of a second of link time, both in seconds of this job's latency."""
+    booking: BookingRules
     max_nodes: int
     """A search without a goal stops after this many nodes, so that its cost does not grow with the fleet."""
     tree: Ints
@@ -85,6 +100,14 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         mb_per_mbit=(1 - settings.control_share) / 8,
         hop_cost_s=0,
         airtime_cost=0.0,
+        booking=BookingRules(
+            commanded_s=problem.commanded_s,
+            radio_lane=problem.fleet.crosslink.terminals,
+            pointing_s=math.ceil(problem.fleet.pointing_s),
+            slack_s=max(policy.transfers.booking_slack_s, math.ceil(settings.close_guard_s)),
+            repoint_s=max(1, math.ceil(problem.fleet.ground_link.repoint_s)),
+            cost_s=policy.transfers.booking_cost_s,
+        ),
         max_nodes=NEVER,
         tree=np.full((problem.ground + 1, SLOWEST + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),
@@ -101,6 +124,17 @@ def airtime_s(size_mb: float, mbps: float, mb_per_mbit: float) -> int:
 def lateness(time_s: int, enough_s: int) -> int:
     """Return `time_s` as the search counts it. Up to `enough_s`, only half of a gain in time counts."""
     return (time_s + max(time_s, enough_s)) >> 1
+
+
+@njit(cache=True, inline="always")
+def _extend(
+    tree: Ints, node: int, peer: int, contact: int, start_s: int, end_s: int, since_s: int, key: int
+) -> None:
+    """Record that the best route to `peer` is that to `node`, and then a hop over `contact`."""
+    tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = key, end_s, start_s
+    tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = contact, node, since_s
+    tree[peer, AIRTIME] = tree[node, AIRTIME] + end_s - start_s
+    tree[peer, SLOWEST] = max(tree[node, SLOWEST], end_s - start_s)
 
 
 @njit(cache=True)
@@ -178,13 +212,26 @@ def search(
             if is_new:
                 count += 1
                 reached[count] = peer
-            tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = peer_key, end_s, start_s
-            tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = c, node, since_s
-            tree[peer, AIRTIME] = tree[node, AIRTIME] + air_s
-            tree[peer, SLOWEST] = max(tree[node, SLOWEST], air_s)
+            _extend(tree, node, peer, c, start_s, end_s, since_s, peer_key)
             if goal in (peer, ANY_NEIGHBOUR):
                 found, bound = peer, peer_key
             else:
                 size = offer(frontier, size, peer, peer_key, not is_new)
+        openings = len(usable) + node
+        if goal == ground and first[openings] < first[openings + 1]:
+            air_s = airtime_s(size_mb, mbps[first[openings]], net.mb_per_mbit)
+            cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking.cost_s
+            word_s = tree[node, ARRIVAL] if is_relay else net.booking.commanded_s[node]
+            c, start_s = first_booking(
+                net, timelines, node, word_s, free_s, air_s, min(limit_s, bound - cost_s)
+            )
+            end_s = start_s + air_s
+            peer_key = lateness(end_s, enough_s) + cost_s
+            if c >= 0 and peer_key < bound:
+                if tree[ground, KEY] == NEVER:
+                    count += 1
+                    reached[count] = ground
+                _extend(tree, node, ground, c, start_s, end_s, start_s, peer_key)
+                found, bound = ground, peer_key
     reached[0] = count
     return found

@@ -8,6 +8,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.planning.routing.booking import can_lengthen, is_opening, reserve_pass
 from overfly.planning.routing.search import (
     ANY_NEIGHBOUR,
     ARRIVAL,
@@ -24,8 +25,12 @@ from overfly.resources import timelines as tl
 from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, try_reserve, undo
 
-BATCH, SENDER, RECEIVER, OPENS, BEGINS, ENDS, _CONTACT = range(7)
-"""The columns of a hop's row. OPENS is when its contact opens; BEGINS and ENDS bound the transmission."""
+_COLUMNS = 8
+BATCH, SENDER, RECEIVER, OPENS, BEGINS, ENDS, BOOKED_FROM, _CONTACT = range(_COLUMNS)
+"""The columns of a hop's row. OPENS is when its contact opens; BEGINS and ENDS bound the transmission.
+
+BOOKED_FROM is NEVER on a standing contact. On a booked pass, it is where this batch's part of the reservation starts.
+"""
 
 
 @njit(cache=True)
@@ -47,7 +52,7 @@ def route_batches(
     whose goal is ANY_NEIGHBOUR.
     """
     mark = timelines.log_length[0]
-    hops = np.empty((4 * len(batches_mb), 7), np.int64)
+    hops = np.empty((4 * len(batches_mb), _COLUMNS), np.int64)
     route = hops[:0].copy()
     count = cost_s = from_s = 0
     for batch, size_mb in enumerate(batches_mb):
@@ -76,7 +81,7 @@ def route_batches(
             hops = np.concatenate((hops, hops))
         for hop in route:
             hop[BATCH] = batch
-            for column in range(7):
+            for column in range(_COLUMNS):
                 hops[count, column] = hop[column]
             count += 1
     return hops[:count]
@@ -100,11 +105,14 @@ def _trace(net: Network, end: int) -> Ints:
     length, node = 0, end
     while tree[node, CONTACT] >= 0:
         length, node = length + 1, tree[node, PARENT]
-    route, node = np.empty((length, 7), np.int64), end
+    route, node = np.empty((length, _COLUMNS), np.int64), end
     for hop in route[::-1]:
         c = tree[node, CONTACT]
         hop[SENDER], hop[RECEIVER], hop[_CONTACT] = tree[node, PARENT], table.peer[c], c
         hop[OPENS], hop[BEGINS], hop[ENDS] = int(table.start_s[c]), tree[node, LEAVES], tree[node, ARRIVAL]
+        hop[BOOKED_FROM] = NEVER
+        if is_opening(net, c):
+            hop[OPENS] = hop[BOOKED_FROM] = hop[BEGINS] - net.open_guard_s
         node = tree[node, PARENT]
     return route
 
@@ -118,13 +126,18 @@ def _retime(
     for hop in route:
         c = hop[_CONTACT]
         air_s = airtime_s(size_mb, table.mbps[c], net.mb_per_mbit)
-        transmitter = net.resources[TRANSMITTER, hop[SENDER]] + table.lane[c]
-        last_s = min(int(table.end_s[c]) - net.close_guard_s, limit_s)
-        start_s = first_gap(
-            timelines.busy, transmitter, max(from_s, hop[OPENS] + net.open_guard_s), air_s, last_s
-        )
-        if start_s == NEVER:
-            return False
+        if is_opening(net, c):
+            start_s = max(from_s, hop[ENDS])
+            if start_s + air_s > limit_s or not can_lengthen(net, c, hop[ENDS], start_s, start_s + air_s):
+                return False
+            hop[BOOKED_FROM] = hop[ENDS] + net.booking.slack_s + net.booking.repoint_s
+        else:
+            transmitter = net.resources[TRANSMITTER, hop[SENDER]] + table.lane[c]
+            last_s = min(int(table.end_s[c]) - net.close_guard_s, limit_s)
+            from_s = max(from_s, hop[OPENS] + net.open_guard_s)
+            start_s = first_gap(timelines.busy, transmitter, from_s, air_s, last_s)
+            if start_s == NEVER:
+                return False
         hop[BEGINS], hop[ENDS] = start_s, start_s + air_s
         from_s = start_s + air_s + net.hop_guard_s
     return True
@@ -148,7 +161,10 @@ def _reserve(
     for i, hop in enumerate(route):
         node = hop[SENDER]
         transmitter = net.resources[TRANSMITTER, node] + net.contacts.lane[hop[_CONTACT]]
-        if not try_reserve(timelines, transmitter, hop[BEGINS], hop[ENDS], 0, tl.TRANSMIT, step, 0):
+        if hop[BOOKED_FROM] != NEVER:
+            if not reserve_pass(net, timelines, step, node, hop[_CONTACT], hop[BOOKED_FROM], hop[ENDS]):
+                return False
+        elif not try_reserve(timelines, transmitter, hop[BEGINS], hop[ENDS], 0, tl.TRANSMIT, step, 0):
             return False
         store, parts = net.resources[STORE, node], parts_of(size_mb, net.parts_per_mb[node])
         if i and not try_reserve(

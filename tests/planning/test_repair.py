@@ -61,11 +61,14 @@ def test_jobs_that_wait_for_hours_need_not_all_fit_in_the_stores_at_once() -> No
     )
 
 
-def test_a_relay_has_room_for_pieces_that_a_fault_strands_there() -> None:
-    bench = Bench()
+@pytest.mark.parametrize("spare_share", [0.001, 0.5])
+def test_a_relay_keeps_its_room_for_good_unless_its_spare_storage_could_take_stranded_pieces(
+    spare_share: float,
+) -> None:
+    bench = Bench(replace(small(), settings=replace(small().settings, spare_storage_share=spare_share)))
     plan = bench.admit(JOB)
-    relayed = [hop for transfer in plan.transfers for hop in transfer.route[:-1]]
-    assert relayed and all(bench.booked_mb(hop.to, plan.delivery_s + HOUR_S) > 0 for hop in relayed)
+    relayed = [r for r in bench.ledger.describe(plan.reservations) if r.purpose == "relay"]
+    assert {r.end_s > plan.delivery_s + HOUR_S for r in relayed} == {spare_share < 0.1}
 
 
 @pytest.mark.parametrize("has_reported", [False, True])

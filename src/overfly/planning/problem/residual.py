@@ -38,7 +38,9 @@ class ResidualPlan:
         self._graph = problem.graph
         self._fleet = problem.fleet
         self._progress = progress
-        self._held = HeldStorage(problem.fleet, problem.ledger, progress, problem.now_s, problem.hold_until_s)
+        self.storage = HeldStorage(
+            problem.fleet, problem.ledger, progress, problem.now_s, problem.hold_until_s
+        )
         self.plan = progress.plan
         self.tasks = {task.output.step: task for task in progress.plan.tasks}
         self._artifacts = self._with_holders()
@@ -109,12 +111,8 @@ class ResidualPlan:
             if onward.end_s > self._problem.now_s
         ]
         stores = self._storage([*self.transfers, *new_transfers])
-        stores += self._held.rows_for((*self._progress.leftovers, *relayed))
+        stores += self.storage.rows_for(self._progress.leftovers) + self.storage.rows_for(relayed, tl.RELAY)
         return np.concatenate((self._kept, tl.to_array(stores)))
-
-    def joined_with(self, rows: Rows, transfers: Iterable[Transfer]) -> Rows:
-        """Return all the reservations of a repair that adds `rows`, and whose transfers are `transfers`."""
-        return self._held.with_unvacated(np.concatenate((self.reservations(transfers), rows)))
 
     def copies(self) -> list[Copy]:
         """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
@@ -194,7 +192,7 @@ class ResidualPlan:
     @cached_property
     def _kept(self) -> Rows:
         """The old reservations that are still needed, but for the storage of copies, which `_storage` makes anew."""
-        old, uses = self._held.timed_rows(), self._remaining_uses()
+        old, uses = self.storage.timed_rows(), self._remaining_uses()
         old = old[old[:, tl.END] > self._problem.now_s]
         nodes = self._problem.ledger.resources.node[old[:, tl.RESOURCE]].tolist()
         rows = zip(tl.from_array(old), nodes, strict=True)

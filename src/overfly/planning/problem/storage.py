@@ -51,14 +51,14 @@ class HeldStorage:
         timed[timed[:, tl.PARTS] > 0, tl.FLAGS] = SUNK
         return timed
 
-    def rows_for(self, copies: Iterable[Copy]) -> list[Row]:
+    def rows_for(self, copies: Iterable[Copy], purpose: int = tl.HOLD) -> list[Row]:
         """Return storage reservations for those of `copies` that are on satellites."""
         tasks, rows = self._progress.plan.tasks, []
         position = {task.output.step: i for i, task in enumerate(tasks)}
         for copy in (copy for copy in copies if copy.node != GROUND):
             step, (store, parts_per_mb) = position[copy.output.step], self._store(copy.node)
             size_mb = self._fleet.artifact(tasks[step].size_mb).size_of(len(copy.pieces))
-            rows.append(self._row(store, int(copy.ready_s), parts_of(size_mb, parts_per_mb), tl.HOLD, step))
+            rows.append(self._row(store, int(copy.ready_s), parts_of(size_mb, parts_per_mb), purpose, step))
         return rows
 
     def with_unvacated(self, rows: Rows) -> Rows:
@@ -81,13 +81,13 @@ class HeldStorage:
     def _may_be_stranded(self, row: Row) -> bool:
         """Return whether an old reservation is for data that its satellite may have to keep.
 
-        A satellite can evict its intermediate outputs, but not after a restart. So those count only if it is down.
+        Intermediate outputs and relayed pieces count only on a satellite that is down. It may come back with them.
         """
         if _is_lasting(row):
             return True
         node = self._fleet.names[self._ledger.resources.node[row.resource]]
         was_down = row.start_s < self._now_s and self._progress.down_s.get(node, math.inf) <= row.end_s
-        return was_down and row.purpose in (tl.HOLD, tl.HOLD_INTERMEDIATE)
+        return was_down and row.purpose in (tl.HOLD, tl.HOLD_INTERMEDIATE, tl.RELAY)
 
     def _store(self, node: str) -> tuple[int, float]:
         """Return the resource number of a satellite's store, and the parts of it that one MB takes."""

@@ -48,7 +48,7 @@ from overfly.traffic.scenario import Scenario
 CHURN_TAIL_H = 3
 """Churn goes on for this long after the last submission."""
 NORMAL_SHARE = 0.98
-"""The fleet counts as back to normal once this share of the jobs that it admits in every later hour is on time."""
+"""The fleet counts as back to normal once this share of the jobs of every later hour is on time."""
 
 
 class Day(NamedTuple):
@@ -167,12 +167,13 @@ def print_hours(logs: Sequence[JobLog]) -> None:
 
 
 def normal_from_h(logs: Sequence[JobLog]) -> int:
-    """Return the first hour from which the fleet is normal: it delivers nearly all that it admits in time."""
+    """Return the first hour from which nearly all jobs are on time, both of those that come and of those that end."""
+    admitted = admitted_by_hour(logs)
+    ended = {hour: [log for log in logs if log.ended_s // HOUR_S == hour] for hour in admitted}
     bad_hours = (
         hour
-        for hour, admitted in admitted_by_hour(logs).items()
-        if sum(log.ending == "delivered" and not log.late() for log in admitted)
-        < NORMAL_SHARE * len(admitted)
+        for hour, jobs in (*admitted.items(), *ended.items())
+        if sum(log.ending == "delivered" and not log.late() for log in jobs) < NORMAL_SHARE * len(jobs)
     )
     return max(bad_hours, default=-1) + 1
 

@@ -47,6 +47,23 @@ def test_while_no_repair_can_be_found(tmp_path: Path, monkeypatch: pytest.Monkey
     assert len(stage.holders("a", "cap")) >= 2
 
 
+def test_a_spare_that_misses_its_neighbour_tries_the_next_without_another_order(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, long_wait(size_mb=100), shape="dense")
+    maker = stage.until("saved", step="cap")["node"]
+    stage.run(600)
+    let_no_repair_be_found(monkeypatch)
+    monkeypatch.setattr(Copies, "spare_order", lambda *_, **__: None)
+    contacts = stage.world.contacts.of(maker, stage.now_s, stage.now_s + 300)
+    neighbours = {contact.peer for contact in contacts if not stage.world.fleet.is_station(contact.peer)}
+    stage.strike("dropout", *sorted((neighbours | stage.holders("a", "cap")) - {maker}))
+    core = stage.world.machines[maker].core
+    core.read_control_bundle(encode(Telecommand(spare=core.store.holdings("a"))))
+    stage.run(HOUR_S)
+    assert len(stage.holders("a", "cap")) == 2
+
+
 def test_of_an_output_that_was_only_half_shipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     stage = Stage(tmp_path, long_wait())
     maker = stage.until("captured", step="cap")["node"]

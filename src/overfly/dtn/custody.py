@@ -97,6 +97,7 @@ class Custody:
         self._copied: dict[Output, set[int]] = {}
         self._unreserved: dict[str, Held] = {}
         """The pieces that came as spare copies or on a detour to another node, by key. Some may have been released."""
+        self._failed_spares: dict[str, Held] = {}
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
         """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
@@ -175,6 +176,11 @@ class Custody:
             if not held.source_routes and held.piece.index not in self._copied.get(held.piece.output, ())
         }
         return list(found.values())
+
+    def take_failed_spares(self) -> list[Held]:
+        """Return the stored pieces whose spare copy has been refused, or has missed its contact, since last asked."""
+        failed, self._failed_spares = self._failed_spares.values(), {}
+        return [h for h in failed if self._store.holds(h) and not any(r.spare for r in h.source_routes)]
 
     def has_copied(self, output: Output) -> bool:
         """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
@@ -437,6 +443,8 @@ class Custody:
                 rerouted.append(Transit(held, source_route))
             elif not held.resting:
                 self._rest(held)
+            elif old.spare:
+                self._failed_spares[held.key] = held
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             journey = held.piece.output, held.piece.index, old.destination, old.issued_s
             self._owner.detoured(Detour(*journey, now_s, arrival_s, (*avoid, self._host.name), leaves_s))

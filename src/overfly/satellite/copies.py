@@ -1,7 +1,7 @@
 """Adds and deletes copies of pieces for ground control, which owns them: see `ground/jobs/copies.py`.
 
 A *spare* copy has no reservation. It goes to whichever neighbour comes next, on idle link time, into the share of a
-store that plans leave free.
+store that plans leave free. If that neighbour is down or full, or the link has no idle time, the next one is tried.
 
 The satellite sends a spare unasked only where no order could come in time. That is so for a piece whose origin has
 fallen silent, if the ground is far or has had an hour to act. It is also so for a piece that must wait here for an hour
@@ -72,17 +72,15 @@ class CopyKeeper:
             down = self._links.find(GROUND, now_s, 0.0, ())
             if down is not None and down[-1].end_s <= now_s + NEAR_GROUND_S:
                 orphans = self._custody.orphaned(now_s - MAX_SINGLE_COPY_S)
-        self._send(orphans + self._custody.adopt(now_s + MAX_SINGLE_COPY_S))
+        orphans += self._custody.adopt(now_s + MAX_SINGLE_COPY_S)
+        self._send(list(dict.fromkeys(orphans + self._custody.take_failed_spares())))
 
     def _resting(self, holding: Holding) -> list[Held]:
         pieces = self._store.pieces(holding.output)
         return [held for i, held in pieces.items() if i in holding.pieces and held.resting]
 
     def _send(self, waiting: list[Held]) -> None:
-        """Send a spare copy of each piece in `waiting` over the next crosslinks, using at most half of each contact.
-
-        Copies that fail to arrive are not retried here, because ground control asks for them again.
-        """
+        """Send a spare of each piece in `waiting` over the next crosslinks, using at most half of each contact."""
         now_s, name = self._host.now(), self._host.name
         for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S) if waiting else ():
             peer, opens_s = contact.peer, contact.start_s

@@ -113,6 +113,7 @@ class _Run:
             self._note = "asking once more for every job"
             self._clients.begin_last_round()
             await clients
+            await self._await_end()  # A restart in the meantime may have brought deleted pieces back.
             self._speed = clock.now() / (time.monotonic() - began_wall_s)
         self._end_s = clock.now()
 

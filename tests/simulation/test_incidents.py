@@ -108,3 +108,17 @@ def test_a_plan_stands_if_its_relay_is_back_in_time_and_is_repaired_once_that_is
         replanned_s[for_s] = [event["t"] - struck_s for event in stage.all("replanned")]
     back_s = stage.world.fleet.policy.detection.expected_back_s
     assert replanned_s == {600: [], 9000: [pytest.approx(back_s, abs=60)]}
+
+
+def test_a_new_leader_adds_to_the_evidence_that_the_last_one_had(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="sparse")
+    stage.until("booked")
+    stage.strike("reboot", "s-003", for_s=9000)
+    while "s-003" not in stage.ground_control.state.detector.suspected:
+        stage.run(1)
+    stage.run(31)  # One heartbeat.
+    assert "s-003" not in stage.ground_control.state.down()
+    stage.strike("reboot", stage.leader(), for_s=300)
+    stage.until("elected")
+    stage.run(1)
+    assert "s-003" in stage.ground_control.state.detector.suspected

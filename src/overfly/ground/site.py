@@ -111,8 +111,8 @@ class SiteCore(StationCore):
         beat = super().heartbeat()
         if self.leader is None:
             return replace(beat, claim=self._election.recovering_term)
-        term = self.leader.writer.term
-        return replace(beat, term=term, down=self.leader.state.detector.down, claim=term)
+        term, detector = self.leader.writer.term, self.leader.state.detector
+        return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 
     def _report(self, alarm: msg.Alarm) -> None:
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)

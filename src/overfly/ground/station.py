@@ -238,7 +238,7 @@ class StationCore(Agent):
         beat = self.heartbeat()
         if self.host.name in self.fleet.product_sites:
             # Only a control site can become the leader, so only control sites get the list of nodes that are down.
-            whole, brief = msg.encode(beat), msg.encode(replace(beat, down={}))
+            whole, brief = msg.encode(beat), msg.encode(replace(beat, down={}, suspicions=()))
             for station in self.fleet.stations:
                 self.host.tell(station.name, whole if station.control else brief)
         elif (leader := self.membership.leader) is not None:

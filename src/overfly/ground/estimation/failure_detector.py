@@ -18,9 +18,11 @@ kept out of new plans until the contact's planned end.
 
 import copy
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from overfly.ground.network.messages import Miss
 from overfly.model.messages import MissedContact
 from overfly.model.policy import DetectionPolicy
 
@@ -36,13 +38,6 @@ class Outage(NamedTuple):
     until_s: float
 
 
-class _Miss(NamedTuple):
-    witness: str
-    at_s: float
-    alone_since_s: float | None
-    """If the witness had no other contact to show that its own radio worked: when one had last come up there."""
-
-
 @dataclass(slots=True)
 class _Node:
     boot_s: float = 0.0
@@ -50,7 +45,7 @@ class _Node:
     up_s: float = -math.inf
     """The latest time at which the node was surely up. No miss until then counts against it."""
     troubled_s: float = -math.inf
-    misses: list[_Miss] = field(default_factory=list)
+    misses: list[Miss] = field(default_factory=list)
     """The first few missed contacts that count against this node."""
     runs: dict[float, dict[str, MissedContact]] = field(default_factory=dict)
     """The peers that this node has missed in a row, by the time at which a contact had last come up there."""
@@ -60,8 +55,10 @@ class _Node:
 class FailureDetector:
     """Weighs missed contacts and signs of life, and says which nodes are down and when others were."""
 
-    def __init__(self, policy: DetectionPolicy, down: dict[str, float]) -> None:
-        """Start from `down`: the nodes that the previous leader considered down, and since when."""
+    def __init__(
+        self, policy: DetectionPolicy, down: dict[str, float], suspicions: Iterable[tuple[str, Miss]] = ()
+    ) -> None:
+        """Start from what the previous leader knew: the nodes that were `down` and since when, and its `suspicions`."""
         self._policy = policy
         self._nodes: dict[str, _Node] = {}
         self.down = dict(down)
@@ -73,6 +70,18 @@ class FailureDetector:
         self._back_s = {name: since_s + policy.expected_back_s for name, since_s in down.items()}
         """When each node that is down, and has not been given up, is expected back."""
         self._broken_until_s: dict[str, float] = {}
+        for name, miss in suspicions:
+            self._node(name).misses.append(miss)
+            self.suspected[name] = None
+
+    def suspicions(self) -> tuple[tuple[str, Miss], ...]:
+        """Return each miss against a node that is not down yet. In a sparse fleet, the next may take an hour to come."""
+        return tuple(
+            (name, miss)
+            for name in self.suspected
+            if name not in self.down
+            for miss in self._nodes[name].misses
+        )
 
     def suspect(self, witness: str, miss: MissedContact) -> list[str]:
         """Record that `witness` missed a contact with `miss.peer`.
@@ -100,7 +109,7 @@ class FailureDetector:
             return self._blame_witness(witness, unexplained, is_alone=miss.is_alone)
         if miss.cut_until_s and miss.peer not in self.down:
             peer.up_s = max(peer.up_s, min(miss.at_s, miss.cut_until_s) - 2 * self._policy.notice_s)
-        new = _Miss(witness, miss.at_s, miss.linked_s if miss.is_alone else None)
+        new = Miss(witness, miss.at_s, miss.linked_s if miss.is_alone else None)
         is_repeat = miss.is_alone and any(
             (old.witness, old.alone_since_s) == (witness, new.alone_since_s) for old in peer.misses
         )
@@ -174,10 +183,10 @@ class FailureDetector:
             peer = self._node(miss.peer)
             peer.misses = [other for other in peer.misses if other.witness != witness or other.at_s < since_s]
         if is_alone:
-            self._node(witness).misses += (_Miss(miss.peer, miss.at_s, since_s) for miss in run)
+            self._node(witness).misses += (Miss(miss.peer, miss.at_s, since_s) for miss in run)
         return [name for name in (*(miss.peer for miss in run), witness) if self._judge(name)]
 
-    def _are_enough(self, misses: list[_Miss]) -> bool:
+    def _are_enough(self, misses: list[Miss]) -> bool:
         is_vouched_for = any(miss.alone_since_s is None for miss in misses)
         agree = is_vouched_for and len({miss.witness for miss in misses}) >= 2
         return agree or len(misses) >= self._policy.lone_witness_misses

@@ -18,9 +18,8 @@ class FleetState:
         self.site = host.name
         """The control site that holds this estimate."""
         self.fleet, self.membership, self.term = fleet, membership, term
-        self.detector = FailureDetector(
-            fleet.policy.detection, membership.lead.down if membership.lead else {}
-        )
+        known = (membership.lead.down, membership.lead.suspicions) if membership.lead else ({}, ())
+        self.detector = FailureDetector(fleet.policy.detection, *known)
         self.outages = Outages()
         self.stores = StoreReports()
 

@@ -21,6 +21,15 @@ class Request(_Message, frozen=True):
     call_id: str
 
 
+class Miss(Struct, frozen=True, array_like=True):
+    """A missed contact that counts against a node."""
+
+    witness: str
+    at_s: float
+    alone_since_s: float | None
+    """If the witness had no other contact to show that its own radio worked: when one had last come up there."""
+
+
 class Heartbeat(_Message, frozen=True):
     """A sign of life. A product site sends it to every station, and any other station to the leader."""
 
@@ -37,6 +46,8 @@ class Heartbeat(_Message, frozen=True):
 
     While `term` is 0, the sender is still loading its jobs.
     """
+    suspicions: tuple[tuple[str, Miss], ...] = ()
+    """The leader's evidence against the nodes that it only suspects, likewise for its successor."""
     schedule: tuple[int, int] = (0, 0)
     """The version of the last `BookedPasses` that the sender has taken in."""
 

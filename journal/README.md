@@ -35,6 +35,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [damaged records](damaged-records.md) | why etcd only orders commits, and the records are kept beside it |
 | [backups](backups.md) | one moment, copied while serving; what a restore must assume |
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan |
+| [who is down](who-is-down.md) | blaming the right end of a silent contact; expecting a relay back; one incident for each fault |
 | [elections](elections.md) | waiting for a winner for as long as it needs, and no longer |
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |

@@ -24,7 +24,7 @@ The six are those of 1:30, since no word can come meanwhile. Six minutes later t
 job has a plan while no station works. We considered planning from the time at which the stations are expected back, and did not build
 it: a job would be admitted on a hope, which promise 5 is there to prevent.
 
-**What makes a false verdict.** Once the check was stricter, three swarm seeds in 15,000 had a job made late by the belief that a sound
+**What makes a false verdict.** Once the check was stricter, two swarm seeds in 15,000 had a job made late by the belief that a sound
 satellite was down. So we counted the verdicts in 500 seeds of the swarm's sparse and slow fleets:
 
 | the witnesses | true | false |

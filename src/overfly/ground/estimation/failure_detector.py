@@ -75,7 +75,7 @@ class FailureDetector:
             self.suspected[name] = None
 
     def suspicions(self) -> tuple[tuple[str, Miss], ...]:
-        """Return each miss against a node that is not down yet. In a sparse fleet, the next may take an hour to come."""
+        """Return each miss against a node that is not down yet. In a sparse fleet, the next may be an hour away."""
         return tuple(
             (name, miss)
             for name in self.suspected

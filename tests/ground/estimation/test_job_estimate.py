@@ -144,6 +144,14 @@ def test_only_a_restart_before_its_slot_explains_a_capture_that_was_never_report
     assert ground.estimate().blamed == blamed
 
 
+def test_a_step_that_a_later_restart_does_not_explain_blames_its_unconfirmed_inputs() -> None:
+    ground = Estimator()
+    ground.at(2010)
+    ground.state.detector.hear(MERGER, boot_s=2000, at_s=2010)
+    estimate = ground.estimate()
+    assert estimate.is_delayed and estimate.blamed == {SITE, CAMERA, RELAY, MERGER}
+
+
 def test_a_holder_that_has_restarted_is_blamed_for_the_pieces_that_it_no_longer_has() -> None:
     ground = Estimator()
     ground.at(120)

@@ -148,6 +148,7 @@ class JobEstimate:
                 is_refused = output in self._telemetry.dropped and not restarted
                 if is_refused or not self._detector.was_out(node, task.issued_s, task.end_s):
                     self._blame_command(task)
+                    self._blame_unconfirmed_inputs(task)
                 return
             if output not in self._telemetry.ends_s:
                 missed = report is not None and report.at_s > task.start_s + ON_TIME_S
@@ -176,9 +177,14 @@ class JobEstimate:
         self._unconfirmed.add(output)
         task = next(task for task in self._plan.tasks if task.output == output)
         self.blamed.add(task.node)
-        if (report := self._telemetry.satellites.get(task.node)) is None:
+        if task.node not in self._telemetry.satellites:
             self._blame_command(task)
-        for source in task.inputs:
+        self._blame_unconfirmed_inputs(task)
+
+    def _blame_unconfirmed_inputs(self, task: Task) -> None:
+        """Blame the way of each input that the timetable has brought to a task, but that its node has not reported."""
+        report = self._telemetry.satellites.get(task.node)
+        for source in task.inputs if self._has_inputs(task) else ():
             if report is None or len(report.held.get(source, ())) < self._counts[source]:
                 self._blame_unconfirmed(source)
                 for transfer in self._transfers:

@@ -69,12 +69,12 @@ becomes one itself only if none turns up. The record's `failure` events are as t
 
 | run | faults | failures | faults with one incident | with several | with none | incidents with no fault |
 |---|--:|--:|--:|--:|--:|--:|
-| the reference day with its churn, simulated | 647 | 38,999 | 647 | 0 | 0 | 2 |
+| the reference day with its churn, simulated | 647 | 38,656 | 647 | 0 | 0 | 0 |
 | the same day with 280 missed windows | 280 | 902 | 279 | 1 | 0 | 1 |
 | the small fleet on real processes, with five kinds of fault and a dark hour | 12 | 372 | 12 | 0 | 0 | 0 |
 | the swarm's first 120 seeds, without those with noise | 948 | | 514 | 57 | 377 | 20 |
 
-On the reference day the median outage became an incident 126 s after it began, and all 2,108 jobs that were planned again are named in
+On the reference day the median outage became an incident 126 s after it began, and all 1,815 jobs that were planned again are named in
 one. In the swarm, faults may last a second, overlap on several sites, or strike while nobody leads. A `damage` fault there is an outage
 and an alarm, which is half of the 57.
 

@@ -150,6 +150,18 @@ def test_a_job_that_is_admitted_only_after_its_deadline_may_be_named_then(draft:
     assert check(draft.write()).counts[Rule.LATE]
 
 
+def test_a_product_waits_for_the_sites_from_its_first_landing_though_it_comes_down_again(
+    draft: Draft,
+) -> None:
+    draft.job["deadline_s"], draft.summary["late"] = 400, 1
+    draft.postpone(322, 160)
+    draft.fault(250, "pause", "gamma", 230)
+    blame(draft, 330, "gamma", "delivery_held_up")
+    draft.passes()
+    draft.stored(484, "alpha", "mask", WORKER)
+    draft.passes()
+
+
 def test_a_site_has_only_so_long_to_recover_and_say_what_it_held_up(draft: Draft) -> None:
     make_late(draft)
     draft.postpone(320, 2000)

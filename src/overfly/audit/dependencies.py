@@ -26,15 +26,16 @@ class Dependencies:
         self._held: defaultdict[str, list[Span]] = defaultdict(list)
         self._served: defaultdict[str, list[Span]] = defaultdict(list)
         """The spans in which the job was waiting for each station as a part of ground control."""
-        landings_s = [
-            piece.t
-            for piece in log.all(Stored)
+        # A piece may come down again, if its sender has restarted. Only its first landing counts.
+        landings_s = {
+            (piece.step, piece.attempt, piece.offset_mb): piece.t
+            for piece in reversed(log.all(Stored))
             if piece.node in audit.stations and piece.source not in audit.stations and piece.t <= log.ended_s
-        ]
+        }
         self.left_orbit_s = log.ended_s - audit.tolerance.act_s
         """When the last of the product reached the ground. For a job that failed, it is just before the failure."""
         if log.ending == "delivered" and landings_s:
-            self.left_orbit_s = landings_s[-1]
+            self.left_orbit_s = max(landings_s.values())
         self._follow_reservations()
         self._follow_data()
         self._follow_control()

@@ -36,6 +36,7 @@ class Node:
     def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
         self.disk, self.now_s = disk or MemoryDisk(), boot_s
         self.other_way: Route | None = None
+        self.is_commanded = False
         self.detours: list[Detour] = []
         self._transcript: list[str] = []
         self._sent: dict[str, DataBundle] = {}
@@ -108,6 +109,9 @@ class Node:
     def wants(self, job: str) -> bool:
         return True
 
+    def needs(self, piece: object) -> bool:
+        return self.is_commanded
+
     def arrived(self, held: Held) -> None:
         self._transcript.append("rests here")
 
@@ -135,6 +139,38 @@ def test_a_detour_does_not_replace_the_route_of_a_later_repair() -> None:
     assert [route.route for route in b.store.pieces(OUTPUT)[0].source_routes] == [(TO_C, DOWN)]
     assert [detour.arrival_s for detour in b.detours] == [None]
     assert b.is_confirmed_by(C) == ["released"]
+
+
+def with_a_trail() -> Node:
+    b = Node()
+    assert b.gets(replace(SOURCE_ROUTE, destination=C, route=(TO_B, TO_C))) == TAKEN_AND_PASSED_ON
+    assert b.is_confirmed_by(C) == []
+    return b
+
+
+@pytest.mark.parametrize("blamed", [None, A, C])
+def test_a_relay_sheds_its_trail_in_time_unless_it_has_come_to_doubt_a_holder(blamed: str | None) -> None:
+    b = with_a_trail()
+    b.custody.suspect({blamed: b.now_s} if blamed else {})
+    b.now_s += FLEET.policy.transfers.trail_s
+    b.custody.spare_storage.make_room(0)
+    assert b.did() == ([] if blamed else ["released"])
+    assert bool(b.store.resting(OUTPUT)) == bool(blamed)
+
+
+def test_the_trail_gives_way_to_a_spare_copy_and_to_reserved_data() -> None:
+    storage_mb, first, second = FLEET.satellite.storage_mb, with_a_trail(), with_a_trail()
+    assert first.custody.spare_storage.make_room(storage_mb * FLEET.settings.spare_storage_share)
+    second.custody.spare_storage.give_way(storage_mb)
+    assert first.did() == second.did() == ["released"]
+
+
+def test_a_piece_of_the_trail_stays_once_a_command_needs_it() -> None:
+    b = with_a_trail()
+    b.is_commanded = True
+    b.custody.keep_if_needed(*b.store.everything())
+    b.custody.spare_storage.give_way(FLEET.satellite.storage_mb)
+    assert b.did() == ["rests here"]
 
 
 def test_an_origin_keeps_its_copy_and_the_first_hop_saves_the_output() -> None:

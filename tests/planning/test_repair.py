@@ -4,7 +4,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.plan import Plan, PlanRequest, Refusal, Task
+from overfly.model.plan import Copy, Plan, PlanRequest, Refusal, Task
 from overfly.model.policy import CostPolicy, Policy
 from overfly.resources.catalog import COMMAND_QUEUE
 from tests.fleets import small
@@ -88,6 +88,23 @@ def test_a_repair_keeps_the_room_that_its_relays_need() -> None:
     assert relayed
     for hop in relayed:
         assert bench.booked_mb(hop.to, hop.end_s) > 0
+
+
+def test_a_repair_takes_up_a_copy_that_a_relay_still_has() -> None:
+    bench = Bench()
+    plan = bench.admit(JOB)
+    joiner = tasks(plan)["change"].node
+    broken = min((s for s in plan.transfers if s.destination == joiner), key=lambda s: s.arrival_s)
+    without = replace(plan, transfers=tuple(s for s in plan.transfers if s != broken))
+    left = Copy(
+        broken.output, broken.pieces, joiner, broken.arrival_s
+    )  # As if the joiner had been its relay.
+    progress = replace(bench.after_loss(without, set(), 0), plan=plan, trail=((broken, left),))
+    mended = bench.ask(PlanRequest(JOB, broken.arrival_s, 0, 9 * HOUR_S, progress=progress))
+    assert isinstance(mended, Plan) and left in mended.copies
+    assert not [
+        s for s in mended.transfers if s.issued_s and (s.output, s.destination) == (left.output, joiner)
+    ]
 
 
 def test_a_lost_transfer_is_sent_again_and_no_step_runs_twice() -> None:

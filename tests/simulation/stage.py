@@ -101,11 +101,13 @@ class Stage(Trial):
         self.ground_control.handle(Downlinked(signer.sign(telemetry.node, telemetry)))
 
     def holders(self, key: str, step: str) -> set[str]:
-        """The living nodes that have pieces of that step's output."""
+        """The living nodes that have pieces of that step's output, other than in a relay's trail."""
         return {
             name
             for name, machine in self.world.machines.items()
-            if machine.alive and any(output.step == step for output in machine.core.store.jobs.get(key, ()))
+            if machine.alive
+            for held in machine.core.store.of_job(key)
+            if held.piece.output.step == step and (held.resting or held.source_routes)
         }
 
     def keeps_every_promise(self) -> Outcome:

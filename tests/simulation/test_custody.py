@@ -60,7 +60,7 @@ def test_a_relay_keeps_its_copy_once_the_ground_has_blamed_the_anchor(
         encode(Telecommand(Command("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s})))
     )
     relay.receive(onward.peer, CustodySignal(accepted=(sent[-1].sequence,)))
-    assert bool(relay.store.pieces(piece.output)) == keeps
+    assert bool(relay.store.resting(piece.output)) == keeps
 
 
 @pytest.mark.parametrize("is_back", [True, False])

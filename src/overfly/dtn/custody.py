@@ -9,6 +9,8 @@ A relay keeps its copy when it cannot count the origin as one of the two. That i
 origin; when, since the transfer was planned, the relay has missed a contact with the origin or ground control has
 blamed the origin; and when the relay has restarted, and so may have forgotten either.
 
+A piece that a relay may release first joins its trail, unless it is bound for the ground: see `spare_storage.py`.
+
 Two relays cannot each release a piece on the other's signal. Receiving a piece again replaces the relay's earlier
 transit, and a signal for a replaced transit is ignored.
 """
@@ -23,6 +25,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from overfly.dtn.links import Links
+from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Held, Store, is_intact
 from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.contact import Contact
@@ -54,6 +57,10 @@ class CustodyOwner(Protocol):
     @abstractmethod
     def arrived(self, held: Held) -> None:
         """Handle a piece that now stays at this node, because its route ends here or this node must keep a copy."""
+
+    def needs(self, piece: Piece) -> bool:
+        """Return whether a command has this node read or send `piece`, so that it keeps it even as a relay."""
+        return False
 
     def saved(self, output: Output) -> None:
         """Handle an output whose every piece now has a second holder."""
@@ -95,9 +102,8 @@ class Custody:
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
-        self._unreserved: dict[str, Held] = {}
-        """The pieces that came as spare copies or on a detour to another node, by key. Some may have been released."""
         self._failed_spares: dict[str, Held] = {}
+        self.spare_storage = SpareStorage(host, fleet, store, self.doubts)
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
         """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
@@ -105,7 +111,9 @@ class Custody:
         """For each job, the pieces that have this satellite as their destination, with arrival time and origin."""
 
     def resume(self) -> None:
-        """Send on the pieces that were in custody before a restart."""
+        """Send on the pieces that were in custody before a restart, and keep those of the trail for good."""
+        for held in self._store.everything():
+            held.resting |= not held.source_routes
         self.forward(
             [self._transit(held, route) for held in self._store.everything() for route in held.source_routes]
         )
@@ -130,6 +138,19 @@ class Custody:
             held, source_route = transit.held, transit.source_route
             if held.job == job and source_route.origin == self._host.name and unwanted(held, source_route):
                 self._retire(transit)
+
+    def keep_if_needed(self, held: Held) -> None:
+        """Keep a piece that was only being relayed, if a command needs it here.
+
+        Its routes through a node that has since been blamed are given up, as the command has another.
+        """
+        if not held.resting and self._owner.needs(held.piece):
+            held.source_routes = [
+                route
+                for route in held.source_routes
+                if all(self._blamed_s.get(hop.to, 0.0) <= route.issued_s for hop in route.route)
+            ]
+            self._rest(held)
 
     def suspect(self, blamed_s: Mapping[str, float]) -> None:
         """Record that each node in `blamed_s` may have lost the data that it held before the time given for it."""
@@ -191,7 +212,6 @@ class Custody:
         self._missed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
-        self._unreserved = {key: held for key, held in self._unreserved.items() if held.job != job}
 
     def review(self) -> None:
         """Send or reroute the waiting pieces whose contact has opened or failed."""
@@ -246,15 +266,17 @@ class Custody:
         if detour:
             journey = piece.output, piece.index, detour.destination, detour.issued_s
             self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
+        self.spare_storage.remove_from_trail(held)
         if self._is_reserved(source_route):
-            self._unreserved.pop(held.key, None)
+            self.spare_storage.remove(held)
         elif is_new:
-            self._unreserved[held.key] = held
+            self.spare_storage.add(held)
         if onward is None:
             if not self._on_ground:
                 self._received.setdefault(held.job, []).append((self._host.now(), source_route.origin, held))
             self._owner.arrived(held)
         else:
+            self.keep_if_needed(held)
             self.forward([self._transit(held, onward)])
 
     def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
@@ -300,13 +322,12 @@ class Custody:
         piece = data_bundle.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
-        is_full = self._store.used_mb + piece.size_mb > self._storage_mb
-        if self._is_reserved(data_bundle.source_route):
-            is_on_plan = not data_bundle.source_route.detours
-            return not is_full or (is_on_plan and self._owner.make_room(piece.output.job, piece.size_mb))
-        self._unreserved = {key: held for key, held in self._unreserved.items() if self._store.holds(held)}
-        unreserved_mb = sum(held.piece.size_mb for held in self._unreserved.values()) + piece.size_mb
-        return not is_full and unreserved_mb <= self._storage_mb * self._fleet.settings.spare_storage_share
+        if not self._is_reserved(data_bundle.source_route):
+            return self.spare_storage.make_room(piece.size_mb)
+        self.spare_storage.give_way(piece.size_mb)
+        if self._store.used_mb + piece.size_mb <= self._storage_mb:
+            return True
+        return not data_bundle.source_route.detours and self._owner.make_room(piece.output.job, piece.size_mb)
 
     def _is_reserved(self, source_route: SourceRoute) -> bool:
         """Return whether a plan has reserved storage here for a piece that comes by `source_route`."""
@@ -382,8 +403,10 @@ class Custody:
             self._count_copy(held)
         elif not self._origin_holds(source_route, peer):
             self._rest(held)
-        elif not held.source_routes:
+        elif not held.source_routes and source_route.destination == GROUND:
             self._store.release([held])
+        elif not held.source_routes:
+            self.spare_storage.add_to_trail(held, source_route)
 
     def _origin_holds(self, source_route: SourceRoute, peer: str) -> bool:
         """Return whether the route's origin counts as a holder of the piece, in addition to this node and `peer`."""
@@ -394,6 +417,7 @@ class Custody:
 
     def _rest(self, held: Held) -> None:
         held.resting = True
+        self.spare_storage.remove_from_trail(held)
         self._store.relabel(held)
         self._host.disk.sync()
         self._owner.arrived(held)

@@ -21,7 +21,7 @@ from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
 
 
 class Held(Struct, array_like=True, eq=False):
-    """A piece in this node's store. It is kept for as long as it is `resting` or has a route to be forwarded on."""
+    """A piece in this node's store. One that is not `resting`, and has no route to go on, is in the trail."""
 
     key: str
     piece: Piece

@@ -51,6 +51,11 @@ class Assignment:
             task for task in self.tasks if task.output not in self.made and task.output not in self.dropped
         ]
 
+    def uses(self, output: Output, piece: int) -> bool:
+        """Return whether a task that is still to run reads this piece, or a waiting transfer sends it."""
+        is_sent = any(piece in transfer.pieces for transfer in self.to_send.get(output, ()))
+        return is_sent or any(output in task.inputs for task in self.to_run())
+
     def expect(self, transfers: Iterable[Transfer]) -> None:
         """Make `transfers` the ones that wait to be sent, leaving out any that were already handed to custody."""
         self.to_send = {}

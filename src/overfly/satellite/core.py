@@ -127,6 +127,8 @@ class SatelliteCore(Agent):
         for transfer in command.transfers:
             if booked := transfer.route[0].booked_pass(self.host.name, transfer.issued_s):
                 self.bookings.expect(booked, partial(self._is_waiting, transfer))
+        for held in self.store.of_job(command.job):
+            self.custody.keep_if_needed(held)
         self._send_ready(assignment, *assignment.to_send)
 
     def _is_waiting(self, transfer: Transfer) -> bool:
@@ -242,6 +244,7 @@ class SatelliteCore(Agent):
 
     def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
         """Return whether the store has `size_mb` free for `job`, after evicting outputs if that frees enough."""
+        self.custody.spare_storage.give_way(size_mb)
         max_used_mb = self.fleet.capabilities[self.host.name].storage_mb - size_mb
         if self.store.used_mb > max_used_mb:
             outputs = dict.fromkeys(evictable(self._assignments, self.store, self.custody, job, ending))
@@ -267,8 +270,14 @@ class SatelliteCore(Agent):
         return running is not None and output in running.task.inputs
 
     def _stored_mb(self) -> dict[str, float]:
-        """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting."""
-        stored_mb = {job: self.store.size_mb(job) for job in self.store.jobs}
+        """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting.
+
+        The trail does not count, since it gives way.
+        """
+        trail_mb = self.custody.spare_storage.trail_mb()
+        stored_mb = {
+            job: mb for job in self.store.jobs if (mb := self.store.size_mb(job) - trail_mb[job]) > 1e-6
+        }
         for job in self._active_jobs():
             if coming_mb := sum(task.size_mb for task in self._assignments[job].to_run()):
                 stored_mb[job] = stored_mb.get(job, 0.0) + coming_mb
@@ -293,6 +302,10 @@ class SatelliteCore(Agent):
 
     def wants(self, job: str) -> bool:
         return job not in self._ended_s
+
+    def needs(self, piece: Piece) -> bool:
+        assignment = self._assignments.get(piece.output.job)
+        return assignment is not None and assignment.uses(piece.output, piece.index)
 
     def arrived(self, held: Held) -> None:
         self._send_ready(self._assignment(held.job), held.piece.output)
@@ -416,6 +429,7 @@ class SatelliteCore(Agent):
             self.store.scrub()
             self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
         self._stop_hopeless_plug_ins()
+        self.custody.spare_storage.make_room(0)
         overdue = self._overdue()
         for job in sorted({*self._active_jobs(), *self.store.jobs}):
             assignment = self._assignment(job)

@@ -98,6 +98,16 @@ def test_a_relay_that_goes_down_after_its_turn_changes_nothing() -> None:
     assert not ground.estimate().is_delayed and not ground.estimate().blamed
 
 
+def test_a_repair_is_offered_the_copy_at_a_relay_that_has_stayed_up() -> None:
+    ground = Estimator()
+    ground.at(360)
+    ground.goes_down(MERGER)
+    assert [copy.node for _, copy in ground.estimate().progress().trail] == [RELAY]
+    assert ground.holders("cap") == {CAMERA}
+    ground.goes_down(RELAY)
+    assert not ground.estimate().progress().trail
+
+
 def test_losing_the_camera_after_its_tile_has_left_costs_only_the_second_copy() -> None:
     ground = Estimator()
     ground.at(360)

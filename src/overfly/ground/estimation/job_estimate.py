@@ -6,13 +6,16 @@ A repair that is built on it sends commands, the satellites answer with telemetr
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.model.fleet import GROUND
 from overfly.model.messages import ON_TIME_S, Detour
 from overfly.model.plan import Copy, Output, Plan, Progress, Task, Transfer
+
+_DETECTION_S = 300
+"""A node that is only suspected may have been down for this long."""
 
 
 class JobEstimate:
@@ -30,6 +33,8 @@ class JobEstimate:
         self._sound: set[str] = set()
         self._waiting: set[str] = set()
         self._transfers: list[Transfer] = []
+        self._supplied: list[Transfer] = []
+        """The transfers whose source has their pieces in time, whatever becomes of them on the way."""
         self._unconfirmed: set[Output] = set()
         self.blamed: set[str] = set()
         """The nodes that broke the plan. Where the cause is unknown, it has every node involved in the broken part."""
@@ -86,7 +91,28 @@ class JobEstimate:
                 if output not in self._counts and report.boot_s >= self._detector.boot_s(node)
             ),
             dict(self._detector.down),
+            tuple(self._trail()),
         )
+
+    def _trail(self) -> Iterator[tuple[Transfer, Copy]]:
+        """Yield the copies that the plan's transfers leave at their relays, as far as each gets along its route."""
+        detector, detours = self._detector, self._telemetry.detours
+        taken = {(copy.output, copy.node) for copy in self._plan.copies}
+        for transfer in (t for t in self._supplied if not self._fleet.is_station(t.destination)):
+            keys = ((transfer.output, i, transfer.destination, transfer.issued_s) for i in transfer.pieces)
+            missed = {node for key in keys if key in detours for node in detours[key].about[:-1]}
+            holder, since_s = transfer.source, transfer.issued_s
+            for hop in transfer.route[:-1]:
+                is_in_doubt = hop.to in detector.suspected and hop.end_s > self._now_s - _DETECTION_S
+                if is_in_doubt or hop.to in missed or detector.was_out(holder, since_s, hop.end_s):
+                    break
+                holder, since_s = hop.to, hop.start_s
+                # A copy that the plan has taken up already is known from its holder's reports.
+                is_known = (transfer.output, holder) in taken or self._telemetry.freed_at(
+                    holder, transfer.output
+                )
+                if not is_known and not detector.was_out(holder, hop.end_s, max(hop.end_s, self._now_s)):
+                    yield transfer, Copy(transfer.output, transfer.pieces, holder, hop.end_s)
 
     def _follow_timetable(self) -> None:
         """Walk through the plan's tasks and transfers, and record which will succeed and where their data will be."""
@@ -208,9 +234,9 @@ class JobEstimate:
             leaves_s + ON_TIME_S,
             report.at_s if (report := self._telemetry.satellites.get(transfer.source)) else 0,
         )
-        on_its_way = self._is_clear(transfer) and all(
-            at_source.get(i, math.inf) <= by_s for i in transfer.pieces
-        )
+        if is_supplied := all(at_source.get(i, math.inf) <= by_s for i in transfer.pieces):
+            self._supplied.append(transfer)
+        on_its_way = self._is_clear(transfer) and is_supplied
         if not on_its_way or not self._telemetry.freed_at(destination, output).isdisjoint(transfer.pieces):
             return
         detours, arrival_s = self._telemetry.detours, transfer.arrival_s

@@ -21,7 +21,7 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
     Return the steps, apart from the one that makes the product, whose outputs will then have two holders.
     """
     graph, ground, gain_s = draft.graph, draft.problem.ground, draft.problem.policy.transfers.backup_gain_s
-    artifacts, product = draft.artifacts(work.available), graph.job.product
+    artifacts, product = draft.artifacts(work.lasting), graph.job.product
     first_hop_s: dict[tuple[str, int], int] = {}
     relays: dict[str, Holders] = {}
     for flow in draft.flows:
@@ -52,7 +52,7 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
         for pieces, holders in artifacts[step].held_by(in_orbit).grouped(exposed):
             limit_s = max(by_s[piece] for piece in pieces)
             draft.send(step, pieces, relays.get(step, {}) | holders, ANY_NEIGHBOUR, by_s=limit_s)
-    artifacts = draft.artifacts(work.available)
+    artifacts = draft.artifacts(work.lasting)
     return {
         step
         for step in steps

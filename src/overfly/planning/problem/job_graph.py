@@ -132,6 +132,8 @@ class Work:
     steps: Set[str]
     available: dict[str, Artifact] = field(default_factory=dict)
     """The outputs that exist, or will exist without any new command, with their holders."""
+    lasting: dict[str, Artifact] = field(default_factory=dict)
+    """The same outputs, less the copies that relays keep only for a while."""
     to_protect: list[str] = field(default_factory=list)
     """The available outputs that should have two holders."""
     old_nodes: dict[str, int] = field(default_factory=dict)

@@ -20,10 +20,11 @@ from msgspec.structs import replace
 from overfly.model.artifact import Artifact, Holders
 from overfly.model.fleet import GROUND
 from overfly.model.job import CAPTURE, unneeded_steps
-from overfly.model.plan import Copy, Output, Progress, Transfer
+from overfly.model.plan import Copy, Output, Progress, Task, Transfer
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.storage import HeldStorage
+from overfly.planning.problem.trail import Trail
 from overfly.resources import timelines as tl
 from overfly.resources.catalog import STORE
 from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Row, Rows
@@ -71,7 +72,8 @@ class ResidualPlan:
         return Work(
             graph,
             steps=redo,
-            available=available,
+            available=available | self._trail.inputs(),
+            lasting=available,
             to_protect=[step for step in self._needed() if step in protected and step in available],
             old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
             running={
@@ -79,6 +81,24 @@ class ResidualPlan:
                 for step in self._progress.begun & available.keys()
                 if min(available[step].holders[0].values()) > self._problem.now_s
             },
+        )
+
+    @cached_property
+    def _trail(self) -> Trail:
+        inputs = {
+            step: artifact
+            for step, artifact in self._artifacts.items()
+            if step not in self.to_redo
+            and artifact.is_available
+            and self.to_redo.intersection(artifact.readers)
+        }
+        return Trail(self._problem, self._progress, inputs)
+
+    def keeping(self, tasks: Iterable[Task], transfers: Iterable[Transfer]) -> "ResidualPlan":
+        """Return this residual plan, with the relays' copies that `tasks` and `transfers` use among its own."""
+        progress, used = self._progress, self._trail.used_by(tasks, transfers)
+        return (
+            ResidualPlan(self._problem, replace(progress, copies=(*progress.copies, *used))) if used else self
         )
 
     def without(self, captures: Collection[str]) -> "ResidualPlan":

@@ -8,9 +8,9 @@ from overfly.satellite.core import SatelliteCore
 from overfly.simulation.world import World
 
 SURPLUS_LIMIT_S = 3 * 3600
-"""How long a surplus may last while no node fails or returns. The check allows as long for a missing copy.
+"""How long a surplus may last while the ground is whole and no node fails or returns.
 
-In a sparse fleet, the holders' reports and the order to delete can each take over an hour.
+The check allows as long for a missing copy. In a sparse fleet, a report and an order can each take over an hour.
 """
 
 
@@ -25,7 +25,8 @@ class CopyBound:
     def breaches(self) -> Iterator[str]:
         world, now_s = self._world, self._world.timeline.now_s
         working = {n for n, m in world.machines.items() if m.running and n not in world.radios.off_air}
-        if working != self._working or not working.issuperset(world.fleet.sites):
+        is_ground_whole = working.issuperset(world.fleet.sites) and not world.terrestrial.isolated
+        if working != self._working or not is_ground_whole:
             self._working, self._since_s = working, {}
         surplus = dict(self._surplus())
         self._since_s = {piece: self._since_s.get(piece, now_s) for piece in surplus}

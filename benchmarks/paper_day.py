@@ -95,5 +95,5 @@ def run(args: argparse.Namespace) -> bool:
     fleet, from_s = load_fleet(args.fleet), args.from_hour * 3600
     workload = [s for s in read_workload(args.workload) if 0 <= s.at_s - from_s < args.hours * 3600]
     warm_up()
-    report(fleet, list(plan_workload(fleet, ContactPlan(fleet, args.cache), workload)))
+    report(fleet, plan_workload(fleet, ContactPlan(fleet, args.cache), workload))
     return True

@@ -64,6 +64,13 @@ passed `overfly check`.
 
 After three seeds the new rule looked 0.3 minutes worse. Three more showed that this was noise.
 
+## Finishing the concepts, for moves
+
+Before one job could move another, the controller's table came to name events, `Plan.is_repaired` took the place of comparing
+revisions with 1, the ledger learned whose step holds a camera or processor, and the writer left `FleetState`. The proof was 90
+minutes of the reference day with churn. The flag adds one byte to each command, which changes its airtime, so the logs were compared
+with those of `8c9164f` with an unused flag in its commands. They were equal byte for byte.
+
 ## Reading it cold
 
 A reader who had not seen the code was given the tree and `docs/architecture.md`, and said rightly where a job is admitted, what

@@ -23,9 +23,7 @@ def plan(job: str, revision: int, start_s: int) -> Plan:
 def with_two_jobs() -> tuple[Committer, Replicas, Term]:
     replicas, term = Replicas(), Term(0)
     committer = Committer(small(), replicas, term)
-    assert committer.commit(PlanChange((plan("a", 1, 0),))) and committer.commit(
-        PlanChange((plan("b", 1, 100),))
-    )
+    assert committer.commit(PlanChange(plan("a", 1, 0))) and committer.commit(PlanChange(plan("b", 1, 100)))
     replicas.clear()
     return committer, replicas, term
 
@@ -33,24 +31,24 @@ def with_two_jobs() -> tuple[Committer, Replicas, Term]:
 def test_a_new_job_can_take_the_slot_of_one_that_moves_in_the_same_change() -> None:
     committer, replicas, _ = with_two_jobs()
     urgent, moved = plan("c", 1, 0), plan("a", 2, 200)
-    assert not committer.commit(PlanChange((urgent,)))
-    assert committer.commit(PlanChange((urgent, moved)))
+    assert not committer.commit(PlanChange(urgent))
+    assert committer.commit(PlanChange(urgent, (moved,)))
     assert replicas == [[urgent.reservations, moved.reservations]]
 
 
 def test_a_change_that_does_not_fit_changes_nothing() -> None:
     committer, replicas, _ = with_two_jobs()
     before = dict(committer.ledger.held)
-    assert not committer.commit(PlanChange((plan("c", 1, 0), plan("a", 2, 150))))
+    assert not committer.commit(PlanChange(plan("c", 1, 0), (plan("a", 2, 150),)))
     assert committer.ledger.held == before and not replicas
 
 
 def test_a_change_is_void_if_one_of_its_jobs_has_moved_on() -> None:
     committer, *_ = with_two_jobs()
-    assert committer.commit(PlanChange((plan("a", 2, 300),)))
-    assert not committer.commit(PlanChange((plan("a", 2, 500),)))
+    assert committer.commit(PlanChange(plan("a", 2, 300)))
+    assert not committer.commit(PlanChange(plan("a", 2, 500)))
     committer.release([Reservations("b")])
-    assert not committer.commit(PlanChange((plan("b", 2, 700),)))
+    assert not committer.commit(PlanChange(plan("b", 2, 700)))
 
 
 def test_a_leader_that_has_resigned_leaves_the_replicas_to_its_successor() -> None:

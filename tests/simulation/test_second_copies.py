@@ -11,7 +11,7 @@ from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
 from overfly.model.future import Future
 from overfly.model.messages import Holding, Telecommand, decode_telecommand, encode
-from overfly.model.plan import Hop, Plan, Refusal
+from overfly.model.plan import Hop, Proposal, Refusal
 from overfly.orbits.routes import Router
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.planners import SimulatedPlanners
@@ -32,8 +32,8 @@ def long_wait(size_mb: float = 1200) -> Json:
 
 
 def let_no_repair_be_found(patch: pytest.MonkeyPatch) -> None:
-    refusal: Future[Plan | Refusal] = Future()
-    refusal.resolve(Refusal("the stores are full"))
+    refusal: Future[Proposal] = Future()
+    refusal.resolve(Proposal.of(Refusal("the stores are full")))
     patch.setattr(SimulatedPlanners, "plan", lambda *_: refusal)
 
 

@@ -1,5 +1,7 @@
 """python -m tests.swarm run --seeds 10000     many seeds, on every core, or on a Dask cluster with --scheduler
 python -m tests.swarm replay 17 --out DIR   one seed, keeping its record
+
+Seeds from 4000000 on are surges on one place, in which urgent jobs move routine ones.
 """
 
 import math
@@ -17,7 +19,7 @@ from overfly.studies.pool import Pool, local_cores
 from tests.swarm.seeds import Result, play, play_all
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
-TOTALS = ("jobs", "admitted", "delivered", "late", "failed", "cancelled")
+TOTALS = ("jobs", "admitted", "delivered", "late", "failed", "cancelled", "moved")
 LARGEST_BATCH = 120
 """Seeds are played in batches, because starting a process takes longer than playing a seed."""
 

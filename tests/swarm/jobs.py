@@ -34,6 +34,19 @@ def random_workload(rng: Random, span_s: float, loads: Sequence[int]) -> list[Su
     return sorted(lines, key=lambda line: line.at_s)
 
 
+def random_surge(rng: Random, span_s: float) -> list[Submission]:
+    """Return routine jobs with long deadlines that crowd one place, and urgent jobs there that come among them."""
+    place, lines = _place(rng), []
+    for number in range(rng.choice((16, 32, 60))):
+        job, at_s = _job(rng, f"job-{number}", place), round(rng.uniform(0, span_s / 3), 1)
+        if number % 4:
+            job |= {"priority": "routine", "deadline_s": rng.choice((7200, 10800, 21600))}
+        else:
+            job, at_s = job | {"priority": "urgent"}, at_s + span_s / 6
+        lines.append(Submission(at_s, job, at_s + rng.choice((5, 300, 1500)) if rng.random() < 0.1 else None))
+    return sorted(lines, key=lambda line: line.at_s)
+
+
 def _place(rng: Random) -> Place:
     return rng.uniform(-62, 62), rng.uniform(-175, 175)
 

@@ -16,7 +16,7 @@ from overfly.model.ports import PRODUCTS
 from overfly.traffic.faults import STRIKES, Fault, Kind
 from overfly.traffic.generate import make_churn
 from tests.swarm.invariants import has_intact_segments
-from tests.swarm.trial import Event, Trial
+from tests.swarm.trial import Event, Trial, is_move
 
 KINDS: tuple[Kind, ...] = ("reboot", "dropout", "rollback", "pause", "blackout", "miss", "corrupt", "damage")
 DURATIONS_S = (1, 20, 100, 300, 300, 900, 900, 2400, 7200)
@@ -142,6 +142,15 @@ class Nemesis:
             self._triggers.remove(event["event"])
             delay_s = self._rng.choice((0, 0.1, 0.25, 2.1, 20))
             self._world.timeline.after(delay_s, lambda: self._strike(event["node"]))
+
+    def strike_at_moves(self, event: Event) -> None:
+        """After some moves, strike the leader or a node that carries word of the move."""
+        if is_move(event) and self._rng.random() < 0.4:
+            ways = self._trial.plan(event["job"]).command_routes.values()
+            carriers = [node for way in ways for node in (way.station, *(hop.to for hop in way.route))]
+            self._world.timeline.after(
+                self._rng.choice((0, 0.1, 5)), lambda: self._strike_one([event["node"], *carriers])
+            )
 
     # Faults
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from tests.swarm.fleets import BOOKING_SHAPES, SHAPES
-from tests.swarm.jobs import random_workload
+from tests.swarm.jobs import random_surge, random_workload
 from tests.swarm.nemesis import Nemesis
 from tests.swarm.trial import Trial
 
@@ -20,6 +20,8 @@ FIRST_OVERLOADED = 1_000_000
 """Every other million seeds give their fleet more jobs than it can take, and churn besides their other faults."""
 FIRST_BOOKING_SEED = 2_000_000
 """The seeds from this one on play the fleets that book passes on demand."""
+FIRST_SURGE = 4_000_000
+"""The seeds from this one on are surges, on any fleet. Their faults also aim at the moves that urgent jobs cause."""
 LOADS = (3, 6, 10, 18, 40)
 OVERLOADS = (150, 300, 600)
 CHURN_RATES = (0.05, 0.2, 0.5)
@@ -40,18 +42,22 @@ def play(seed: int, folder: Path | None = None) -> Result:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
     rng = Random(seed)
-    shapes = list(BOOKING_SHAPES if seed >= FIRST_BOOKING_SEED else SHAPES)
+    is_surge = seed >= FIRST_SURGE
+    shapes = list(BOOKING_SHAPES if seed >= FIRST_BOOKING_SEED else SHAPES) + list(SHAPES if is_surge else ())
     shape = shapes[seed % len(shapes)]
     conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
     noise = _noise(rng) if "noise" in conditions else None
-    is_overloaded = seed // FIRST_OVERLOADED % 2 == 1
-    workload = random_workload(rng, JOBS_SPAN_S, OVERLOADS if is_overloaded else LOADS)
-    trial = Trial(folder, shape, workload, seed, noise)
+    is_overloaded = seed // FIRST_OVERLOADED % 2 == 1 and not is_surge
+    loads = OVERLOADS if is_overloaded else LOADS
+    workload = random_surge(rng, JOBS_SPAN_S) if is_surge else random_workload(rng, JOBS_SPAN_S, loads)
+    trial = Trial(folder, shape, workload, seed, noise, policy="moves.quick_s = 0" if is_surge else "")
     if "faults" in conditions:
         nemesis = Nemesis(trial, rng, FAULTS_SPAN_S)
         if is_overloaded:
             nemesis.churn(rng.choice(CHURN_RATES))
-    conditions += ", overloaded" * is_overloaded
+        if is_surge:
+            trial.listeners.append(nemesis.strike_at_moves)
+    conditions += ", overloaded" * is_overloaded + ", surge" * is_surge
     try:
         with infrequent_gc():
             outcome = trial.judge()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.swarm.seeds import FIRST_BOOKING_SEED, FIRST_OVERLOADED, play
+from tests.swarm.seeds import FIRST_BOOKING_SEED, FIRST_OVERLOADED, FIRST_SURGE, play
 
 SEEDS, BATCH = 240, 12
 OVERLOADED_SEEDS = 6
@@ -30,6 +30,13 @@ def test_every_promise_holds_in_an_overloaded_fleet(seed: int) -> None:
     result = play(seed)
     assert result.problems == []
     assert result.figures["refused"] > 0
+
+
+@pytest.mark.parametrize("first", range(FIRST_SURGE, FIRST_SURGE + 2 * BATCH, BATCH))
+def test_every_promise_holds_while_urgent_jobs_move_others(first: int) -> None:
+    results = [play(seed) for seed in range(first, first + BATCH)]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    assert sum(result.figures["moved"] for result in results) > 0
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

@@ -30,6 +30,11 @@ SETTLING_S = 14 * 3600
 Event = dict[str, Any]
 
 
+def is_move(event: Event) -> bool:
+    """Tell whether the event says that a job has made way for an urgent one, for which nobody is to blame."""
+    return event["event"] == "replanned" and event["cause"] == "moved" and not event["about"]
+
+
 @dataclass
 class Outcome:
     problems: list[str]
@@ -110,8 +115,8 @@ class Trial:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, self.faults)]
         if not self.faults and not self._noise:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
-            problems += [f"calm: with no fault, {event}" for event in failures]
-        return Outcome(problems, verdict.figures)
+            problems += [f"calm: with no fault, {event}" for event in failures if not is_move(event)]
+        return Outcome(problems, verdict.figures | {"moved": sum(map(is_move, self.events))})
 
     # What the records say just now
 

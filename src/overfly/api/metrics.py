@@ -28,7 +28,8 @@ class Metrics:
         self._admitted = Counter("admissions", "Jobs admitted.", ["priority"], **own)
         self._refused = Counter("refusals", "Submissions refused for want of a plan.", ["priority"], **own)
         self._ended = Counter("jobs_ended", "Jobs that have ended.", ["status"], **own)
-        self._repairs = Counter("repairs", "Plans changed after admission.", **own)
+        self._repairs = Counter("repairs", "Plans changed after admission, other than by a move.", **own)
+        self._moves = Counter("moves", "Plans changed to make way for an urgent job.", **own)
         self._failures = Counter("failures", "Failures that this site noticed.", ["kind"], **own)
         self._incidents = Counter("incidents", "Incidents that this site has opened.", ["kind"], **own)
         self._elections = Counter("elections", "Terms that this site has begun.", **own)
@@ -95,7 +96,7 @@ class Metrics:
             case "planned":
                 self._plans.labels("repair" if fields["repair"] else "first").observe(fields["ms"] / 1000)
             case "replanned":
-                self._repairs.inc()
+                (self._moves if fields["cause"] == "moved" else self._repairs).inc()
             case "failure":
                 self._failures.labels(fields["kind"]).inc()
             case "incident" if fields["is_new"]:

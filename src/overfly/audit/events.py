@@ -93,6 +93,7 @@ class Ordered(JobEvent):
 class Replanned(JobEvent):
     about: tuple[str, ...] = ()
     revision: int | None = None
+    cause: str = ""
 
 
 class Delivered(JobEvent):

@@ -13,6 +13,7 @@ const CAUSES = {
   copy_lost: "A lost copy is made again",
   improved: "A faster plan was found",
   outage: "Moved before a planned outage",
+  moved: "Made way for an urgent job",
 };
 const BESIDE_PX = 412;
 /** A larger graph would push the timeline off the screen, so it goes below. */

@@ -2,11 +2,11 @@
 
 import heapq
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
 from functools import partial
 from itertools import count
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -16,11 +16,27 @@ from overfly.ground.records.schema import refusal_for_size
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal, Refusal
 from overfly.model.ports import SiteHost
 
 MakeRequest = Callable[[float], PlanRequest]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
+
+
+_TRIES_WITH_MOVES = 4
+"""After this many tries, an urgent job that fits without moving others does so, since that conflicts less often."""
+_MOVES_TAKE = 2
+"""Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
+
+
+class OtherJobs(Protocol):
+    """The jobs that may make way for an urgent one. `jobs/movable.py` implements this."""
+
+    def slack_s(self) -> dict[str, float]: ...
+
+    def requests(self, jobs: Iterable[str], from_s: float) -> tuple[PlanRequest, ...]: ...
+
+    def accept(self, plans: Sequence[Plan]) -> bool: ...
 
 
 class Priority(IntEnum):
@@ -83,18 +99,22 @@ class PlannerQueue:
         by_s: float = math.inf,
         *,
         may_overbook: bool = True,
-    ) -> Plan | Refusal:
+        others: OtherJobs | None = None,
+    ) -> PlanChange | Refusal:
         """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
 
         The plan is already committed to the ledger, unless this is a dry run. A repair reserves storage for its job's
         data even where there is no room. Unless `may_overbook`, such a plan is refused.
+
+        If `others` are given, some of them may be moved. The caller must then give them their new plans before it
+        awaits anything, and save all the plans in one write.
         """
         if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
             return Refusal("ground control has more jobs than it can plan", retry_after_s=self.backlog_s)
         await self._take_turn(priority)
         try:
             return await self._plan_until_committed(
-                make_request, by_s, commit=priority != Priority.DRY_RUN, may_overbook=may_overbook
+                make_request, by_s, others, commit=priority != Priority.DRY_RUN, may_overbook=may_overbook
             )
         finally:
             self._end_turn()
@@ -112,39 +132,64 @@ class PlannerQueue:
             host.log("failure", kind="overrun", about=[host.name], jobs=[job], lag_s=round(lag_s, 1))
 
     async def _plan_until_committed(
-        self, make_request: MakeRequest, by_s: float, *, commit: bool, may_overbook: bool
-    ) -> Plan | Refusal:
-        outages, stale_s = self._state.outages, self._state.fleet.settings.command_guard_s / 2
+        self,
+        make_request: MakeRequest,
+        by_s: float,
+        others: OtherJobs | None,
+        *,
+        commit: bool,
+        may_overbook: bool,
+    ) -> PlanChange | Refusal:
+        host, outages, ledger = self._host, self._state.outages, self._committer.ledger
+        # The rest of the guard is for saving and sending.
+        stale_s = self._state.fleet.settings.command_guard_s / 2
         will_be_out: set[str] = set()
-        for _ in range(self._policy.max_tries):
+        survey, moves_take_s = Proposal(), 0.0
+        for tries in range(self._policy.max_tries):
             if not self._state.term.is_open:
                 break
-            asked_s = self._host.now()
-            request = make_request(asked_s + self._lead_s())
+            asked_s, others = host.now(), others if tries < _TRIES_WITH_MOVES or survey.refusal else None
+            request = make_request(asked_s + max(self._lead_s(), moves_take_s if others else 0))
             request = replace(request, avoid=request.avoid | will_be_out)
-            plan = await self._host.planners.plan(request)
-            if isinstance(plan, Refusal):
+            request = _with_others(request, others, survey) if others else request
+            proposal = await host.planners.plan(request)
+            if proposal.in_the_way:
+                survey, moves_take_s = proposal, _MOVES_TAKE * (host.now() - asked_s)
+                continue
+            if isinstance(plan := proposal.answer, Refusal):
                 return plan
             if too_large := refusal_for_size(plan):
                 return too_large
             if plan.delivery_s > by_s:
                 return Refusal("no sooner plan could be found")
-            if crossed := outages.crossing(plan, request.now_s).keys() - request.avoid:
+            change = PlanChange(plan, proposal.moved)
+            crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
+            if crossed := crossed - request.avoid:
                 if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.
                     will_be_out |= outages.during(asked_s, plan.delivery_s)
                 will_be_out |= crossed
             elif not commit:
-                return plan
-            elif (
-                self._host.now() > request.now_s + stale_s
-            ):  # The rest of the guard is for saving and sending.
-                self._took(1.5 * (self._host.now() - asked_s))
-            elif not may_overbook and self._committer.ledger.would_overbook(plan.reservations, request.now_s):
+                return change
+            elif host.now() > request.now_s + stale_s:
+                if request.in_the_way:
+                    moves_take_s = 1.5 * (host.now() - asked_s)
+                else:
+                    self._took(1.5 * (host.now() - asked_s))
+            elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
                 return Refusal("its data would take storage that other jobs have reserved")
-            elif self._committer.commit(PlanChange((plan,))):
-                self._unsent[plan.job] = _Unsent(asked_s, request.now_s, self._host.frozen_s)
-                return plan
+            elif self._may_move(change.moved, others, request.now_s) and self._committer.commit(change):
+                # Moves take longer to plan than anything else, so their time is no measure of the usual lead.
+                unsent = _Unsent(host.now() if request.in_the_way else asked_s, request.now_s, host.frozen_s)
+                self._unsent.update((new.job, unsent) for new in change.plans)
+                return change
         raise Unavailable("the planners could not keep up")
+
+    def _may_move(self, moved: Sequence[Plan], others: OtherJobs | None, from_s: float) -> bool:
+        """Return whether the jobs that a worker has moved are still free to move, and have room for their data."""
+        if others is None or not moved:
+            return not moved
+        reservations = [plan.reservations for plan in moved]
+        return others.accept(moved) and not self._committer.ledger.would_overbook(reservations, from_s)
 
     def _lead_s(self) -> float:
         """Return how far ahead of now a plan should start.
@@ -189,3 +234,11 @@ class PlannerQueue:
     @property
     def _at_once(self) -> int:
         return max(self._policy.min_workers, self._host.planners.workers)
+
+
+def _with_others(request: PlanRequest, others: OtherJobs, survey: Proposal) -> PlanRequest:
+    """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
+    if in_the_way := others.requests(survey.in_the_way, request.now_s):
+        in_the_way = tuple(replace(other, avoid=other.avoid | request.avoid) for other in in_the_way)
+        return replace(request, in_the_way=in_the_way, unaided_s=survey.delivery_s)
+    return replace(request, slack_s=others.slack_s())

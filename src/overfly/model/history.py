@@ -9,10 +9,11 @@ from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
 from overfly.model.plan import Plan
 
-Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage"]
+Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage", "moved"]
 """Why a plan was made. It is `improved` when a change, such as a satellite's return, allowed an earlier delivery.
 
-It is `outage` when the old plan needed a node during its planned outage.
+It is `outage` when the old plan needed a node during its planned outage, and `moved` when the job made way for an
+urgent one.
 """
 
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.future import Future
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
+from overfly.model.plan import PlanRequest, Proposal, Reservations
 
 
 class Clock(Protocol):
@@ -209,7 +209,7 @@ class Planners(Protocol):
     def apply(self, change: Sequence[Reservations]) -> None:
         """Replace some jobs' reservations with those in `change`, in every worker's replica of the ledger."""
 
-    def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
+    def plan(self, request: PlanRequest) -> Future[Proposal]:
         """Plan a job: repairs go first, then urgent jobs. The future fails with `Unavailable` if the worker dies."""
 
 

@@ -120,7 +120,8 @@ def _setbacks(log: JobLog, record: Record) -> Iterator[Setback]:
         yield Setback(failure.t, _noticed(failure) + (", and planned it again" if answer else ""))
     for change in changes:
         about = f", after telemetry about {', '.join(change.about)}" if change.about else ""
-        yield Setback(change.t, f"{change.node} planned it again{about}")
+        why = ", to make way for an urgent job" if change.cause == "moved" else about
+        yield Setback(change.t, f"{change.node} planned it again{why}")
 
 
 def _answers(change: Replanned, failure: Failure) -> bool:

@@ -14,7 +14,7 @@ from overfly.ground.site import SiteCore
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import CAPTURE
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
+from overfly.model.plan import PlanRequest, Proposal, Reservations
 from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 
@@ -47,16 +47,16 @@ class SimulatedPlanners:
     def apply(self, change: Sequence[Reservations]) -> None:
         self._replicas.change(Change(self._machine.name, change))
 
-    def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
+    def plan(self, request: PlanRequest) -> Future[Proposal]:
         collect = self._replicas.start(self._machine.name, request)
-        future: Future[Plan | Refusal] = Future()
+        future: Future[Proposal] = Future()
 
         def answer() -> None:
             self._under_way -= 1
             result = collect()
             if request.progress is None:
                 self._plan_ms.append(result.cpu_ms)
-            future.resolve(result.answer)
+            future.resolve(result.proposal)
 
         self._machine.at(self._machine.now() + self.duration_s(request) * self.pace(), answer)
         self._under_way += 1
@@ -68,7 +68,7 @@ class SimulatedPlanners:
         The time falls towards `PLANNING_S` as more workers become busy, so that the deliberately long estimate does not
         make jobs queue for a worker.
         """
-        captures = sum(step.op == CAPTURE for step in request.job.steps)
+        captures = sum(step.op == CAPTURE for step in request.job.steps) * (1.5 if request.in_the_way else 1)
         idle_share = 1 - (self._under_way / max(1, self.workers - 1)) ** 2
         return max(PLANNING_S, PLANNING_PER_CAPTURE_S * captures * self._fleet_share * idle_share)
 

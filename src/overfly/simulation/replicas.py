@@ -13,9 +13,9 @@ from typing import Protocol
 from msgspec import Struct, msgpack
 
 from overfly.model.fleet import Fleet
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
+from overfly.model.plan import PlanRequest, Proposal, Reservations
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning.planner import Planner
+from overfly.planning.moves import Proposer
 from overfly.processes.worker import Worker
 
 
@@ -26,15 +26,8 @@ class Change(Struct, array_like=True):
 
 
 class Result(Struct, array_like=True):
-    plan: Plan | None
-    refusal: Refusal | None
+    proposal: Proposal
     cpu_ms: float
-
-    @property
-    def answer(self) -> Plan | Refusal:
-        answer = self.plan or self.refusal
-        assert answer is not None
-        return answer
 
 
 class _Question(Struct, array_like=True):
@@ -60,11 +53,11 @@ class Replicas(Protocol):
 class InlineReplicas:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._contacts = fleet, contacts
-        self._planners: dict[str, Planner] = {}
+        self._planners: dict[str, Proposer] = {}
 
     def change(self, change: Change) -> None:
         if change.reservations is None:
-            self._planners[change.site] = Planner(self._fleet, self._contacts)
+            self._planners[change.site] = Proposer(self._fleet, self._contacts)
         else:
             self._planners[change.site].ledger.apply(change.reservations)
 
@@ -77,11 +70,9 @@ class InlineReplicas:
         for change in question.changes:
             self.change(change)
         began_s = time.thread_time()
-        answer = self._planners[question.site].plan(question.request)
+        proposal = self._planners[question.site].propose(question.request)
         cpu_ms = 1000 * (time.thread_time() - began_s)
-        return _encode(
-            Result(answer, None, cpu_ms) if isinstance(answer, Plan) else Result(None, answer, cpu_ms)
-        )
+        return _encode(Result(proposal, cpu_ms))
 
 
 class ForkedReplicas:

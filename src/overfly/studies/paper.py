@@ -3,18 +3,18 @@
 This is called planning "on paper". No other module of a study calls the planner directly.
 """
 
-import heapq
 import math
 import time
-from collections.abc import Iterator
-from typing import NamedTuple
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
+from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning.planner import Planner
+from overfly.planning.moves import Proposer
 from overfly.studies.figures import Figures
 from overfly.studies.inputs import valid_jobs
 from overfly.traffic.scenario import Scenario
@@ -22,7 +22,10 @@ from overfly.traffic.summary import nearest_rank
 from overfly.traffic.workload import Submission, read_workload
 
 
-class Outcome(NamedTuple):
+@dataclass
+class Outcome:
+    """What became of one submission on paper."""
+
     job: Job
     start_s: float
     answer: Plan | Refusal
@@ -36,32 +39,73 @@ class Outcome(NamedTuple):
             return self.answer.delivery_s - self.start_s
         return math.inf
 
+    @property
+    def ends_s(self) -> float:
+        """When an admitted job is delivered or cancelled."""
+        return min(self.start_s + self.wait_s, self.cancel_at_s)
 
-def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission]) -> Iterator[Outcome]:
-    """Plan each valid job of `workload` in turn, and yield an outcome with its plan or refusal.
+
+def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission]) -> list[Outcome]:
+    """Plan each valid job of `workload` in turn, and return for each an outcome with its last plan or its refusal.
 
     A plan's reservations stay in the ledger until its job is delivered or cancelled. A submission that repeats the key
     of an admitted job is skipped.
     """
-    planner = Planner(fleet, contacts)
+    proposer = Proposer(fleet, contacts)
+    outcomes: list[Outcome] = []
     admitted: set[str] = set()
-    under_way: list[tuple[float, str]] = []
+    under_way: dict[str, Outcome] = {}
     for submission, job in valid_jobs(workload, fleet):
         if job.key in admitted:
             continue
         now_s = submission.at_s
-        while under_way and under_way[0][0] <= now_s:
-            planner.ledger.apply([Reservations(heapq.heappop(under_way)[1])])
+        for key in [key for key, outcome in under_way.items() if outcome.ends_s <= now_s]:
+            proposer.ledger.apply([Reservations(under_way.pop(key).job.key)])
         start_s, began_s = now_s + job.not_before_s, time.process_time()
-        answer = planner.plan(PlanRequest(job, now_s, start_s, start_s + job.deadline_s))
+        request = PlanRequest(job, now_s, start_s, start_s + job.deadline_s)
+        proposal = (
+            _with_moves(proposer, fleet, request, under_way)
+            if job.priority == "urgent"
+            else proposer.propose(request)
+        )
         plan_ms = 1000 * (time.process_time() - began_s)
         cancel_at_s = math.inf if submission.cancel_at_s is None else submission.cancel_at_s
-        if isinstance(answer, Plan):
-            assert planner.ledger.fits([answer.reservations])
-            planner.ledger.apply([answer.reservations])
+        outcomes.append(Outcome(job, start_s, proposal.answer, plan_ms, cancel_at_s))
+        if proposal.plan:
+            change = [plan.reservations for plan in (*proposal.moved, proposal.plan)]
+            assert proposer.ledger.fits(change)
+            proposer.ledger.apply(change)
             admitted.add(job.key)
-            heapq.heappush(under_way, (min(answer.delivery_s, cancel_at_s), job.key))
-        yield Outcome(job, start_s, answer, plan_ms, cancel_at_s)
+            under_way[job.key] = outcomes[-1]
+            for plan in proposal.moved:
+                under_way[plan.job].answer = plan
+    return outcomes
+
+
+def _with_moves(
+    proposer: Proposer, fleet: Fleet, request: PlanRequest, under_way: dict[str, Outcome]
+) -> Proposal:
+    """Plan an urgent job as ground control does, with the routine jobs `under_way` all exactly on plan."""
+    routine = {key: outcome for key, outcome in under_way.items() if outcome.job.priority == "routine"}
+    due_s = {key: o.start_s + o.job.deadline_s - fleet.policy.moves.margin_s for key, o in routine.items()}
+    slack_s = {key: due_s[key] - o.start_s - o.wait_s for key, o in routine.items()}
+    survey = proposer.propose(replace(request, slack_s={key: s for key, s in slack_s.items() if s > 0}))
+    if not survey.in_the_way:
+        return survey
+    others = tuple(
+        PlanRequest(o.job, request.now_s, o.start_s, due_s[o.job.key], progress=_on_plan(o.answer, fleet))
+        for o in map(routine.__getitem__, survey.in_the_way)
+        if isinstance(o.answer, Plan)
+    )
+    return proposer.propose(replace(request, in_the_way=others, unaided_s=survey.delivery_s))
+
+
+def _on_plan(plan: Plan, fleet: Fleet) -> Progress:
+    """Return the progress of a job in which every task and every transfer goes as planned."""
+    made = (Copy(t.output, tuple(fleet.artifact(t.size_mb).pieces), t.node, t.end_s) for t in plan.tasks)
+    sent = (Copy(t.output, t.pieces, fleet.address(t.destination), t.arrival_s) for t in plan.transfers)
+    steps = frozenset(task.output.step for task in plan.tasks)
+    return Progress(plan, steps, frozenset(), plan.transfers, (*made, *sent, *plan.copies))
 
 
 def plan_on_paper(scenario: Scenario) -> Figures:

@@ -55,6 +55,19 @@ def test_writes_that_gather_during_one_commit_go_together_in_the_next() -> None:
     assert all(commit.expect == {LEADER: TERM} for commit in records.commits)
 
 
+def test_a_commit_stays_within_etcds_operations_however_many_jobs_each_write_has() -> None:
+    records = SlowRecords()
+    writer = FencedWriter(records, TERM)
+    for write in range(9):
+        jobs = [
+            (JobRecord(f"{write}-{i}", "capturing", "", "routine", 0, 10800, 1800), None) for i in range(50)
+        ]
+        spawn(writer.save(*jobs))
+    for commit in records.commits:
+        commit.outcome.resolve(8)
+    assert [len(commit.keys) for commit in records.commits] == [50, 100, 100, 100, 100]
+
+
 @pytest.mark.parametrize("why", ["another site leads", "no answer"])
 def test_nothing_is_written_after_a_write_that_is_not_known_to_have_happened(why: str) -> None:
     records = SlowRecords()

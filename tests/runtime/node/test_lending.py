@@ -42,7 +42,7 @@ class Sites:
         self.borrower = Borrower(self.pool, oregon.open_stream, lambda _: self.heard, self._log)
 
     async def replicas(self) -> set[Plan | Refusal]:
-        return {await awaited(answer) for answer in [self.pool.plan(request("k")) for _ in range(9)]}
+        return {(await awaited(answer)).answer for answer in [self.pool.plan(request("k")) for _ in range(9)]}
 
     def _log(self, event: str, **_: object) -> None:
         self.events.append(event)
@@ -75,7 +75,7 @@ def test_a_change_that_a_lender_missed_is_in_the_replica_that_answers() -> None:
         asked = sites.pool.plan(request("k"))
         await until(lambda: sites.pool.workers == 0)
         sites.cut = False
-        assert await awaited(asked) == Refusal("b")
+        assert (await awaited(asked)).answer == Refusal("b")
 
     with_sites(scenario)
 

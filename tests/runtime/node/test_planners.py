@@ -12,7 +12,7 @@ import uvloop
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest, Progress, Refusal, Reservations
+from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
@@ -26,11 +26,11 @@ class EchoPlanner(dict[str, bytes]):
     def ledger(self) -> "EchoPlanner":
         return self
 
-    def plan(self, request: PlanRequest) -> Refusal:
+    def propose(self, request: PlanRequest) -> Proposal:
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)
         assert request.job.key != "poison"
-        return Refusal(b" ".join(sorted(filter(None, self.values()))).decode())
+        return Proposal.of(Refusal(b" ".join(sorted(filter(None, self.values()))).decode()))
 
 
 def request(key: str, priority: Any = "routine", progress: Progress | None = None) -> PlanRequest:
@@ -52,7 +52,7 @@ def with_pool(workers: int, scenario: Callable[[PlannerPool], Awaitable[None]]) 
 def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
     async def scenario(pool: PlannerPool) -> None:
         async def replicas() -> set[Plan | Refusal]:
-            return {await awaited(answer) for answer in [pool.plan(request("k")) for _ in range(9)]}
+            return {(await awaited(answer)).answer for answer in [pool.plan(request("k")) for _ in range(9)]}
 
         pool.apply([Reservations("old", b"old")])
         assert await replicas() == {Refusal("old")}

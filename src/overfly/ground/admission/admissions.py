@@ -15,7 +15,6 @@ from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimi
 from overfly.ground.admission.submissions import Submissions
 from overfly.ground.answers import answer_repeat
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.jobs.events import Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
@@ -25,7 +24,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
 from overfly.model.job_format import fingerprint
-from overfly.model.plan import PlanRequest, Refusal
+from overfly.model.plan import PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
 from overfly.planning.admission import Admission
@@ -71,9 +70,10 @@ class Admissions:
         # Count `not_before_s` from this try: the client may have received the first try's refusal and submitted anew.
         start_s = received_s + job.not_before_s if job.not_before_s else first_s
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
-        plan = await self._planners.plan(priority, partial(self._request, job, start_s, due_s))
-        if isinstance(plan, Refusal):
-            return await self._refuse(job, plan)
+        change = await self._plan(priority, job, start_s, due_s)
+        if isinstance(change, Refusal):
+            return await self._refuse(job, change)
+        plan = change.plan
         record = JobRecord(
             job.key,
             "accepted",
@@ -95,10 +95,7 @@ class Admissions:
             revisions=(Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted"),),
             planned_by=self._host.name,
         )
-        await self._writer.save((record, live))
-        self._host.log("admitted", job=job.key, priority=job.priority, owner=who.name)
-        self._planners.note_saved(job.key)
-        self._jobs.handle(self._jobs.add(record, live), Started())
+        await self._jobs.admit(record, live, change.moved)
         return Answer(201, record)
 
     async def _refuse(self, job: Job, why: Refusal | OverLimit) -> Answer:
@@ -114,11 +111,12 @@ class Admissions:
             raise Unavailable("other dry runs are being planned")
         self._dry_runs += 1
         try:
-            plan = await self._planners.plan(Priority.DRY_RUN, partial(self._request, job, start_s, due_s))
+            change = await self._plan(Priority.DRY_RUN, job, start_s, due_s)
         finally:
             self._dry_runs -= 1
-        if isinstance(plan, Refusal):
-            return self._refusal(plan)
+        if isinstance(change, Refusal):
+            return self._refusal(change)
+        plan = change.plan
         admission = Admission(
             self._request(job, start_s, due_s, self._host.now()), self._ledger, policy.admission
         )
@@ -132,6 +130,10 @@ class Admissions:
             satellites=tuple(sorted({task.node for task in captures})),
         )
         return Answer(200, quote=quote)
+
+    async def _plan(self, priority: Priority, job: Job, start_s: float, due_s: float) -> PlanChange | Refusal:
+        others = self._jobs.movable if job.priority == "urgent" else None
+        return await self._planners.plan(priority, partial(self._request, job, start_s, due_s), others=others)
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         return PlanRequest(job, from_s, start_s, due_s, self._state.to_avoid())

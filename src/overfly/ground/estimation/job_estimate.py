@@ -194,7 +194,8 @@ class JobEstimate:
     def _blame_command(self, task: Task) -> None:
         """Blame the nodes that carried the command of a task that had its inputs and still missed its slot."""
         if self._has_inputs(task):
-            self.blamed.update(self._telemetry.command_paths.get(task.output.attempt, {}).get(task.node, ()))
+            for revision in (task.output.attempt, self._telemetry.rebooked_in.get(task.output, 0)):
+                self.blamed.update(self._telemetry.command_paths.get(revision, {}).get(task.node, ()))
 
     def _blame_unconfirmed(self, output: Output) -> None:
         """Blame all that a missing output depends on, as far back as telemetry has not shown it to have worked."""

@@ -54,6 +54,8 @@ class JobTelemetry:
 
     Old revisions are kept, since a late command may be reported only after further repairs.
     """
+    rebooked_in: dict[Output, int] = field(default_factory=dict)
+    """The revision that gave each attempt its present slot, if that was not the first plan."""
 
     def add(self, telemetry: Telemetry, report: Report) -> bool:
         """Take in a satellite's report. Return False, and ignore it, if a later one has overtaken it."""

@@ -23,13 +23,16 @@ class Commands:
         self._awaited: dict[str, Awaited] = {}
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
-        """Send a command to each satellite whose part of the plan has changed."""
+        """Send a command to each satellite whose part of the plan has changed.
+
+        That includes one that has lost all its work, since an earlier leader may not have told it.
+        """
         plan = live.plan
         working = sorted(
             {task.node for task in plan.tasks} | {transfer.source for transfer in plan.transfers}
         )
         blamed = {node: revision.at_s for revision in live.revisions for node in revision.about}
-        for node in dict.fromkeys([*self.latest, *working]):
+        for node in dict.fromkeys([*self.latest, *working, *plan.command_routes]):
             old, new = self.latest.get(node), _command(live, node, expires_s, blamed)
             if (
                 old

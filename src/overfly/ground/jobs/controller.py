@@ -26,7 +26,7 @@ from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.network.messages import Ended, StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
-from overfly.model.history import Revision
+from overfly.model.history import Cause, Revision
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Telecommand
 from overfly.model.plan import Plan, PlanRequest
@@ -59,7 +59,11 @@ _ENDED = {State.DRAINING, State.CLOSED}
 
 TRANSITIONS: dict[State, dict[object, set[State]]] = {
     State.NEW: {events.Started: _EVALUATED | _ENDED},
-    State.FOLLOWING: {events.News: _EVALUATED, events.TimerFired: _EVALUATED},
+    State.FOLLOWING: {
+        events.News: _EVALUATED,
+        events.TimerFired: _EVALUATED,
+        events.Moved: {State.SAVING_PLAN},
+    },
     State.COLLECTING: {events.News: _EVALUATED, events.TimerFired: _EVALUATED},
     State.PLANNING: {events.Planned: _EVALUATED | {State.SAVING_PLAN}},
     State.SAVING_PLAN: {events.Saved: _EVALUATED},
@@ -131,6 +135,22 @@ class JobController:
         """Whether the job needs a repair and none has been found."""
         return self._replanner.is_stalled
 
+    @property
+    def slack_s(self) -> float:
+        """How much later the job may be delivered, to make way for an urgent one."""
+        return self._replanner.moved_by_s(self.record, self.live) - self.live.plan.delivery_s
+
+    @property
+    def may_move(self) -> bool:
+        """Whether the job may make way for an urgent one now: it is routine, on plan and idle, and has slack."""
+        is_troubled = self.is_set_back or self.live.plan.is_repaired or self._replanner.is_review_pending
+        is_quiet = self.state is State.FOLLOWING and not is_troubled
+        return is_quiet and self.record.priority == "routine" and self.slack_s > 0
+
+    def move_request(self, from_s: float) -> PlanRequest | None:
+        """Build the request for planning the job around an urgent one, or return None if its plan is in doubt."""
+        return self._replanner.move_request(self.record, self.live, from_s)
+
     def handle(self, event: events.Event) -> list[act.Action]:
         """Take one event, and return the actions to carry out, in order."""
         expected = TRANSITIONS[self.state]
@@ -159,6 +179,10 @@ class JobController:
                 self._start(is_inherited=event.is_inherited)
             case events.Planned():
                 self._planned(event)
+            case events.Moved():
+                self._timer += 1
+                self._replanner.moved(event.plan)
+                self._save_plan(event.plan, "moved")
             case events.Saved():
                 self.record, self.live = event.record, event.live
                 self._saved()
@@ -261,10 +285,15 @@ class JobController:
             return self._decide(self._replanner.refused(asked, plan, self.record, live) if asked else None)
         if asked:
             self._replanner.planned(asked, live)
+        self._save_plan(plan, asked.cause if asked else "plan_broken")
+
+    def _save_plan(self, plan: Plan, cause: Cause) -> None:
+        live, chosen = self.live, {task.output for task in plan.tasks}
         self._copies.replan(live.plan, plan)
-        chosen, cause = {task.output for task in plan.tasks}, asked.cause if asked else "plan_broken"
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
         before = set(live.plan.tasks)
+        rebooked = [task.output for task in plan.tasks if task not in before]
+        self.telemetry.rebooked_in.update(dict.fromkeys(rebooked, plan.revision))
         revision = Revision(
             plan.revision, self._fleet_state.now_s, plan.delivery_s, cause, tuple(self._replanner.blamed)
         )
@@ -276,8 +305,7 @@ class JobController:
             revisions=(*live.revisions, revision),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,
-            rebooked_s=live.rebooked_s
-            | {task.output.step: revision.at_s for task in plan.tasks if task not in before},
+            rebooked_s=live.rebooked_s | {output.step: revision.at_s for output in rebooked},
         )
         record = replace(self.record, expected_s=plan.delivery_s, setback=self._setbacks.latest)
         self._enter(State.SAVING_PLAN, act.Save(record, live))
@@ -290,15 +318,9 @@ class JobController:
             return self._actions.append(act.SetTimer(self._drained_s, self._timer))
         if state is State.SAVING_STATUS:
             return self._wait()
+        cause = self.live.revisions[-1].cause
         self._actions.append(
-            act.Log(
-                "replanned",
-                {
-                    "about": self._replanner.blamed,
-                    "revision": plan.revision,
-                    "cause": self.live.revisions[-1].cause,
-                },
-            )
+            act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision, "cause": cause})
         )
         self._issue_commands(use_reserved_routes=True)
         self._replanner.check_outages(plan)

@@ -46,6 +46,12 @@ class Planned(Struct):
     """The new plan, the reason why there is none, or None if the planners could not keep up."""
 
 
+class Moved(Struct):
+    """The job has made way for an urgent one. Its new plan is already committed to the ledger."""
+
+    plan: Plan
+
+
 class Saved(Struct):
     """The controller's last write has been committed. `record` and `live` are the job's state as now stored."""
 
@@ -56,4 +62,4 @@ class Saved(Struct):
 News = Reported | StationReport | NodeChanged | OutageAnnounced | CancelRequested
 """The events that come from outside, and so at any time."""
 
-Event = Started | News | TimerFired | Planned | Saved
+Event = Started | News | TimerFired | Planned | Moved | Saved

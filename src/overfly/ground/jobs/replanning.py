@@ -87,6 +87,10 @@ class Replanner:
     def is_stalled(self) -> bool:
         return self._stall.since_s is not None
 
+    @property
+    def is_review_pending(self) -> bool:
+        return self.needs_review or self._outage_review_s < math.inf
+
     # What calls for a review
 
     def reported(self, event: Reported, plan: Plan) -> None:
@@ -214,6 +218,21 @@ class Replanner:
         return PlanRequest(
             live.job, from_s, record.start_s, due_s, avoid, progress, afresh=asked.cause == "improved"
         )
+
+    def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
+        """Return the latest delivery that the job may be moved to, to make way for an urgent one."""
+        return record.due_s - live.unseen_s - self._state.fleet.policy.moves.margin_s
+
+    def move_request(self, record: JobRecord, live: LiveJob, from_s: float) -> PlanRequest | None:
+        """Build the planner's input for moving the job. Return None if any of its steps or holders is in doubt."""
+        progress, avoid = self._progress(live, live.plan), self._state.to_avoid()
+        if len(progress.sound) < len(live.plan.tasks) or any(copy.node in avoid for copy in progress.copies):
+            return None
+        return PlanRequest(live.job, from_s, record.start_s, self.moved_by_s(record, live), avoid, progress)
+
+    def moved(self, plan: Plan) -> None:
+        """Note that the job has made way for an urgent one. Nobody is to blame, and no time is to be won back."""
+        self.blamed, self._first_delivery_s = [], plan.delivery_s
 
     def planned(self, asked: RequestPlan, live: LiveJob) -> None:
         """Note that the request `asked` has produced a new plan, and set the earliest time for the next review."""

@@ -1,5 +1,6 @@
 """Runs the controllers of all live jobs: passes them their events, and carries out their actions."""
 
+from collections.abc import Sequence
 from functools import partial
 
 from overfly.ground.committer import Committer
@@ -9,6 +10,7 @@ from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.dependents import Dependents
+from overfly.ground.jobs.movable import MovableJobs
 from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
@@ -19,6 +21,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S, Report, Telemetry
+from overfly.model.plan import Plan, PlanChange
 from overfly.model.ports import SiteHost
 from overfly.planning.problem.storage import HeldStorage
 
@@ -40,6 +43,7 @@ class JobRunner:
         self.passes = passes
         self.controllers: dict[str, JobController] = {}
         self.vacating = Vacating(host, state, writer, committer, uplinks)
+        self.movable = MovableJobs(self.controllers)
         self._dependents = Dependents()
         self._endings: dict[str, Future[JobRecord]] = {}
 
@@ -60,6 +64,13 @@ class JobRunner:
             is_logged=is_logged,
         )
         return controller
+
+    async def admit(self, record: JobRecord, live: LiveJob, moved: Sequence[Plan]) -> None:
+        """Save a new job, in one write with the new plans of the jobs that make way for it, and start them all."""
+        await self._save(self._move(moved), (record, live))
+        self._host.log("admitted", job=record.key, priority=record.priority, owner=record.owner)
+        self._planners.note_saved(record.key)
+        self.handle(self.add(record, live), events.Started())
 
     def under_way(self, key: str) -> JobController | None:
         controller = self.controllers.get(key)
@@ -111,8 +122,10 @@ class JobRunner:
                 if (too_large := refusal_for_size(plan)) is None:
                     committer.adopt([plan])
                 self.handle(controller, events.Planned(too_large or plan))
-            case act.Save() | act.SaveEnd() | act.MarkLogged():
-                spawn(partial(self._write, controller, action))
+            case act.Save():
+                spawn(partial(self._save, {controller: action}))
+            case act.SaveEnd() | act.MarkLogged():
+                spawn(partial(self._write_end, controller, action))
             case act.Close():
                 spawn(partial(self._close, key))
 
@@ -123,29 +136,47 @@ class JobRunner:
                 partial(controller.plan_request, asked),
                 asked.by_s,
                 may_overbook=controller.is_set_back,
+                others=self.movable if controller.record.priority == "urgent" else None,
             )
         except Unavailable:
             outcome = None
-        self.handle(controller, events.Planned(outcome))
+        if isinstance(outcome, PlanChange):
+            saves = self._move(outcome.moved)
+            await self._save(saves | {controller: self._give_plan(controller, events.Planned(outcome.plan))})
+        else:
+            self.handle(controller, events.Planned(outcome))
 
-    async def _write(
-        self, controller: JobController, action: act.Save | act.SaveEnd | act.MarkLogged
-    ) -> None:
-        record, live = controller.record, controller.live
-        match action:
-            case act.Save():
-                record, live = action.record, action.live or live
-                await self._writer.save((record, action.live))
-            case act.SaveEnd():
-                record = action.history.record
-                await self._writer.end(action.history, action.earliest_due_s)
-            case act.MarkLogged():
-                await self._writer.mark_logged(record.key)
-        if live is not controller.live:
-            self._dependents.add(record.key, live.relied_on)
-            self.passes.follow(live.plan)
-            self._planners.note_saved(record.key)
-        self.handle(controller, events.Saved(record, live))
+    def _move(self, plans: Sequence[Plan]) -> dict[JobController, act.Save]:
+        """Give the jobs that have made way their new plans, and return the writes that they ask for."""
+        jobs = ((self.controllers[plan.job], events.Moved(plan)) for plan in plans)
+        return {controller: self._give_plan(controller, moved) for controller, moved in jobs}
+
+    def _give_plan(self, controller: JobController, event: events.Planned | events.Moved) -> act.Save:
+        """Pass a controller its new plan, and carry out its actions up to the write of that plan, which is returned."""
+        *actions, save = controller.handle(event)
+        assert isinstance(save, act.Save), "a controller saves a new plan before it says anything of it"
+        for action in actions:
+            self._perform(controller, action)
+        return save
+
+    async def _save(self, saves: dict[JobController, act.Save], *new: tuple[JobRecord, LiveJob]) -> None:
+        """Write what these controllers have asked for, and any `new` job, in one transaction."""
+        await self._writer.save(*((save.record, save.live) for save in saves.values()), *new)
+        for controller, save in saves.items():
+            if save.live:
+                self._dependents.add(save.record.key, save.live.relied_on)
+                self.passes.follow(save.live.plan)
+                self._planners.note_saved(save.record.key)
+            self.handle(controller, events.Saved(save.record, save.live or controller.live))
+
+    async def _write_end(self, controller: JobController, action: act.SaveEnd | act.MarkLogged) -> None:
+        record = controller.record
+        if isinstance(action, act.SaveEnd):
+            record = action.history.record
+            await self._writer.end(action.history, action.earliest_due_s)
+        else:
+            await self._writer.mark_logged(record.key)
+        self.handle(controller, events.Saved(record, controller.live))
 
     async def _close(self, key: str) -> None:
         controller = self.controllers[key]

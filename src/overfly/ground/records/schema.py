@@ -43,6 +43,8 @@ MAX_PLAN_BYTES = 4_000_000
 A leader must resign after a write that fails, so it must never ask for one that is too large. The rest of a job's
 entries take under 4 MB, since a request's body and a job's steps are limited, and etcd takes 10 MiB in one commit.
 """
+MAX_MOVED_BYTES = 1_500_000
+"""The most that the jobs that make way for an urgent one may add to its write."""
 
 
 class LiveJob(Struct, frozen=True):

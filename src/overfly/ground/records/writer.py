@@ -31,7 +31,7 @@ from overfly.model.job import JobRecord
 from overfly.model.plan import Reservations
 from overfly.model.ports import Records
 
-BATCH_WRITES, BATCH_BYTES = 40, 1_000_000
+BATCH_KEYS, BATCH_BYTES = 120, 1_000_000
 """The limits of one batch of writes. A larger write goes alone, and `MAX_PLAN_BYTES` keeps it within etcd's limit."""
 
 
@@ -43,6 +43,10 @@ class _Write(NamedTuple):
     put: dict[str, bytes]
     delete: tuple[str, ...] = ()
     absent: tuple[str, ...] = ()
+
+    @property
+    def keys(self) -> int:
+        return len(self.put) + len(self.delete)
 
     @property
     def size_bytes(self) -> int:
@@ -131,10 +135,10 @@ class FencedWriter:
 
     def _next_batch(self) -> list[tuple[_Write, Future[None]]]:
         batch = [self._queue.popleft()]
-        size = batch[0][0].size_bytes
+        keys, size = batch[0][0].keys, batch[0][0].size_bytes
         while (
             self._queue
-            and len(batch) < BATCH_WRITES
+            and (keys := keys + self._queue[0][0].keys) <= BATCH_KEYS
             and (size := size + self._queue[0][0].size_bytes) < BATCH_BYTES
         ):
             batch.append(self._queue.popleft())

@@ -47,7 +47,7 @@ class Problem:
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
-        arrival_s = np.where(self.usable, reach.arrival_s, np.inf)[: self.ground]
+        arrival_s = np.where(self.usable, reach.arrival_s, np.inf)[: self.ground] + request.notice_s
         self.commanded_s = np.minimum(np.ceil(arrival_s + fleet.settings.command_guard_s), NEVER - 1).astype(
             np.int64
         )

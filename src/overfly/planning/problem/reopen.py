@@ -40,3 +40,19 @@ def reopen(problem: Problem, progress: Progress) -> Progress:
     steps = progress.sound.intersection(output.step for output in recalled)
     sound, waiting = progress.sound - steps, progress.waiting | steps
     return replace(progress, sound=sound, waiting=waiting, transfers=tuple(kept), copies=tuple(copies))
+
+
+def without_steps(progress: Progress, steps: set[str]) -> Progress:
+    """Return `progress` without `steps`, which have not begun, and without all that would have come of them."""
+    recalled: set[Output] = set()
+    for task in progress.plan.tasks:
+        if task.output.step in steps or not recalled.isdisjoint(task.inputs):
+            recalled.add(task.output)
+    steps = {output.step for output in recalled}
+    return replace(
+        progress,
+        sound=progress.sound - steps,
+        waiting=progress.waiting | steps,
+        transfers=tuple(transfer for transfer in progress.transfers if transfer.output not in recalled),
+        copies=tuple(copy for copy in progress.copies if copy.output not in recalled),
+    )

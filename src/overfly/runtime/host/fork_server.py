@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from overfly.aio.rpc import BlockingChannel
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning.planner import Planner
+from overfly.planning.moves import Proposer
 from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.forks import CONTACT_CACHE, Exited, Start, Started, signal_group
@@ -38,7 +38,7 @@ class ForkServer:
         self._contacts.discard_damaged()
         fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).speed)
         self._deployment = replace(deployment, fleet=fleet)
-        self._planner = Planner(fleet, self._contacts)
+        self._planner = Proposer(fleet, self._contacts)
         self._warm_up()
         self._children: dict[int, str] = {}
         self._wakeup, self._wakeup_writer = socket.socketpair()

@@ -27,8 +27,8 @@ from msgspec.structs import replace
 from overfly.aio.rpc import BlockingChannel, Channel, Message, decoder, encode
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations
-from overfly.planning.planner import Planner
+from overfly.model.plan import PlanRequest, Proposal, Refusal, Reservations
+from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 
 HUNG_WALL_S = 60.0
@@ -60,8 +60,7 @@ class Ready(Message, frozen=True):
 
 
 class _Result(Message, frozen=True):
-    plan: Plan | None
-    refusal: Refusal | None
+    proposal: Proposal
     ms: float
 
 
@@ -79,10 +78,10 @@ class _Task(NamedTuple):
     rank: int
     serial: int
     request: PlanRequest
-    outcome: Future[Plan | Refusal]
+    outcome: Future[Proposal]
 
 
-def start_fork_server(planner: Planner) -> socket.socket:
+def start_fork_server(planner: Proposer) -> socket.socket:
     """Fork a process that starts a worker for each socket that it is sent. Return the socket to send them on."""
     ours, theirs = socket.socketpair()
 
@@ -99,7 +98,7 @@ def start_fork_server(planner: Planner) -> socket.socket:
     return ours
 
 
-def _work(planner: Planner, connection: socket.socket) -> None:
+def _work(planner: Proposer, connection: socket.socket) -> None:
     """Run a worker: keep its replica of the ledger up to date, and plan on request, until the site disconnects."""
     # Use batch scheduling. Otherwise Linux tends to wake a worker on the site's own CPU, and preempt the site.
     with contextlib.suppress(OSError):
@@ -114,12 +113,12 @@ def _work(planner: Planner, connection: socket.socket) -> None:
         else:
             began = time.perf_counter()
             try:
-                outcome = planner.plan(decoder(PlanRequest).decode(command.request))
+                proposal = planner.propose(decoder(PlanRequest).decode(command.request))
             except Exception:
                 site.send(_Raised())
                 raise
             ms = (time.perf_counter() - began) * 1000
-            site.send(_Result(outcome, None, ms) if isinstance(outcome, Plan) else _Result(None, outcome, ms))
+            site.send(_Result(proposal, ms))
 
 
 async def start_worker(fork_server: socket.socket) -> tuple[Channel[Report], Ready]:
@@ -204,10 +203,10 @@ class PlannerPool:
                 del self._held[new.owner]
         self._broadcast(_Apply(change))
 
-    def plan(self, request: PlanRequest) -> Future[Plan | Refusal]:
+    def plan(self, request: PlanRequest) -> Future[Proposal]:
         rank = 0 if request.progress is not None else 1 if request.job.priority == "urgent" else 2
         self._latest = request
-        outcome: Future[Plan | Refusal] = Future()
+        outcome: Future[Proposal] = Future()
         heapq.heappush(self._queue, _Task(rank, next(self._order), request, outcome))
         self._dispatch()
         return outcome
@@ -255,7 +254,9 @@ class PlannerPool:
                 _, _, request, outcome = worker.take_task()
                 if has_raised and request.progress is None:
                     outcome.resolve(
-                        Refusal("the planner failed on this job; the control site's log says why")
+                        Proposal.of(
+                            Refusal("the planner failed on this job; the control site's log says why")
+                        )
                     )
                 else:
                     outcome.fail(Unavailable("the planner worker died"))
@@ -279,10 +280,8 @@ class PlannerPool:
             self._log(
                 "planned", job=request.job.key, ms=result.ms, repair=request.progress is not None, **where
             )
-            answer = result.plan or result.refusal
-            assert answer is not None
             # Resolve first, so that the new reservations reach the replicas before the next request does.
-            outcome.resolve(answer)
+            outcome.resolve(result.proposal)
             self._dispatch()
         self._remove(worker)
         return isinstance(result, _Raised)

@@ -23,7 +23,7 @@ from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.orbits.contacts import ContactPlan
-from overfly.planning.planner import Planner
+from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.links import make_socket_folder
@@ -64,7 +64,7 @@ class NodeProcess:
         self._contacts = contacts
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
-    def run(self, planner: Planner, *, founding: bool) -> None:
+    def run(self, planner: Proposer, *, founding: bool) -> None:
         """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
         if self._name in self._fleet.sites:

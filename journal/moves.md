@@ -1,0 +1,74 @@
+# Moves: urgent jobs that are quicker
+
+On the main job, urgent jobs had a p95 of 65.6 min against 67.7 for all jobs. Their tail waited for processors and cameras
+that routine jobs had booked first. So an urgent job may now move steps of routine jobs that have not begun.
+
+Latencies are in minutes. *Band* is the mean from the 92nd to the 97th percentile. The reference day has 451 urgent jobs, so
+their p95 is the 23rd slowest, and differences of under 2 min in it are noise.
+
+## Which kind of move
+
+These are single runs of the reference day on paper. The variants were switches in a scratch copy of `planning/moves.py`, and
+were not kept. With the staged planner:
+
+| an urgent job may displace | all: p95 / p99 | urgent: p95, band | jobs moved |
+|---|---|---|---|
+| nothing | 59.1 / 76.3 | 55.1, 54.1 | |
+| jobs whose delivery then stays where it was | 59.0 / 75.5 | 56.4, 55.6 | 15 |
+| jobs that then wait no longer than it would have | 59.1 / 75.9 | 52.7, 51.9 | 69 |
+| jobs that then wait at most 55 min | 59.2 / 75.3 | 54.0, 52.7 | 161 |
+| any job that stays on time, if it would itself wait over 45 min | 60.2 / 80.9 | 44.5, 44.4 | 198 |
+| any job that stays on time, always | 61.7 / 83.9 | 44.6, 43.9 | 599 |
+
+We had hoped for the second row. Putting off a step within the slack before its booked transfers would change one command on
+one satellite, and nothing else. But plans are packed as early as possible and have no such slack. Even when the rest of the
+job could be planned again to make up the time, only 13 of 136 slow urgent jobs gained. So a move is a full new plan for the
+displaced steps and all that follows from them, made by the search that repairs plans.
+
+With the joint search:
+
+| an urgent job may displace | all: p95 / p99 | urgent: p95, band | jobs moved |
+|---|---|---|---|
+| nothing | 52.3 / 71.2 | 51.6, 50.6 | |
+| jobs that then wait no longer than it would have | 51.9 / 70.3 | 50.1, 49.2 | 17 |
+| jobs that expect to wait under 40 min | 52.4 / 71.5 | 49.9, 49.2 | 26 |
+| jobs that lose less, by the planner's cost of latency, than it gains | 51.8 / 71.7 | 49.0, 48.5 | 36 |
+| the same, with its gain counted twice; four times | 52.1 / 71.4; 52.1 / 72.7 | 48.6, 47.7; 48.7, 47.8 | 60; 83 |
+| **any job that stays on time, if it would itself wait over 40 min** | 52.2 / 73.3 | **45.9, 45.2** | 125 |
+| any job that stays on time, always, and with no notice | 53.2 / 75.9 | 44.7, 44.1 | 433 |
+
+The wrong guess was that the moved jobs should be chosen with care, as quick ones that can afford it. The jobs in a slow urgent
+job's way are at the same crowded place, and are slow themselves. Most of them are beyond the p95 already, so moving them costs
+p99 and not p95. What matters is to move for few urgent jobs: only for those that would be slow. That is also the simplest rule.
+
+Three smaller choices made no difference that we could measure, each tried with the gain counted twice: offering the planner
+every movable job and not only those near its first choice (urgent band 47.7 in both), freeing a moved job's old link time
+(47.9), and giving no notice (47.5). So the last two are free, and are used for safety below. Moving only processing steps and
+no captures also gave 47.8, but left the urgent p99 at 70.0 in place of 61.4, and cannot help where cameras are full.
+
+## Two questions to a worker
+
+A planner worker has every job's reservations, but no job's plan or telemetry. Sending all of those with each urgent request
+would take megabytes. So the first answer names the jobs in the way, and the leader asks again with just those. Only a slow
+urgent job takes the second turn. Its plan starts later, by twice the time that the first turn took, and that time is kept out
+of the lead time of other jobs.
+
+## When word of a move is lost
+
+A move changes the commands of several jobs on several satellites, and any of them may be lost, repeated or overtaken.
+
+- *Put the moved jobs' commands in the urgent job's telecommand.* That protects the slot that the urgent job takes, but not the
+  slots that the moved job gives up. The ledger may give those to a third job, whose command knows nothing of the move.
+- *Keep the old slots until the satellite confirms.* That needs a second write for each move, and leaves processors idle just
+  where they are scarce.
+- **The later booking has the slot.** The ledger never books a slot twice, so a satellite that sees two jobs' tasks overlap knows
+  that the earlier booking was withdrawn. Each command says when each of its slots was booked. This needs no order among commands
+  and nothing from the leader, and it also protects other jobs from the stale tasks of a repair or a cancellation.
+
+That keeps the urgent job and third jobs safe. For links, a moved job simply keeps its old link time as well as the new. The moved
+job itself is protected by *notice*: none of its work changes until 480 s after its command is due. On Kestrel a command that gets
+no answer is sent again, and that copy arrives 191 s after the first at the median, and within 449 s in 99 cases of 100. A command
+that stays lost for longer is a fault like any other, and the job keeps 20 min before its deadline for the repair.
+
+One case showed only on reading the code. A new leader sent commands only to satellites that have work in the present plan. If the
+old leader died between saving a move and sending it, a satellite that had lost all its work was never told. It is now.

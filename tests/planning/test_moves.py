@@ -1,0 +1,83 @@
+"""Routine jobs fill the processors over one place, and an urgent job there is planned over them."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from overfly.model.plan import Plan, PlanRequest, Proposal
+from overfly.planning.moves import Proposer
+from overfly.resources import timelines as tl
+from tests.fleets import small, small_contacts
+from tests.planning.bench import HOUR_S, Bench, tiled
+
+URGENT = PlanRequest(replace(tiled("urgent", 3, hours=12), priority="urgent"), 0, 0, 12 * HOUR_S)
+
+
+class Crowd(Bench):
+    def __init__(self) -> None:
+        super().__init__()
+        self.jobs = {job.key: job for job in (tiled(f"routine-{i}", 2, hours=12) for i in range(24))}
+        self.plans = {key: self.admit(job) for key, job in self.jobs.items()}
+        self.proposer = Proposer(small(), small_contacts())
+        self.proposer.ledger.apply([plan.reservations for plan in self.plans.values()])
+        self.survey = self.propose(replace(URGENT, slack_s=dict.fromkeys(self.plans, HOUR_S)))
+
+    def propose(self, request: PlanRequest) -> Proposal:
+        ledger = self.proposer.ledger
+        before = [array.copy() for array in ledger.timelines[:2]], ledger.held.copy()
+        proposal = self.proposer.propose(request)
+        assert all(map(np.array_equal, before[0], ledger.timelines[:2])) and before[1] == ledger.held
+        return proposal
+
+    def request(self, key: str, slack_s: float) -> PlanRequest:
+        plan = self.plans[key]
+        return PlanRequest(
+            self.jobs[key], 0, 0, plan.delivery_s + slack_s, progress=self.after_loss(plan, set(), 0)
+        )
+
+    def move(self, slack_s: float) -> Proposal:
+        others = tuple(self.request(key, slack_s) for key in self.survey.in_the_way)
+        return self.propose(replace(URGENT, in_the_way=others, unaided_s=self.survey.delivery_s))
+
+
+@pytest.fixture(scope="module")
+def crowd() -> Crowd:
+    return Crowd()
+
+
+def test_the_moved_jobs_and_the_urgent_one_have_valid_plans_that_fit_together(crowd: Crowd) -> None:
+    proposal = crowd.move(slack_s=8 * HOUR_S)
+    assert proposal.moved and proposal.delivery_s < crowd.survey.delivery_s - 120
+    assert not crowd.ledger.fits([proposal.plan.reservations])
+    assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])
+    crowd.validator.add(URGENT, proposal.plan)
+    for plan in proposal.moved:
+        crowd.validator.add(crowd.request(plan.job, 8 * HOUR_S), plan)
+        assert plan.revision == 2 and not plan.is_repaired
+    crowd.validator.check_shares()
+
+
+def test_no_work_changes_before_a_lost_command_could_be_sent_again(crowd: Crowd) -> None:
+    for plan in crowd.move(slack_s=8 * HOUR_S).moved:
+        changed = set(plan.tasks) ^ set(crowd.plans[plan.job].tasks)
+        assert changed
+        for task in changed:
+            assert (
+                task.start_s >= plan.command_routes[task.node].route[-1].end_s + small().policy.moves.notice_s
+            )
+
+
+def test_a_moved_job_keeps_the_link_time_that_it_would_use_if_it_never_heard(crowd: Crowd) -> None:
+    def link_seconds(plan: Plan) -> set[tuple[int, int]]:
+        rows = tl.from_array(crowd.ledger.unpack(plan.reservations))
+        return {(r.resource, s) for r in rows if r.purpose == tl.TRANSMIT for s in range(r.start_s, r.end_s)}
+
+    for plan in crowd.move(slack_s=8 * HOUR_S).moved:
+        assert link_seconds(crowd.plans[plan.job]) <= link_seconds(plan)
+
+
+@pytest.mark.parametrize("slack_s", [0, 600])
+def test_no_job_is_moved_beyond_its_slack(crowd: Crowd, slack_s: float) -> None:
+    proposal = crowd.move(slack_s)
+    assert all(plan.delivery_s <= crowd.plans[plan.job].delivery_s + slack_s for plan in proposal.moved)
+    assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])

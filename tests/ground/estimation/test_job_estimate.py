@@ -233,6 +233,15 @@ def test_a_product_that_no_station_reports_is_overdue() -> None:
     assert not ground.estimate().is_delayed
 
 
+def test_a_station_that_seems_down_does_not_hide_the_satellites_that_never_reported() -> None:
+    ground = Estimator()
+    ground.at(500)
+    ground.goes_down(STATION)
+    assert ground.estimate().blamed == {STATION}
+    ground.at(1100)
+    assert ground.estimate().blamed >= {STATION, MERGER, CAMERA}
+
+
 def test_an_announced_outage_can_be_supposed_without_making_the_node_down() -> None:
     ground = Estimator()
     assert ground.estimate(leaving={MERGER: 420}).is_delayed

@@ -237,7 +237,11 @@ class JobEstimate:
         )
         if is_supplied := all(at_source.get(i, math.inf) <= by_s for i in transfer.pieces):
             self._supplied.append(transfer)
-        on_its_way = self._is_clear(transfer) and is_supplied
+        is_clear = self._is_clear(transfer)
+        on_its_way = is_clear and is_supplied
+        if not is_clear and destination == GROUND and self._now_s > transfer.needed_s:
+            # A broken route down does not explain why nobody has reported making the product either.
+            self._blame_unconfirmed(output)
         if not on_its_way or not self._telemetry.freed_at(destination, output).isdisjoint(transfer.pieces):
             return
         detours, arrival_s = self._telemetry.detours, transfer.arrival_s

@@ -150,7 +150,7 @@ def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(tmp_path
     controller = stage.ground_control.jobs.controllers["a"]
     controller.live = replace(controller.live, reruns=RepairPolicy().max_reruns + 1)
     stage.run(600)
-    stage.strike("dropout", *stage.holders("a", maker["step"]) - {maker["node"]})
+    stage.strike("dropout", *stage.holders("a", maker["step"]) - {stage.plan("a").tasks[-1].node})
     stage.until("failure", kind="copy_lost")
     assert stage.until("replanned")
 

@@ -57,6 +57,8 @@ class Tier:
         """How often each kind of resource has run short in this search. A refusal uses the counts to give its reason.
         """
         self._number = number
+        self.breadth = min(1, problem.policy.search.reference_satellites / problem.ground) ** 0.35
+        """It is under 1 in a dense fleet, where each route search costs more and good options are many."""
         self.expect(problem.now_s)
 
     @property
@@ -69,6 +71,6 @@ class Tier:
         objective, rate = self.objective, marginal_cost(self.objective, delivery_s)
         self.weight = 1 / rate
         """How many seconds of this job's latency one unit of cost is worth."""
-        self.effort = self._number + 1 if self.is_thorough else min(max(rate**0.5, 0.5), 2.0)
+        self.effort = self._number + 1 if self.is_thorough else min(max(rate**0.5, 0.5), 2) * self.breadth
         """A multiplier on how many options are tried. A job whose latency matters more gets more."""
         self.net = self.net._replace(hop_cost_s=int(objective.hop / rate), airtime_cost=objective.link / rate)

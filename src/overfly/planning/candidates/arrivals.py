@@ -30,6 +30,8 @@ class Estimates:
         self._is_local = not tier.is_thorough and groups[0].to_capture == len(work.branches)
         nodes = tier.problem.policy.search.near_nodes if self._is_local else _WIDE_NODES
         self._net = tier.net._replace(max_nodes=NEVER if tier.is_thorough else nodes)
+        # An aggregator that these searches find is not much further away when the links are in use.
+        tier.net = tier.net._replace(max_nodes=2 * self._net.max_nodes)
         self._goal, row = EVERYWHERE if work.merge else tier.problem.ground, 0
         for group in groups:
             for opportunity in group.existing:

@@ -132,7 +132,13 @@ def choose(
     firsts, tiles = np.cumsum(quotas.wanted) - quotas.wanted, quotas.wanted.sum()
     cheapest, order = np.empty(tiles), np.empty(opportunities, np.int64)
     chosen, used = np.empty_like(quotas.wanted), np.empty_like(quotas.allowed)
-    for node in np.flatnonzero(((arrivals.time_s < NEVER).sum(axis=0) >= tiles) & (from_s < NEVER - 1)):
+    reached = np.zeros(nodes, np.int32)
+    for i in range(opportunities):
+        for node in range(nodes):
+            reached[node] += arrivals.time_s[i, node] < NEVER
+    for node in range(nodes):
+        if reached[node] < tiles or from_s[node] >= NEVER - 1:
+            continue
         chosen[:], used[:], missing, total, best = 0, 0, tiles, 0.0, np.inf
         for i in order[: _sort_by_arrival(arrivals.time_s[:, node], order)]:
             group, source, cost = quotas.group[i], quotas.source[i], arrivals.cost[i, node]

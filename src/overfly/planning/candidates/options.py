@@ -4,6 +4,7 @@ A tile can be captured in any overflight of its scene, and then be processed on 
 data that still exists is one more option. So the same search decides whether to fetch a tile or to capture it again.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -21,7 +22,7 @@ from overfly.resources.timelines import FULL, NEVER, first_gap
 
 ON_BOARD = NEVER
 """The `cut` of an option in which the capturing satellite runs all of the tile's steps."""
-_OFFLOAD_HEADROOM = FULL // 3
+_OFFLOAD_HEADROOM = FULL // 10
 """An offloaded tile is stored a second time, so it goes only through satellites whose stores stay this empty."""
 _OFFLOAD_SLACK_S = 600
 """A tile is not offloaded if it would be ready this long after the others are expected at the aggregator."""
@@ -219,11 +220,12 @@ class _Offload:
         """Return the best satellites for the work if `holders` have its inputs, as rows of satellite, end and cost."""
         tier, problem, policy = self._tier, self._tier.problem, self._tier.problem.policy.search
         ready_s = min(holders.values())
-        if not policy.offloads or ready_s + self._work_s >= limit_s:
+        wanted = math.ceil(policy.offloads * tier.breadth**2)
+        if not wanted or ready_s + self._work_s >= limit_s:
             return []
         arrive_by_s = min(limit_s - self._work_s, NEVER if tier.is_thorough else ready_s + policy.slack_s)
         found = find_offloads(
             self._net, self._timelines, problem.prices, tier.objective, problem.commanded_s,
-            *problem.sources(holders), self._batches_mb, self.load, arrive_by_s, limit_s, policy.offloads,
+            *problem.sources(holders), self._batches_mb, self.load, arrive_by_s, limit_s, wanted,
         )  # fmt: skip
         return list(found.tolist())

@@ -1,57 +1,135 @@
-"""Chooses the satellite that merges a job's tiles, by scheduling the whole job for each of the best candidates."""
+"""Finds the best schedule for a job, by trying several aggregators and then improving on the best.
+
+The improvement is a large neighbourhood search (Shaw, 1998). Each round takes some branches out of a schedule, mostly
+those that arrive last, and schedules them again with a little noise. The result is kept if it is better.
+"""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.ranking import Candidate
-from overfly.planning.placement.branches import BranchPlacer
+from overfly.planning.placement.branches import BranchPlacer, PlacedBranch
 from overfly.planning.placement.draft import Additions, Draft
 from overfly.planning.placement.storage import reserve_storage
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.objective import latency_cost
 from overfly.resources.timelines import NEVER
 
+_ERROR_S = 400
+"""An aggregator is tried only if its estimate is within this many seconds of latency of the best schedule so far."""
+_FINALISTS = 3
+"""This many of the best schedules share the first half of the rounds of improvement. The winner gets the rest."""
+_FINALIST_S = 100
+"""A schedule is a finalist only if it is within this many seconds of latency of the best."""
+_GATHERING_WEIGHT = 0.15
+"""Delivery improves only in steps, from one contact to the next. So earlier gathering counts too, by this share."""
+_SOONER_S = 240
+"""A round tries to gather the tiles up to this much sooner."""
+_NOISE_S = 150
+"""The largest random handicap of an option in a round."""
+_WHOLE_FLIGHTS = 0.35
+"""The share of the rounds that take whole overflights out."""
+
 
 class Schedule(NamedTuple):
-    """All the steps and transfers of a job's work, with when they deliver the product."""
+    """All the steps and transfers of a job's work, with one aggregator."""
 
+    score: float
+    aggregator: int
+    gathered_s: int
     delivery_s: int
+    branches: list[PlacedBranch]
     additions: Additions
 
 
-def best_schedule(
-    draft: Draft, work: Work, estimates: Estimates, candidates: list[Candidate]
-) -> Schedule | None:
-    """Schedule `work` for each of the best of `candidates`, and return the schedule with the lowest score.
+class ScheduleSearch:
+    """The search for one job's schedule, within one tier. It leaves the draft as it was."""
 
-    Return None if no schedule fits. The draft is left as it was.
-    """
-    if not candidates:
-        return None
-    tier, policy, mark = draft.tier, draft.problem.policy, draft.mark()
-    tier.expect(candidates[0].delivery_s)
-    placer, trials = BranchPlacer(draft, work, estimates), tier.effort * policy.search.trials
-    best, best_score = None, math.inf
-    for tried, candidate in enumerate(candidates):
-        is_old = candidate.aggregator == work.old_aggregator
-        is_hopeless = candidate.score > best_score + policy.search.estimate_error_s / tier.weight
-        if best and not is_old and (tried >= trials or is_hopeless):
-            break
-        discount = is_old * policy.costs.change_s / tier.weight
-        if placer.place(candidate, best_score + discount):
-            delivery_s = _merge_and_downlink(draft, work, candidate.aggregator)
-            score = latency_cost(tier.objective, delivery_s) + draft.cost - discount
-            if delivery_s < NEVER and score < best_score:
-                best, best_score = Schedule(delivery_s, draft.since(mark)), score
-        draft.undo(mark)
-    return best
+    def __init__(self, draft: Draft, work: Work, estimates: Estimates) -> None:
+        self._draft, self._tier, self._policy, self._work = draft, draft.tier, draft.problem.policy, work
+        self._placer = BranchPlacer(draft, work, estimates)
+
+    def best(self, candidates: list[Candidate]) -> Schedule | None:
+        """Return the schedule with the lowest score, or None if none fits for any of `candidates`."""
+        if not candidates:
+            return None
+        self._tier.expect(candidates[0].delivery_s)
+        if not (finalists := self._try_aggregators(candidates)):
+            return None
+        # A quick job has nothing to gain from more search, and a small one has little to rearrange.
+        size = min(1, (len(self._work.branches) - 1) / 8)
+        rounds = self._policy.search.rounds * size * max(0, self._tier.effort - 0.7)
+        improved = (self._improve(schedule, int(rounds / 2 / len(finalists))) for schedule in finalists)
+        return self._improve(min(improved, key=_score), int(rounds / 2))
+
+    def _try_aggregators(self, candidates: list[Candidate]) -> list[Schedule]:
+        """Schedule the job for each of the most promising candidates, and return the finalists, best first."""
+        policy, weight = self._policy.search, self._tier.weight
+        found: list[Schedule] = []
+        for tried, candidate in enumerate(candidates):
+            best = found[0].score if found else math.inf
+            estimate = candidate.score + self._gathering_cost(candidate.gathered_s)
+            is_enough = tried >= self._tier.effort * policy.trials or estimate > best + _ERROR_S / weight
+            if found and is_enough and candidate.aggregator != self._work.old_aggregator:
+                break
+            if schedule := self._schedule(candidate, best + _FINALIST_S / weight):
+                found = sorted([*found, schedule], key=_score)
+        return [s for s in found[:_FINALISTS] if s.score < found[0].score + _FINALIST_S / weight]
+
+    def _improve(self, best: Schedule, rounds: int) -> Schedule:
+        random = self._placer.random
+        for _ in range(rounds):
+            by_s = best.gathered_s - int(random.uniform(-0.25, 1) * _SOONER_S)
+            candidate = Candidate(best.score, best.aggregator, by_s, best.delivery_s - _SOONER_S // 2)
+            kept = self._to_keep(best.branches, by_s)
+            best = self._schedule(candidate, best.score, kept, random.random() * _NOISE_S) or best
+        return best
+
+    def _to_keep(self, branches: list[PlacedBranch], by_s: int) -> list[PlacedBranch]:
+        """Return `branches` without those that arrive after `by_s`, and without one that is drawn by lot.
+
+        Now and then all the tiles of their overflights go too, so that those can be processed in another order.
+        """
+        random = self._placer.random
+        lot = branches[random.integers(len(branches))]
+        out = [branch for branch in branches if branch is lot or branch.arrival_s > by_s]
+        if random.random() < _WHOLE_FLIGHTS:
+            flights = {(b.option.group, b.option.flight) for b in out if b.option.flight is not None}
+            out += (branch for branch in branches if (branch.option.group, branch.option.flight) in flights)
+        return [branch for branch in branches if not any(branch is other for other in out)]
+
+    def _schedule(
+        self, candidate: Candidate, to_beat: float, kept: Sequence[PlacedBranch] = (), noise_s: float = 0
+    ) -> Schedule | None:
+        """Return a schedule for the candidate aggregator, or None if there is none with a score under `to_beat`."""
+        draft, aggregator, schedule = self._draft, candidate.aggregator, None
+        discount = (aggregator == self._work.old_aggregator) * self._policy.costs.change_s / self._tier.weight
+        bound = to_beat + discount - self._gathering_cost(candidate.gathered_s)
+        if branches := self._placer.place(candidate, bound, kept, noise_s):
+            gathered_s = max(branch.arrival_s for branch in branches)
+            delivery_s = self._merge_and_downlink(aggregator)
+            score = latency_cost(self._tier.objective, delivery_s) + draft.cost
+            score += self._gathering_cost(gathered_s) - discount
+            if delivery_s < NEVER and score < to_beat:
+                schedule = Schedule(
+                    score, aggregator, gathered_s, delivery_s, branches, draft.since(draft.start)
+                )
+        draft.undo(draft.start)
+        return schedule
+
+    def _merge_and_downlink(self, aggregator: int) -> int:
+        """Schedule the merge stage on `aggregator`, and the downlink. Return the delivery time, or NEVER."""
+        draft, merge, mark, limit_s = self._draft, self._work.merge, self._draft.mark(), self._tier.limit_s
+        if merge and not (draft.compute(merge, aggregator, limit_s) and reserve_storage(draft, mark)):
+            return NEVER
+        down_s = draft.bring(draft.graph.job.product, draft.problem.ground, 0, limit_s)
+        return down_s - draft.problem.hop_guard_s if down_s < NEVER else NEVER
+
+    def _gathering_cost(self, gathered_s: int) -> float:
+        return _GATHERING_WEIGHT * (gathered_s - self._tier.covered_s) / self._tier.weight
 
 
-def _merge_and_downlink(draft: Draft, work: Work, aggregator: int) -> int:
-    """Schedule the merge stage on `aggregator`, and the downlink. Return the delivery time, or NEVER."""
-    problem, mark, limit_s = draft.problem, draft.mark(), draft.tier.limit_s
-    if work.merge and not (draft.compute(work.merge, aggregator, limit_s) and reserve_storage(draft, mark)):
-        return NEVER
-    down_s = draft.bring(draft.graph.job.product, problem.ground, 0, limit_s)
-    return down_s - problem.hop_guard_s if down_s < NEVER else NEVER
+def _score(schedule: Schedule) -> float:
+    return schedule.score

@@ -7,6 +7,9 @@ a few options are ever routed.
 
 import heapq
 import math
+import zlib
+from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -14,15 +17,15 @@ import numpy as np
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.options import Group, Option
 from overfly.planning.candidates.ranking import Candidate
-from overfly.planning.placement.draft import Draft
+from overfly.planning.placement.draft import Additions, Draft
 from overfly.planning.placement.storage import reserve_storage
 from overfly.planning.problem.job_graph import Branch, JobGraph, Work
 from overfly.planning.problem.objective import latency_cost
 from overfly.resources.timelines import NEVER
 
-_EARLINESS = 0.25
+_EARLINESS = 0.5
 """While the aggregator waits for other tiles anyway, a tile's time counts only by this share."""
-_TOLERANCE_S = 30
+_TOLERANCE_S = 40
 """An option that turns out worse than the next in the queue by less than this is kept."""
 _ESTIMATE_ERROR_S = 120
 """A schedule is taken to deliver at most this much sooner than its estimate."""
@@ -36,10 +39,17 @@ class _Offer(NamedTuple):
     first_row: int
     """The option's first row in the estimates, which decides between equal scores."""
     option: Option
-    uses: int = 0
-    """How many branches have taken the option already."""
     is_exact_at: int = -1
     """The score is not an estimate as long as this many branches have been scheduled."""
+
+
+class PlacedBranch(NamedTuple):
+    """One branch with its schedule, as far as the aggregator."""
+
+    option: Option
+    index_in_group: int
+    arrival_s: int
+    additions: Additions
 
 
 class BranchPlacer:
@@ -48,6 +58,8 @@ class BranchPlacer:
     def __init__(self, draft: Draft, work: Work, estimates: Estimates) -> None:
         self._draft, self._tier, self._work, self._estimates = draft, draft.tier, work, estimates
         self._groups = estimates.groups
+        self.random = np.random.default_rng(zlib.crc32(work.graph.job.key.encode()))
+        """It follows from the job's key, so that every planner makes the same plan of the same request."""
         self._rows: dict[Option, list[int]] = {}
         """For each option, the rows of its opportunities in the estimates."""
         for row, opportunity in enumerate(estimates.opportunities):
@@ -56,49 +68,58 @@ class BranchPlacer:
         self._orders = [_hardest_first(group, work.graph) for group in self._groups]
         self._merge_mb, self._rest_s = work.graph.size_mb(work.merge), work.graph.shortest_merge_s(work.merge)
 
-    def place(self, candidate: Candidate, to_beat: float) -> bool:
-        """Schedule every branch as far as the candidate aggregator, and return whether they all fit.
+    def place(
+        self, candidate: Candidate, to_beat: float, kept: Sequence[PlacedBranch] = (), noise_s: float = 0
+    ) -> list[PlacedBranch] | None:
+        """Schedule every branch as far as the candidate aggregator, leaving those in `kept` as they are.
 
-        It gives up as soon as the plan's score cannot be under `to_beat`. The caller must then undo what was added.
+        Each option's score gets a random handicap of up to `noise_s`. Return None if a branch does not fit, or as soon
+        as the plan's score cannot be under `to_beat`. The caller must then undo what was added.
         """
-        draft, aggregator, gathered_s = self._draft, candidate.aggregator, candidate.gathered_s - _TOLERANCE_S
+        draft, aggregator, placed = self._draft, candidate.aggregator, list(kept)
+        gathered_s = max([candidate.gathered_s - _TOLERANCE_S, *(branch.arrival_s for branch in kept)])
         scores_s = self._estimated_scores_s(aggregator, gathered_s)
-        queue = sorted(_Offer(scores_s[rows[0]], rows[0], option) for option, rows in self._rows.items())
-        left, placed, failures = self._in_order(scores_s), 0, 0
-        while placed < len(self._work.branches):
+        handicaps_s = (self.random.random(len(scores_s)) * noise_s).tolist()
+        left, uses, failures = self._in_order(scores_s), Counter(branch.option for branch in kept), 0
+        for old in kept:
+            draft.redo(old.additions)
+            left[old.option.group].remove(old.index_in_group)
+
+        def offer(option: Option, at_least_s: float = -math.inf) -> _Offer:
+            rows = self._rows[option]
+            score_s = scores_s[rows[min(uses[option], len(rows) - 1)]] + handicaps_s[rows[0]]
+            return _Offer(max(score_s, at_least_s), rows[0], option)
+
+        queue = sorted(map(offer, self._rows))
+        while len(placed) < len(self._work.branches):
             if not queue or failures > 2 * len(self._work.branches) + 8:
-                return False
-            offer, mark = heapq.heappop(queue), draft.mark()
-            option = offer.option
+                return None
+            (_, row, option, is_exact_at), mark = heapq.heappop(queue), draft.mark()
             if (index := self._begin(option, left[option.group])) is None:
                 continue
-            branch = self._groups[option.group].branches[index]
-            arrival_s = self._finish(
-                option, branch, aggregator, gathered_s, self._gather_by_s(candidate, to_beat)
-            )
-            score_s = self._score_s(
-                arrival_s, gathered_s, (draft.cost - mark.cost) * self._scale(option, branch)
-            )
+            branch, by_s = self._groups[option.group].branches[index], self._gather_by_s(candidate, to_beat)
+            arrival_s = self._finish(option, branch, aggregator, gathered_s, by_s)
+            cost = (draft.cost - mark.cost) * self._scale(option, branch)
+            score_s = self._score_s(arrival_s, gathered_s, cost) + handicaps_s[row]
             is_outdone = bool(queue) and score_s > queue[0].score_s + _TOLERANCE_S
-            if arrival_s < NEVER and is_outdone and offer.is_exact_at < placed:
-                heapq.heappush(queue, _Offer(score_s, offer.first_row, option, offer.uses, placed))
+            if arrival_s < NEVER and is_outdone and is_exact_at < len(placed):
+                heapq.heappush(queue, _Offer(score_s, row, option, len(placed)))
                 draft.undo(mark)
             elif (
                 arrival_s < NEVER
                 and reserve_storage(draft, mark)
                 and self._leaves_room(aggregator, gathered_s)
             ):
+                placed.append(PlacedBranch(option, index, arrival_s, draft.since(mark)))
                 left[option.group].remove(index)
-                placed, gathered_s = placed + 1, max(gathered_s, arrival_s)
+                uses[option], gathered_s = uses[option] + 1, max(gathered_s, arrival_s)
                 if self._least_score(candidate, gathered_s) >= to_beat:
-                    return False
-                later = self._rows[option][offer.uses + 1 :]
-                score_s = max(score_s, scores_s[later[0]]) if later else score_s + _TOLERANCE_S
-                heapq.heappush(queue, _Offer(score_s, offer.first_row, option, offer.uses + 1))
+                    return None
+                heapq.heappush(queue, offer(option, score_s))
             else:
                 failures += 1
                 draft.undo(mark)
-        return True
+        return placed
 
     # Scores, in seconds of the job's latency
 

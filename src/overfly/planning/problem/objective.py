@@ -3,7 +3,8 @@
 The cost of a second of latency grows with the latency. So a quick job gives way to the others, by keeping off busy
 processors and long routes, and a slow job takes what it needs. That is what shortens the slowest jobs' latency.
 
-The unit of cost is one second of latency, for a routine job whose latency is the typical one.
+The unit of cost is one second of latency, for a routine job whose latency is the typical one. That is the mean of
+the recent first plans, so the objective follows the fleet and its load.
 """
 
 import math
@@ -13,6 +14,11 @@ import numpy as np
 from numba import njit
 
 from overfly.planning.problem.problem import Problem
+
+_FLAT_AT = 0.5
+"""From this congestion of the crosslinks on, a slow job's latency costs no more than a typical job's."""
+_URGENT_PROCESSOR = 0.3
+"""The multiplier on the cost of processor time in an urgent job's first plan."""
 
 
 class Objective(NamedTuple):
@@ -40,9 +46,7 @@ def objective_for(problem: Problem, *, in_haste: bool) -> Objective:
     doubling_s = policy.doubling * latency_s
     least, most = (importance * cost for cost in policy.latency)
     # On congested links a slow job may not take more than any other, since that delays the others and their repairs.
-    most = float(
-        np.interp(problem.congestion, (0, policy.flat_at), (most, policy.urgent if is_urgent else 1))
-    )
+    most = float(np.interp(problem.congestion, (0, _FLAT_AT), (most, policy.urgent if is_urgent else 1)))
     return Objective(
         typical_s=problem.request.start_s + latency_s - doubling_s * math.log2(importance),
         doubling_s=doubling_s,
@@ -50,7 +54,7 @@ def objective_for(problem: Problem, *, in_haste: bool) -> Objective:
         most=most,
         link=problem.link_price,
         hop=policy.hop * problem.backlog.weight,
-        processor=policy.processor * (policy.urgent_processor if is_urgent and not problem.is_repair else 1),
+        processor=policy.processor * (_URGENT_PROCESSOR if is_urgent and not problem.is_repair else 1),
     )
 
 

@@ -75,7 +75,7 @@ class Network(NamedTuple):
     """The costs of a hop and of a second of link time, both in seconds of this job's latency."""
     booking: BookingRules
     max_nodes: int
-    """A search without a goal stops after this many nodes, so that its cost does not grow with the fleet."""
+    """A search stops after this many nodes unless its goal is the ground, so that a large fleet is no slower."""
     tree: Ints
     """The result of the last search: a row for each node, with its arrival time and the hop that reached it."""
     reached: Ints
@@ -171,7 +171,7 @@ def search(
         node, size = take(frontier, size)
         key = tree[node, KEY]
         settled += 1
-        if key >= bound or (goal == EVERYWHERE and settled > net.max_nodes):
+        if key >= bound or (goal != ground and settled > net.max_nodes):
             break
         is_relay = tree[node, CONTACT] >= 0
         transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]

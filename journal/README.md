@@ -18,6 +18,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [contact plan](contact-plan.md) | which windows become contacts |
 | [slots](slots.md) | a dense fleet's crosslinks, matched by the news that they pass on |
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |
+| [one search](one-search.md) | overflights, processors and aggregator by one objective; what was tuned, and where the rest of the latency lies |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |

@@ -10,7 +10,7 @@ from tests.swarm.fleets import contacts_of, fleet_of
 def crowded(**transfers: int) -> Bench:
     """A bench on which every job's latency counts alike, so that none is slower in order to save link time."""
     fleet = fleet_of("crowded-slow")
-    costs = replace(fleet.policy.costs, latency=(3.9, 4.0))
+    costs = replace(fleet.policy.costs, latency=(1.0, 1.01))
     policy = replace(fleet.policy, costs=costs, transfers=replace(fleet.policy.transfers, **transfers))
     return Bench(replace(fleet, policy=policy), contacts_of("crowded-slow"))
 

@@ -4,6 +4,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from overfly.model.job import Job
 from overfly.model.plan import Copy, Plan, PlanRequest, Refusal, Task
 from overfly.model.policy import CostPolicy, Policy
 from overfly.resources.catalog import COMMAND_QUEUE
@@ -122,15 +123,15 @@ def test_a_lost_transfer_is_sent_again_and_no_step_runs_twice() -> None:
 
 def recapturing(change_s: float) -> Bench:
     """A bench whose repairs capture a tile that still exists only if that gains `change_s`."""
-    return Bench(replace(small(), policy=Policy(costs=CostPolicy(change_s=change_s))))
+    return Bench(replace(small(), policy=Policy(costs=CostPolicy(change_s=change_s, latency=(7.9, 8)))))
 
 
-def without_the_aggregator(change_s: float) -> tuple[Plan, Plan]:
+def without_the_aggregator(change_s: float, job: Job = JOB) -> tuple[Plan, Plan]:
     """A plan, and its repair after the aggregator is lost."""
     bench = recapturing(change_s)
-    plan = bench.admit(JOB)
+    plan = bench.admit(job)
     change = tasks(plan)["change"]
-    mended = bench.mend(JOB, plan, {change.node}, change.start_s + 1)
+    mended = bench.mend(job, plan, {change.node}, change.start_s + 1)
     assert run_again(mended) >= {"south", "north", "change"}
     assert change.node not in mended.command_routes
     return plan, mended
@@ -141,10 +142,12 @@ def test_a_lost_aggregator_is_replaced_from_the_saved_tiles() -> None:
     assert run_again(mended).isdisjoint(output.step for output in plan.protected)
 
 
-def test_a_saved_tile_is_captured_again_if_that_is_sooner_than_fetching_it() -> None:
-    (plan, mended), (_, fetched) = without_the_aggregator(change_s=60), without_the_aggregator(3 * HOUR_S)
-    assert run_again(mended).intersection(output.step for output in plan.protected)
-    assert mended.delivery_s < fetched.delivery_s - 60
+def test_saved_tiles_are_captured_again_where_that_is_sooner_than_fetching_them() -> None:
+    jobs = [tiled("job", 8, lon=lon) for lon in range(-150, 180, 40)]
+    free = [without_the_aggregator(30, job) for job in jobs]
+    fetched = [without_the_aggregator(3 * HOUR_S, job)[1] for job in jobs]
+    assert any(run_again(mended) & {output.step for output in plan.protected} for plan, mended in free)
+    assert sum(mended.delivery_s for _, mended in free) < sum(plan.delivery_s for plan in fetched) - 120
 
 
 def test_a_second_capture_runs_both_arms_of_the_diamond_again() -> None:

@@ -85,10 +85,10 @@ def test_a_corrupt_piece_is_never_used(tmp_path: Path) -> None:
 
 
 def test_a_second_copy_is_made_again(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, slow_join())
+    stage = Stage(tmp_path, slow_join(), policy="transfers.trail_s = 0")  # No relay has a copy.
     maker = stage.until("saved")
     stage.run(600)
-    stage.strike("dropout", *stage.holders("a", maker["step"]) - {maker["node"]})
+    stage.strike("dropout", *stage.holders("a", maker["step"]) - {stage.plan("a").tasks[-1].node})
     outcome = stage.keeps_every_promise()
     assert outcome.figures["second_copies_remade"] >= 1
     assert len(stage.all("captured", step=maker["step"])) == 1
@@ -166,7 +166,8 @@ def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(
 def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     tmp_path: Path, lon: float, revision: int
 ) -> None:
-    stage = Stage(tmp_path, chain(lon=lon, deadline_s=30_000), shape="slow")
+    # At this price of link time, the miss at the second longitude leads to a repair.
+    stage = Stage(tmp_path, chain(lon=lon, deadline_s=30_000), shape="slow", policy="costs.airtime = 1.2")
     holder = stage.until("captured")["node"]
     stage.strike("miss", holder)
     detours = stage.ground_control.jobs.controllers["a"].telemetry.detours

@@ -79,7 +79,8 @@ def test_of_an_output_that_was_only_half_shipped(tmp_path: Path, monkeypatch: py
 
 
 def test_while_a_repair_is_hours_from_its_end_and_a_copy_has_gone_without_a_word(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, long_wait())
+    """No relay has a copy, and the repair keeps the capture."""
+    stage = Stage(tmp_path, long_wait(), policy="transfers.trail_s = 0\ncosts.change_s = 1e6")
     maker = stage.until("saved", step="cap")["node"]
     stage.run(600)
     later = next(task.node for task in stage.plan("a").tasks if task.output.step == "far")
@@ -180,7 +181,7 @@ def test_the_next_leader_supersedes_an_attempt_that_the_last_one_replaced(tmp_pa
 def test_a_satellite_that_made_a_second_copy_forgets_the_job_once_its_own_is_gone(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    stage = Stage(tmp_path, long_wait(size_mb=100))
+    stage = Stage(tmp_path, long_wait(size_mb=100), policy="transfers.trail_s = 0")  # No relay has a copy.
     maker = stage.until("saved", step="cap")["node"]
     stage.run(600)
     [holder] = stage.holders("a", "cap") - {maker}

@@ -26,7 +26,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [storage](storage.md) | booked against held; who waits where cameras are crowded |
 | [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
 | **In orbit** | |
-| [custody](custody.md) | two holders, without receipts that travel |
+| [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail |
+| [storage](storage.md) | keeping a stranded job's room reserved, and what that costs |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |

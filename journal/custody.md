@@ -67,3 +67,38 @@ again, and the job was on time.
 
 The maker did meet a witness of the relay's loss, with three minutes to spare. Satellites that told each other of silences might
 so have saved one of the two. That is a new kind of message on every contact for one tile a day, and was not built.
+
+## One owner, and a bound
+
+Five places made second copies, and none removed one. A piece in the swarm can reach ten holders, and in a jam the
+surplus filled the stores. `ground/jobs/copies.py` now makes every decision after the first plan.
+
+The hard part is deleting. Orders are late, repeated, and may come from two leaders who each count on the copy that the other frees.
+
+| an order to delete is safe because | in 400 seeds of the swarm |
+|---|---|
+| the satellite obeys only if it has not reported since the report that the order answers | 99 of 207 orders freed nothing. In a sparse fleet a surplus stayed for over two hours |
+| **kept**: a copy goes only in favour of three whose holders' names come before its own | 72 of 210 freed nothing, and no surplus stayed for an hour and a half |
+
+The first row counted readers and senders among the three, so its bound was the tighter one.
+
+Three, and not two, because a relay counts on an origin that may have been told to delete, and a keeper may be lost meanwhile.
+The bound is therefore not instant: it holds once the ground has heard of the copies.
+
+Two means of copying remain. A backup has reserved link time and room, which a small or busy fleet needs. A spare needs no plan,
+which a replaced attempt and a job without a repair need. And a satellite still sends a spare unasked where no order could reach it in time.
+
+Each repair used to add a backup of every tile that had one holder, though the first plan had judged that not worth it. Owing
+one only to what the old plan protected took the main job from 105.4 to 102.3 TB, over four seeds.
+
+## The trail
+
+When a route breaks, the other copy was at the origin, furthest from where the piece was going. A relay now keeps what it has
+passed on for 25 minutes, in the storage that no plan reserves, and a repair may send it from there.
+
+| whole days of the main job, churn seeds 1 to 4 | p95, min | TB |
+|---|---|---|
+| no trail | 65.3, 64.6, 66.0, 64.3 | 106.2 |
+| **kept**: 25 minutes | 64.4, 64.0, 65.0, 63.0 | 104.5 |
+
+Keeping those copies until the job ends would have been simpler, but every relay would then have to be told of the end.

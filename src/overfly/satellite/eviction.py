@@ -1,8 +1,10 @@
 """Chooses what a full store evicts, so that a job that is on plan gets the room that it has reserved.
 
-After a fault, the jobs that it set back keep their data for longer than they reserved. The job that reserved the
-room next had no part in the fault, and must not suffer for it. Nothing is evicted that has had two holders and is
-still needed, so the promise about saved data holds. Outputs are evicted in this order:
+After a fault, the jobs that it set back keep their intermediate outputs for longer than they reserved. The job that
+reserved the room next had no part in the fault, and must not suffer for it.
+
+Nothing is evicted that has had two holders and is still needed, so the promise about saved data holds. Outputs are
+evicted in this order:
 
 1. Outputs whose readers are all saved. They are no longer needed.
 2. Outputs that never left this satellite and whose readers have all run here. They would be of use only if a later

@@ -22,7 +22,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |
-| [overload](overload.md) | two days that collapsed, and why |
+| [overload](overload.md) | why load and churn jammed the fleet, the backlog that prevents it, and the way out |
 | [storage](storage.md) | booked against held; who waits where cameras are crowded |
 | [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
 | **In orbit** | |

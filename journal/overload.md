@@ -1,5 +1,9 @@
 # Overload
 
+Under load and churn together the fleet used to jam, and stay jammed. The cause was the crosslinks, and
+[the cure](#the-cause-was-the-crosslinks) is a price and an admission test that follow their backlog. The first sections are the two
+rounds that did not find it.
+
 **The problem.** Two simulated days collapsed, and were stopped unfinished.
 
 | day | reached | delivered | refused | failed | never answered |
@@ -75,7 +79,7 @@ These three were reasoned, not measured.
 The simulator was also harsher than a real run, which slows its clock while plans queue. Its planners took a fixed 4.2 s each, so
 four of them could never make more than 3,430 plans an hour. They now get faster, in mission time, once the backlog passes the same limit.
 
-## Not cured: whole days still jam
+## Not cured: whole days still jammed
 
 The slices above began with an empty fleet at 09:00 and ended their arrivals at 14:00. We took them for a cure, and they were not.
 At `34b49e4`, which also has `storage.md` and the bookings for leftovers and for waiting jobs, the two whole days were played again.
@@ -90,3 +94,77 @@ Clients now get answers: as far as the histories were read, one 503 in all, and 
 But most refusals are for storage, and at 20%
 churn the fleet hardly drained even with no arrivals after 15:00. The cause was not traced. Our guess is that jobs which wait for a
 repair hold and book the room that the others' repairs need. The next thing to try is to admit less as repairs begin to be refused.
+
+## The cause was the crosslinks
+
+That guess was wrong too: full stores were the last stage. At `8c9164f` even twice the reference day under 5% churn jammed, with 15,187
+of 18,000 delivered, 2,730 refused, 83 failed and 1,050 late. Churn cuts what the crosslinks carry from 31 to 19 TB an hour, and plans went
+on spending link time to save a few minutes. They got longer and used more relays, so they broke sooner. Repairs sent the data again,
+and the surplus copies filled the stores. No rule about repairs or copies alone stopped that. Two rules about links do.
+
+- **The backlog** is the crosslink time that is reserved in the next three hours, for each terminal that works
+  (`planning/problem/backlog.py`). It needs no estimate of capacity, and every planner's replica of the ledger has it.
+- **The price** of a link second rises as the backlog goes from 360 to 900 s, and slow jobs and repairs lose their discount.
+- **Admission.** Above 600 s, a routine first plan may take at most 1000 (1680 − B) / (B − 600) link seconds. So the jobs that would
+  load the links most are refused first. Urgent jobs have 600 s more. The refusal says when the backlog will have fallen enough.
+
+A prototype on `8c9164f` had these rules, with the price from 300 s. Whole days, simulated; no job failed in any.
+
+| | before | the prototype |
+|---|---|---|
+| 18,000 jobs, 5% churn, three seeds | jams | p95 129 to 135 min; at most 517 refused and 38 late |
+| 9,000 jobs, 20% churn, three seeds | jams | 8,827 to 8,954 delivered; 85 to 279 late |
+| 27,000 jobs, 5% churn, two maps | jams | 22,710 and 23,118 delivered; at most 175 late |
+| 9,000 jobs, 5% churn, four seeds: p95 | 69.0 | 69.4 |
+| 18,000 jobs, no faults: p95 | 82.3 | 89.9 |
+
+Admission is what prevents the jam, and the price saves 40% of the refusals. These did no better there: a price for each satellite, a toll on
+hops, a cap on hops, link time that is kept for repairs, and keeping the aggregator.
+
+The last row is a cost for nothing, since a fleet without faults has no rework to keep room for. So the backlog now counts for 0.3 while no
+satellite is down, and in full from 2% down. The reference day without faults then had a p95 of 60.2 min and 8 refusals, as before.
+
+### Tuning, on the joint search
+
+Five hours at 25,000 jobs a day, which is the peak of the double day, with 5% churn. One run each, at `cd38cc4`, so 2 min is noise.
+
+| change | p95, min | refused of 5,208 | re-plans | TB |
+|---|---|---|---|---|
+| none | 113.4 | 104 | 2,766 | 59.6 |
+| admission from a backlog of 800 s | 113.4 | 104 | 2,766 | 59.6 |
+| the price from 200 to 700 s | 113.9 | 103 | 2,461 | 52.4 |
+| a top price of 8, and not 4.9 | 112.3 | 103 | 2,606 | 57.0 |
+| a quarter of the margin for busy processors | 114.4 | 101 | 2,779 | 59.8 |
+| 3% of each store kept free, and not 10% | 108.8 | 97 | 2,555 | 58.2 |
+
+The price alone holds the backlog near 600 s at this load, and the refusals are for cameras at the busiest places. We changed nothing. The last row was
+not tried beyond capacity, where that room is what repairs live on.
+
+## A way out
+
+Admission cannot help jobs that are already in. When half the fleet is lost, three quarters of the crosslinks go, and nearly every job needs a
+repair. First come, first served then gives the links to whichever job was noticed first, though it may be hours late whatever is done.
+
+So a repair that makes its job late must pass the same test as a new job, with 600 s more. If it fails, the job is *parked* until the
+backlog will have fallen enough. Repairs that keep a job on time never wait, as in Moore and Hodgson's rule for the fewest late jobs. Of the late ones,
+those that need least link time pass first. A job that would be more than four hours late after its wait fails at once. Only a broken plan leads here, so
+only a job that a fault has set back.
+
+Four hours at 27,000 jobs a day with 5% churn, and half the satellites lost for good after two. One run each, before the joint search.
+
+| | delivered | failed | late | re-plans | admitted in the next two hours |
+|---|---|---|---|---|---|
+| first come, first served | 1,896 | 289 | 511 | 11,123 | 36 |
+| **kept**: late jobs are parked | 2,108 | 212 | 463 | 7,701 | 171 |
+
+At 18,000 jobs a day the same loss needed no parking: the backlog reached 3,100 s, was back near 1,000 in an hour and a half, and no job failed.
+
+**Both runs broke promise 2.** Pieces that had lost a holder stayed alone for over three hours: 69 times in the first, and 16 in the second. A spare copy was sent
+to one neighbour, on idle link time, and only a new order made its holder try again. With half the neighbours dead and the links full, most tries failed, and so did
+many orders. Now the holder tries the next neighbour by itself.
+
+## What it costs to plan
+
+With 20% churn there were as many searches for a faster plan as repairs, since any node that came back was good news to every job that had ever used it. Of 926
+searches that came within a minute of the last, 41 gained anything; of 397 first ones, 72 did. Now only a node that the job has blamed counts, and a job's searches are
+five minutes apart.

@@ -142,3 +142,43 @@ while the median store really holds 44 GB of 128, and the fullest 100. We have n
 ## Since
 
 `the-tail-under-churn.md` measures these again with less noise, and tries more. A spare capture is still not tried.
+
+## Repair less, keep more
+
+At `8c9164f`, 5% churn re-planned a quarter of all jobs, some a dozen times. Of the 9 min that it added to p95, 3 were slower first plans and 6 were
+repairs: 2 for aggregators, 2 for relays and 1 for cameras. Taking resources from other jobs gained nothing. Spare links, pre-emption and terminals that are
+matched anew all came within 0.5 min of zero, and even free resources for repairs stopped at 65.0. Using what exists did gain. A prototype took
+2.1 ± 0.25 min off p95 on seven seeds, and data from 1.25 to 1.14 times that of a day without faults.
+
+| rule of the prototype | gain, min | now |
+|---|---|---|
+| a relay keeps a piece for 30 min after passing it on | 0.75 | `planning/problem/trail.py` |
+| no attempt is superseded for 25 min, and any that a live node reports whole is taken up again | 0.4 | `ground/jobs/revival.py` |
+| a repair that delays a slow job is also tried afresh, and with its last tiles captured again | 0.2 to 0.5 | the planner's search |
+| a repair owes a backup only to what the old plan protected | 6 TB | `planning/placement/backups.py` |
+| the three bugs below | 0.3 | |
+
+Three bugs made repairs cause repairs.
+
+| what was wrong | the rule now |
+|---|---|
+| Each repair dated every copy from then. A step or transfer that had already used it then seemed to have lacked it. | A copy keeps its date. |
+| A piece on a detour reached a relay that held it for a repair, and replaced the reserved route with its own. | The detour ends there. |
+| A repair counted on a detour, and went on doing so after word that the detour had failed. | Only the latest word counts. |
+
+That left the question whether to count on a detour to a satellite at all. It gets only idle link time. Whole reference days with 5% churn, seeds 1 to 4,
+before the joint search:
+
+| | p95, min | p99 | re-plans, mean | TB, mean |
+|---|---|---|---|---|
+| before | 69.9, 69.9, 71.2, 68.6 | 91.7, 93.8, 96.8, 91.1 | 4,294 | 103.1 |
+| revival and the three bugs, and a detour counts until it fails | 69.3, 68.6, 69.5, 68.1 | 93.9, 91.6, 93.8, 92.7 | 4,361 | 102.6 |
+| **kept**: and a detour to a satellite counts only once it has arrived | 68.9, 68.1, 69.8, 67.7 | 90.6, 91.1, 92.2, 89.7 | 4,268 | 103.0 |
+
+So these rules gain 1.3 min, and the count of re-plans hardly moves. We had hoped that it would. But on seed 2, 2,315 of the 4,337 re-plans
+followed a fault that the job had not met before, and only 167 one that it had. In the other 1,855, no node was down while the plan needed it. The three of those that we traced
+had a node that was down at the time and would have been back before its turn. Ground control now expects such a relay back.
+
+**Repairs in a storm.** When half the fleet is lost at once, ground control needs a quarter of an hour to learn who is down. In that time 580 jobs had 2,985 repairs, each through
+nodes that were not yet known to be dead. So from a job's third repair within 20 minutes, each one doubles the wait for the next. That replaces a spacing that began only at the
+30th. The swarm now allows a job three new plans for each fault so far, and three more.

@@ -62,6 +62,15 @@ class Admission:
         return max(policy.min_margin_s, margin_s) + self._busy_share * min(deadline_s, 4 * 3600)
 
 
+def refusal_for_reserve(request: PlanRequest, refusal: Refusal) -> Refusal:
+    """Return `refusal` as it applies to a job that would fit only on the capacity that is kept for others.
+
+    Such a job is late because it queues. So if a longer deadline would do, it may as well come back that much later.
+    """
+    fits_s = refusal.earliest_deadline_s
+    return Refusal(refusals.RESERVED, fits_s, None if fits_s is None else fits_s - request.job.deadline_s)
+
+
 def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
     """Return a refusal if `plan` adds more crosslink time than the backlog allows.
 

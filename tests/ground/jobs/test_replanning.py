@@ -220,7 +220,7 @@ def test_a_parked_job_waits_as_long_as_it_is_told() -> None:
     job = Transcript().start()
     job.at(150)
     job.loses(RELAY)
-    assert job.planned(Refusal(OVERCOMMITTED, 12_000, retry_after_s=2000)) == ["extend storage"]
+    assert job.planned(Refusal(OVERCOMMITTED, 12_000, retry_after_s=2000)) == ["log parked", "extend storage"]
     job.planned(replace(PLAN, revision=2, command_routes={}, is_repaired=True))
     assert job.saved()[-1] == "timer 2150"
     assert job.timer_fires()[-1] == "plan plan_broken"

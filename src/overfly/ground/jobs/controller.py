@@ -282,7 +282,11 @@ class JobController:
     def _planned(self, event: events.Planned) -> None:
         asked, plan, live = self._asked, event.outcome, self.live
         if not isinstance(plan, Plan):
-            return self._decide(self._replanner.refused(asked, plan, self.record, live) if asked else None)
+            decision = self._replanner.refused(asked, plan, self.record, live) if asked else None
+            is_waiting = self._replanner.is_stalled and not isinstance(decision, GiveUp)
+            if is_waiting and plan and plan.retry_after_s is not None:
+                self._actions.append(act.Log("parked", {"reason": plan.reason, "for_s": plan.retry_after_s}))
+            return self._decide(decision)
         if asked:
             self._replanner.planned(asked, live)
         self._save_plan(plan, asked.cause if asked else "plan_broken")

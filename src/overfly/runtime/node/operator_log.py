@@ -22,7 +22,9 @@ _LEVELS = {
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
     **dict.fromkeys(("planner_borrowed", "planner_returned"), "info"),
-    **dict.fromkeys(("refused", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"),
+    **dict.fromkeys(
+        ("refused", "parked", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"
+    ),
     **dict.fromkeys(("incident", "records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }

@@ -60,7 +60,7 @@ class ScheduleSearch:
             return None
         # A quick job has nothing to gain from more search, and a small one has little to rearrange.
         size = min(1, (len(self._work.branches) - 1) / 8)
-        rounds = self._policy.search.rounds * size * max(0, self._tier.effort - 0.7)
+        rounds = self._policy.search.rounds * size * max(0, self._tier.effort - 1)
         improved = (self._improve(schedule, int(rounds / 2 / len(finalists))) for schedule in finalists)
         return self._improve(min(improved, key=_score), int(rounds / 2))
 

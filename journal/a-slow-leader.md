@@ -76,3 +76,14 @@ since the check goes by the speed that the whole run achieved.
 
 To try it, the small fleet ran 60 jobs at 300, with 0.6 s added to one in 43 of the syncs that had something to write. Before,
 a piece was stored with no contact, and p95 was 69.9 min. After, every promise held, and p95 was 61.0 min. Each is one run.
+
+## A lead time for each kind of request
+
+The lead time was that of the slowest recent plan, for every job. With one search for the whole job, planning times spread much more. On real
+processes and a busy host, first plans took 40 / 205 / 628 ms at p50 / p90 / p99, and repairs 105 / 472 / 952. Replaying those times through
+the old rule gave a median lead of 128 s at speed 120, all of which is latency. One plan of 9 s, in which a kernel was compiled, had put it at its cap.
+
+Now the time allowed for planning is the 90th percentile of the last 20 requests with the same priority and about as many steps, and a plan that
+comes too late is made again with half as much more than it took. Saving keeps the old rule, since a slow write cannot be taken back, and a plan is
+now also thrown away if the expected write would make it late. The other option was to route a late plan's commands again and keep the rest. It was
+not built: a repair counts on when its satellites are told, so that would have served only first plans.

@@ -12,10 +12,12 @@ from msgspec.structs import replace
 
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.lead_time import LeadTime
 from overfly.ground.records.schema import refusal_for_size
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
+from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal, Refusal
 from overfly.model.ports import SiteHost
 
@@ -25,6 +27,8 @@ MakeRequest = Callable[[float], PlanRequest]
 
 _TRIES_WITH_MOVES = 4
 """After this many tries, an urgent job that fits without moving others does so, since that conflicts less often."""
+_STEPS_PER_KIND = 10
+"""Jobs take about as long to plan if their numbers of steps are within this of each other."""
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
 
@@ -56,7 +60,7 @@ class _Waiting(NamedTuple):
 class _Unsent(NamedTuple):
     """The times of a plan that is committed, but whose commands have not been sent."""
 
-    asked_s: float
+    committed_s: float
     leaves_s: float
     """When the plan has its commands leave."""
     frozen_s: float
@@ -79,9 +83,7 @@ class PlannerQueue:
         self._serial = count()
         self._planning = 0
         self._unsent: dict[str, _Unsent] = {}
-        self._slowest = (0.0, 0.0)
-        """The longest recent delay from requesting a plan to sending its commands, and the time when it was measured.
-        """
+        self._lead = LeadTime(state)
 
     @property
     def is_behind(self) -> bool:
@@ -95,6 +97,7 @@ class PlannerQueue:
     async def plan(
         self,
         priority: Priority,
+        job: Job,
         make_request: MakeRequest,
         by_s: float = math.inf,
         *,
@@ -113,8 +116,14 @@ class PlannerQueue:
             return Refusal("ground control has more jobs than it can plan", retry_after_s=self.backlog_s)
         await self._take_turn(priority)
         try:
+            kind = priority, len(job.steps) // _STEPS_PER_KIND
             return await self._plan_until_committed(
-                make_request, by_s, others, commit=priority != Priority.DRY_RUN, may_overbook=may_overbook
+                kind,
+                make_request,
+                by_s,
+                others,
+                commit=priority != Priority.DRY_RUN,
+                may_overbook=may_overbook,
             )
         finally:
             self._end_turn()
@@ -127,12 +136,13 @@ class PlannerQueue:
         if (unsent := self._unsent.pop(job, None)) is None:
             return
         host, lag_s = self._host, self._host.now() - unsent.leaves_s
-        self._took(host.now() - unsent.asked_s)
+        self._lead.saved(host.now() - unsent.committed_s)
         if lag_s - (host.frozen_s - unsent.frozen_s) > self._state.fleet.settings.command_guard_s:
             host.log("failure", kind="overrun", about=[host.name], jobs=[job], lag_s=round(lag_s, 1))
 
     async def _plan_until_committed(
         self,
+        kind: tuple[Priority, int],
         make_request: MakeRequest,
         by_s: float,
         others: OtherJobs | None,
@@ -141,15 +151,17 @@ class PlannerQueue:
         may_overbook: bool,
     ) -> PlanChange | Refusal:
         host, outages, ledger = self._host, self._state.outages, self._committer.ledger
-        # The rest of the guard is for saving and sending.
+        # The rest of the guard is for a write that is slower than expected.
         stale_s = self._state.fleet.settings.command_guard_s / 2
         will_be_out: set[str] = set()
-        survey, moves_take_s = Proposal(), 0.0
+        survey, moves_take_s, planning_s = Proposal(), 0.0, 0.0
         for tries in range(self._policy.max_tries):
             if not self._state.term.is_open:
                 break
             asked_s, others = host.now(), others if tries < _TRIES_WITH_MOVES or survey.refusal else None
-            request = make_request(asked_s + max(self._lead_s(), moves_take_s if others else 0))
+            request = make_request(
+                asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if others else 0)
+            )
             request = replace(request, avoid=request.avoid | will_be_out)
             request = _with_others(request, others, survey) if others else request
             proposal = await host.planners.plan(request)
@@ -162,6 +174,10 @@ class PlannerQueue:
                 return too_large
             if plan.delivery_s > by_s:
                 return Refusal("no sooner plan could be found")
+            if (
+                not request.in_the_way
+            ):  # Moves take longer than anything else, so they are no measure of the usual.
+                self._lead.planned(kind, host.now() - asked_s)
             change = PlanChange(plan, proposal.moved)
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
             if crossed := crossed - request.avoid:
@@ -170,16 +186,15 @@ class PlannerQueue:
                 will_be_out |= crossed
             elif not commit:
                 return change
-            elif host.now() > request.now_s + stale_s:
+            elif host.now() + self._lead.saving_s > request.now_s + stale_s:
                 if request.in_the_way:
-                    moves_take_s = 1.5 * (host.now() - asked_s)
+                    moves_take_s = 1.5 * (host.now() - asked_s) + self._lead.saving_s
                 else:
-                    self._took(1.5 * (host.now() - asked_s))
+                    planning_s = 1.5 * (host.now() - asked_s)
             elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
                 return Refusal("its data would take storage that other jobs have reserved")
             elif self._may_move(change.moved, others, request.now_s) and self._committer.commit(change):
-                # Moves take longer to plan than anything else, so their time is no measure of the usual lead.
-                unsent = _Unsent(host.now() if request.in_the_way else asked_s, request.now_s, host.frozen_s)
+                unsent = _Unsent(host.now(), request.now_s, host.frozen_s)
                 self._unsent.update((new.job, unsent) for new in change.plans)
                 return change
         raise Unavailable("the planners could not keep up")
@@ -190,21 +205,6 @@ class PlannerQueue:
             return not moved
         reservations = [plan.reservations for plan in moved]
         return others.accept(moved) and not self._committer.ledger.would_overbook(reservations, from_s)
-
-    def _lead_s(self) -> float:
-        """Return how far ahead of now a plan should start.
-
-        A command that leaves late misses its capture, and the repair is more work for a leader that is already behind.
-        So this lead time is as long as the slowest recent plan took. A slow leader then delays each job by seconds,
-        instead of causing repairs.
-        """
-        wall, (took_s, at_s), (least_s, most_s) = self._state.wall, self._slowest, self._policy.lead_wall_s
-        faded_s = took_s * math.pow(0.5, (self._host.now() - at_s) / wall(self._policy.lead_half_life_wall_s))
-        return min(max(faded_s, wall(least_s)), wall(most_s))
-
-    def _took(self, seconds: float) -> None:
-        if seconds > self._lead_s():
-            self._slowest = seconds, self._host.now()
 
     def _is_overloaded(self, priority: Priority) -> bool:
         # Convert the wall-time limit at the clock's top speed, since most of a backlog builds up before the clock is

@@ -133,7 +133,9 @@ class Admissions:
 
     async def _plan(self, priority: Priority, job: Job, start_s: float, due_s: float) -> PlanChange | Refusal:
         others = self._jobs.movable if job.priority == "urgent" else None
-        return await self._planners.plan(priority, partial(self._request, job, start_s, due_s), others=others)
+        return await self._planners.plan(
+            priority, job, partial(self._request, job, start_s, due_s), others=others
+        )
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         return PlanRequest(job, from_s, start_s, due_s, self._state.to_avoid())

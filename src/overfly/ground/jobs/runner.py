@@ -133,6 +133,7 @@ class JobRunner:
         try:
             outcome = await self._planners.plan(
                 Priority.REPAIR,
+                controller.live.job,
                 partial(controller.plan_request, asked),
                 asked.by_s,
                 may_overbook=controller.is_set_back,

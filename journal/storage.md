@@ -22,7 +22,8 @@ Each time the stores were full on paper long before they were really. `planning/
 | **kept**: nor a relay's pieces, if its spare storage could hold them | 15 | see below |
 
 Most of those refusals were for congested crosslinks, and none for storage. We take it that routes went round the full relays.
-The last row was run on the joint search, so it is compared with stores four times as large: 37 refused by 09:50, against 31 by 09:20.
+The last row was run on the joint search, so it is compared with stores four times as large. By 12:34 it had refused 101
+jobs against 102, and p95 was 79.8 min against 78.9.
 
 On the main job even the first row cost nothing that we could measure: over four seeds p95 was 68.9 min before and after, with
 11 refusals before and 12.5 after.

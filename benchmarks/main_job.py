@@ -24,7 +24,7 @@ from overfly.audit.record import read_record
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE
-from overfly.traffic.faults import STRIKES, Fault, read_faults, write_faults
+from overfly.traffic.faults import STRIKES, Fault, read_faults, read_variation, write_faults
 from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.workload import Submission, read_workload, write_workload
 
@@ -72,7 +72,8 @@ def play(args: argparse.Namespace, lead_in_s: float, scratch: Path, out: Path) -
     churn = read_faults(args.faults, fleet) if args.faults else make_churn(fleet, args.seed, 27)
     workload, faults = scratch / "workload.jsonl", scratch / "faults.jsonl"
     write_workload(workload, slice_workload(day, from_s, until_s))
-    write_faults(faults, () if args.no_faults else slice_faults(churn, from_s, until_s + TAIL_S))
+    sliced = () if args.no_faults else slice_faults(churn, from_s, until_s + TAIL_S)
+    write_faults(faults, sliced, read_variation(args.faults))
     driver = ["simulate"] if args.simulate else ["run", "--speed", args.speed]
     files = ["--fleet", args.fleet, "--workload", workload, "--faults", faults, "--out", out]
     if overfly(args.checkout, *driver, *files).returncode:

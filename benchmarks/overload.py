@@ -41,7 +41,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.studies.study import Study
 from overfly.studies.variants import make_variants
-from overfly.traffic.faults import Fault, read_faults, write_faults
+from overfly.traffic.faults import Fault, read_faults, read_variation, write_faults
 from overfly.traffic.generate import make_churn
 from overfly.traffic.scenario import Scenario
 
@@ -125,7 +125,7 @@ def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
         faults = make_churn(fleet, args.seed, args.hours + CHURN_TAIL_H, rate) if rate else []
     if day.is_halved:
         faults = halve(fleet, faults, day.turn_h * HOUR_S, args.seed)
-    write_faults(folder / "faults.jsonl", faults)
+    write_faults(folder / "faults.jsonl", faults, read_variation(args.faults))
     return replace(scenario, faults_path=folder / "faults.jsonl", out=args.out or scenario.out)
 
 

@@ -103,6 +103,10 @@ READERS: dict[str, tuple[Callable[[Path], object], str]] = {
         '{"at": 1, "kind": "rollback", "node": "a-000", "for_s": 9, "age_s": 5}\n'
         '{"at": 2, "kind": "isolate", "nodes": ["oregon"], "why": 0}',
     ),
+    "variation": (
+        lambda path: read_faults(path, FLEET),
+        '{"at": 0, "kind": "vary", "seed": 1, "step_time": [0.9, 1.3], "link_rate": [0.8, 1]}',
+    ),
     "job": (lambda path: parse_job(json.loads(json.dumps(read_json(path, ""))), FLEET), JOB),
     "area": (
         lambda path: write_job("mosaic", read_json(path, ""), DEFAULT_TERMS),

@@ -43,6 +43,26 @@ def test_the_generators_write_what_they_are_asked_for(tmp_path):
     assert json.loads(result.stdout)["faults"] == len(churn.read_text().splitlines()) > 500
 
 
+def test_generate_writes_a_vary_line_for_the_ranges_given(tmp_path):
+    faults = tmp_path / "varied.jsonl"
+    overfly(
+        "generate",
+        "churn",
+        "--fleet",
+        KESTREL,
+        "--out",
+        faults,
+        "--rate",
+        0,
+        "--seed",
+        3,
+        "--link-rate",
+        0.8,
+        1,
+    )
+    assert json.loads(faults.read_text()) == {"at": 0, "kind": "vary", "seed": 3, "link_rate": [0.8, 1]}
+
+
 @pytest.mark.parametrize(
     ("arguments", "said"),
     [
@@ -56,6 +76,7 @@ def test_the_generators_write_what_they_are_asked_for(tmp_path):
         (("status", "k", "--url", "localhost:1", "--token", "t"), "http://"),
         (("generate", "churn", "--fleet", "absent.toml", "--out", "x"), "absent.toml"),
         (("generate", "churn", "--fleet", KESTREL, "--out", "x", "--rate", 5), "0.05 is 5%"),
+        (("generate", "churn", "--fleet", KESTREL, "--out", "x", "--link-rate", 1, 2), "`link_rate` must be"),
         (("generate", "workload", "--out", ".", "--jobs", 1), "Is a directory"),
     ],
 )

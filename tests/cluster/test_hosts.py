@@ -12,6 +12,7 @@ from overfly.audit.check import check
 from overfly.audit.verdict import render
 from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
+from overfly.model.variation import EXACT, Variation
 from overfly.runtime.cluster.bundles import HostBundle
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_workload
@@ -154,7 +155,12 @@ def test_a_node_starts_alone(hosts: Hosts, tmp_path: Path) -> None:
     assert [event["node"] for event in events(tmp_path / "h0/record", "started")] == [node]
 
 
-def test_a_played_run_with_a_replaced_host_passes_the_check(hosts: Hosts, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "variation", [EXACT, Variation(1, (0.9, 1.3), (0.8, 1.2), (0.8, 1))], ids=["exact", "varied"]
+)
+def test_a_played_run_with_a_replaced_host_passes_the_check(
+    hosts: Hosts, tmp_path: Path, variation: Variation
+) -> None:
     bundle, faults, workload = (
         HostBundle.open(hosts.bundles),
         tmp_path / "faults.jsonl",
@@ -168,7 +174,9 @@ def test_a_played_run_with_a_replaced_host_passes_the_check(hosts: Hosts, tmp_pa
 
     from_s = round(bundle.cluster.mission_s(time.time())) + 15 * SPEED
     on_h1 = bundle.cluster.hosts[1].nodes[-1]
-    write_faults(faults, [Fault(from_s, "dropout", on_h1, for_s=9000), Fault(from_s + 1, "miss", "a-001")])
+    write_faults(
+        faults, [Fault(from_s, "dropout", on_h1, for_s=9000), Fault(from_s + 1, "miss", "a-001")], variation
+    )
     jobs = make_workload(1, 12, 1, max_tiles=2, deadline_s=30_000)
     write_workload(workload, [Submission(from_s + line.at_s, line.job) for line in jobs])
     options = ("--faults", faults, "--sync-events")
@@ -194,7 +202,7 @@ def test_a_played_run_with_a_replaced_host_passes_the_check(hosts: Hosts, tmp_pa
     parts = [tmp_path / "old-h2", *(tmp_path / name / "record" for name in NAMES)]
     merging = ("merge", hosts.bundles, tmp_path / "played", "--out", tmp_path / "run")
     assert "host h0" in command(*merging, parts[0], fails=True)
-    command(*merging, *parts, "--host-faults", tmp_path / "host_faults.jsonl")
+    command(*merging, *parts, "--faults", faults, "--host-faults", tmp_path / "host_faults.jsonl")
     verdict = check(tmp_path / "run")
     assert verdict.ok, render(verdict)
     assert json.loads((tmp_path / "run/summary.json").read_text())["delivered"] > 0

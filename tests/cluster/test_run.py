@@ -10,6 +10,7 @@ import pytest
 from overfly.audit.check import check
 from overfly.audit.record import read_record
 from overfly.audit.verdict import render
+from overfly.model.variation import EXACT, Variation
 from overfly.traffic.faults import Fault, write_faults
 from overfly.traffic.generate import make_workload
 from overfly.traffic.workload import write_workload
@@ -27,10 +28,12 @@ from tests.swarm.fleets import BOOKING_SHAPES, fleet_of
 JOBS = 24
 
 
-def arguments(folder: Path, faults: list[Fault], fleet: Path | None = None) -> list[object]:
+def arguments(
+    folder: Path, faults: list[Fault], fleet: Path | None = None, variation: Variation = EXACT
+) -> list[object]:
     workload = make_workload(1, JOBS, 0.5, max_tiles=3, max_lat_deg=60, deadline_s=6 * 3600)
     write_workload(folder / "workload.jsonl", workload)
-    write_faults(folder / "faults.jsonl", faults)
+    write_faults(folder / "faults.jsonl", faults, variation)
     inputs = ["--workload", folder / "workload.jsonl", "--faults", folder / "faults.jsonl"]
     return [
         "run",
@@ -44,8 +47,10 @@ def arguments(folder: Path, faults: list[Fault], fleet: Path | None = None) -> l
     ]
 
 
-def play(folder: Path, faults: list[Fault], *options: str, fleet: Path | None = None) -> dict[str, Any]:
-    with overfly(*arguments(folder, faults, fleet), *options) as launcher:
+def play(
+    folder: Path, faults: list[Fault], *options: str, fleet: Path | None = None, variation: Variation = EXACT
+) -> dict[str, Any]:
+    with overfly(*arguments(folder, faults, fleet, variation), *options) as launcher:
         _, said = launcher.communicate(timeout=2 * PATIENCE_WALL_S)
     assert launcher.returncode == 0, said
     verdict = check(folder / "out")
@@ -59,6 +64,13 @@ def test_without_faults_every_job_is_delivered(tmp_path: Path) -> None:
     summary = play(tmp_path, [])
     assert (summary["delivered"], summary["late"]) == (JOBS, 0)
     assert not (tmp_path / "out" / "disks").exists()
+
+
+def test_steps_and_links_vary_on_real_processes(tmp_path: Path) -> None:
+    variation = Variation(1, step_time=(0.9, 1.3), output_size=(0.8, 1.2), link_rate=(0.6, 0.9))
+    faults = [Fault(900, "pause", "a-001", for_s=300), Fault(1200, "reboot", "a-002", for_s=300)]
+    assert play(tmp_path, faults, variation=variation)["delivered"] == JOBS
+    assert {"slow_step", "slow_contact"} <= {event["kind"] for event in events(tmp_path / "out", "failure")}
 
 
 def test_products_come_down_in_booked_passes_though_every_station_has_restarted(tmp_path: Path) -> None:

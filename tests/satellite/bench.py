@@ -12,11 +12,13 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, OpCost
 from overfly.model.messages import Report, Telecommand, decode_telemetry, encode
 from overfly.model.plan import Output
+from overfly.model.variation import EXACT
 from overfly.orbits.contacts import SearchTable
 from overfly.orbits.table import tabulate
 from overfly.satellite.core import SatelliteCore
@@ -58,6 +60,7 @@ class Bench:
         self._transcript: list[str] = []
         self.events: list[tuple[float, str, dict[str, Any]]] = []
         self._unanswered: list[tuple[str, int]] = []
+        self.computer = OnBoardComputer(self, FLEET, EXACT)
         self.core = SatelliteCore(self, FLEET, FixedContacts())
         self.core.start()
         for contact in CONTACTS:

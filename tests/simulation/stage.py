@@ -8,6 +8,7 @@ from overfly.ground.network.messages import Downlinked
 from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
 from overfly.model.messages import Telemetry
+from overfly.model.variation import EXACT, Variation
 from overfly.traffic.calls import Call
 from overfly.traffic.faults import Fault, Kind
 from overfly.traffic.workload import Submission
@@ -49,13 +50,20 @@ def slow_join() -> Json:
 
 class Stage(Trial):
     def __init__(
-        self, folder: Path, *jobs: Json, shape: str = "five-sites", gap_s: float = 0, policy: str = ""
+        self,
+        folder: Path,
+        *jobs: Json,
+        shape: str = "five-sites",
+        gap_s: float = 0,
+        policy: str = "",
+        variation: Variation = EXACT,
     ) -> None:
         super().__init__(
             folder,
             shape,
             [Submission(SUBMITTED_S + i * gap_s, job) for i, job in enumerate(jobs)],
             policy=policy,
+            variation=variation,
         )
 
     def all(self, event: str, **fields: object) -> list[Event]:

@@ -11,6 +11,7 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.model.errors import OverflyError
+from overfly.model.variation import EXACT, Variation
 from overfly.processes import parallel
 from overfly.simulation import partitions
 from overfly.simulation.replicas import InlineReplicas
@@ -48,13 +49,13 @@ def faults_of_every_kind(rng: Random, shape: str) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.at)
 
 
-def new_simulation(folder: Path, seed: int, shape: str = SHAPE) -> Simulation:
+def new_simulation(folder: Path, seed: int, shape: str = SHAPE, variation: Variation = EXACT) -> Simulation:
     folder.mkdir()
     scenario = Scenario(folder / "fleet.toml", folder / "jobs", folder / "faults", folder / "record")
     scenario.fleet_path.write_text(ALL_SHAPES[shape].text())
     jobs = [chain(f"chain-{i}", lon=25 * i - 170) if i % 3 else diamond(f"diamond-{i}") for i in range(14)]
     write_workload(scenario.workload_path, [Submission(10 + i // 3 * 300, job) for i, job in enumerate(jobs)])
-    write_faults(scenario.faults_path, faults_of_every_kind(Random(seed), shape))
+    write_faults(scenario.faults_path, faults_of_every_kind(Random(seed), shape), variation)
     return Simulation(scenario, seed, contacts=contacts_of(shape))
 
 
@@ -62,8 +63,10 @@ def die(*_: object) -> None:
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def record_of(folder: Path, seed: int, processes: Processes, shape: str = SHAPE) -> dict[str, bytes]:
-    with closing(new_simulation(folder, seed, shape)) as simulation:
+def record_of(
+    folder: Path, seed: int, processes: Processes, shape: str = SHAPE, variation: Variation = EXACT
+) -> dict[str, bytes]:
+    with closing(new_simulation(folder, seed, shape, variation)) as simulation:
         simulation.start(processes)
         while simulation.world.timeline.now_s < simulation.limit_s and not simulation.settled:
             simulation.run(STRIDE_S)
@@ -79,6 +82,13 @@ def record_of(folder: Path, seed: int, processes: Processes, shape: str = SHAPE)
 def test_the_record_is_the_same_as_in_one_process(tmp_path: Path, seed: int, processes: Processes) -> None:
     spread = record_of(tmp_path / "spread", seed, processes)
     assert spread == record_of(tmp_path / "alone", seed, Processes())
+    assert check(tmp_path / "spread" / "record").violations == []
+
+
+def test_the_world_varies_alike_in_any_number_of_processes(tmp_path: Path) -> None:
+    variation = Variation(1, (0.9, 1.3), (0.8, 1.2), (0.8, 1))
+    spread = record_of(tmp_path / "spread", 0, Processes(1, 2), variation=variation)
+    assert spread == record_of(tmp_path / "alone", 0, Processes(), variation=variation)
     assert check(tmp_path / "spread" / "record").violations == []
 
 

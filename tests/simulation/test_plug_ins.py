@@ -13,6 +13,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import PlugInCall
+from overfly.model.variation import Variation
 from overfly.traffic.faults import Kind
 from tests.simulation.stage import Stage, chain, job
 
@@ -40,6 +41,20 @@ def test_a_plug_in_that_raises_fails_its_job_at_once_and_says_why(
         "plug_in_failed",
     ]
     assert not stage.all("replanned")
+
+
+def test_a_plug_in_varies_like_any_other_step(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    change = BUILT_IN["change"]
+    monkeypatch.delitem(BUILT_IN, "change")
+    monkeypatch.setattr(
+        registry, "installed_plug_ins", lambda: EntryPoints([EntryPoint("change", "", GROUP)])
+    )
+    monkeypatch.setattr(imager, "find_operation", lambda _: change)
+    own = job("a", ("cap", "capture"), ("own", "change", "cap"))
+    stage = Stage(tmp_path, own, variation=Variation(1, step_time=(1.5, 1.5), output_size=(1.25, 1.25)))
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    (computed,) = stage.all("computed")
+    assert (computed["t"] - computed["start"], stage.all("stored", step="own")[0]["size_mb"]) == (180, 300)
 
 
 @pytest.mark.parametrize("is_stand_in", [False, True])

@@ -8,13 +8,14 @@ import pytest
 
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
+from overfly.model.variation import Variation
 from overfly.orbits.ephemeris import Propagator
 from overfly.studies.inputs import resample
 from overfly.studies.store import RunStore
 from overfly.studies.study import read_study
 from overfly.studies.variants import make_variants
 from overfly.studies.version import code_version
-from overfly.traffic.faults import read_faults
+from overfly.traffic.faults import read_faults, read_variation
 from overfly.traffic.generate import make_workload
 from overfly.traffic.workload import read_workload, write_workload
 from tests.fleets import EXAMPLES, SMALL
@@ -135,6 +136,15 @@ def test_variants_meet_the_same_jobs_and_faults_with_one_seed_and_others_with_an
 
     assert traffic(baseline, 1) == traffic(third, 1)
     assert all(a != b for a, b in zip(traffic(baseline, 1), traffic(baseline, 2), strict=True))
+
+
+def test_each_seed_has_its_own_variation_beside_its_churn(tmp_path):
+    (baseline,) = variants(churn=0.2, variation={"step_time": [0.9, 1.3]})
+    faults_path = baseline.run(2).write(tmp_path).faults_path
+    assert read_variation(faults_path) == Variation(2, step_time=(0.9, 1.3))
+    assert read_faults(faults_path, load_fleet(SMALL))
+    with pytest.raises(InputError, match="`link_rate` must be"):
+        variants(variation={"link_rate": [1, 2]})
 
 
 def test_an_element_file_travels_with_the_run(tmp_path):

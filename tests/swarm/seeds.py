@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
+from overfly.model.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from tests.swarm.fleets import BOOKING_SHAPES, SHAPES
@@ -22,6 +23,11 @@ FIRST_BOOKING_SEED = 2_000_000
 """The seeds from this one on play the fleets that book passes on demand."""
 FIRST_SURGE = 4_000_000
 """The seeds from this one on are surges, on any fleet. Their faults also aim at the moves that urgent jobs cause."""
+FIRST_VARIED = 10_000_000
+"""The seeds from this one on play the world of the seed that is this much smaller, with steps and links that vary."""
+STEP_TIMES = ((1, 1), (0.9, 1.3), (0.9, 1.3), (0.5, 1), (0.95, 1.05), (0.5, 3))
+OUTPUT_SIZES = ((1, 1), (0.8, 1.2), (0.8, 1.2), (0.5, 1), (0.95, 1.05), (0.5, 2))
+LINK_RATES = ((1, 1), (1, 1), (0.8, 1), (0.8, 1), (0.97, 1), (0.3, 1))
 LOADS = (3, 6, 10, 18, 40)
 OVERLOADS = (150, 300, 600)
 CHURN_RATES = (0.05, 0.2, 0.5)
@@ -41,6 +47,8 @@ def play(seed: int, folder: Path | None = None) -> Result:
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
+    number, seed = seed, seed % FIRST_VARIED
+    variation = _variation(number) if number >= FIRST_VARIED else EXACT
     rng = Random(seed)
     is_surge = seed >= FIRST_SURGE
     shapes = list(BOOKING_SHAPES if seed >= FIRST_BOOKING_SEED else SHAPES) + list(SHAPES if is_surge else ())
@@ -50,7 +58,15 @@ def play(seed: int, folder: Path | None = None) -> Result:
     is_overloaded = seed // FIRST_OVERLOADED % 2 == 1 and not is_surge
     loads = OVERLOADS if is_overloaded else LOADS
     workload = random_surge(rng, JOBS_SPAN_S) if is_surge else random_workload(rng, JOBS_SPAN_S, loads)
-    trial = Trial(folder, shape, workload, seed, noise, policy="moves.quick_s = 0" if is_surge else "")
+    trial = Trial(
+        folder,
+        shape,
+        workload,
+        seed,
+        noise,
+        policy="moves.quick_s = 0" if is_surge else "",
+        variation=variation,
+    )
     if "faults" in conditions:
         nemesis = Nemesis(trial, rng, FAULTS_SPAN_S)
         if is_overloaded:
@@ -58,6 +74,7 @@ def play(seed: int, folder: Path | None = None) -> Result:
         if is_surge:
             trial.listeners.append(nemesis.strike_at_moves)
     conditions += ", overloaded" * is_overloaded + ", surge" * is_surge
+    conditions += f", {variation}" * (variation != EXACT)
     try:
         with infrequent_gc():
             outcome = trial.judge()
@@ -65,11 +82,16 @@ def play(seed: int, folder: Path | None = None) -> Result:
     except Exception as error:
         problems, figures = [f"crash: {error!r} at {trial.now_s:.1f} s\n{traceback.format_exc(-4)}"], {}
     digest = hashlib.sha256(repr(trial.events).encode()).hexdigest()[:16]
-    return Result(seed, f"{shape} fleet, {conditions}", problems, figures, digest)
+    return Result(number, f"{shape} fleet, {conditions}", problems, figures, digest)
 
 
 def play_all(seeds: range) -> list[Result]:
     return [play(seed) for seed in seeds]
+
+
+def _variation(seed: int) -> Variation:
+    rng = Random(seed)
+    return Variation(seed, *map(rng.choice, (STEP_TIMES, OUTPUT_SIZES, LINK_RATES)))
 
 
 def _noise(rng: Random) -> Noise:

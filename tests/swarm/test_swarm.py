@@ -7,11 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.swarm.seeds import FIRST_BOOKING_SEED, FIRST_OVERLOADED, FIRST_SURGE, play
+from tests.swarm.seeds import FIRST_BOOKING_SEED, FIRST_OVERLOADED, FIRST_SURGE, FIRST_VARIED, play
 
 SEEDS, BATCH = 240, 12
 OVERLOADED_SEEDS = 6
 BOOKING_SEEDS = 48
+VARIED_SEEDS = 48
 
 
 def problems(seeds: range) -> dict[int, list[str]]:
@@ -37,6 +38,11 @@ def test_every_promise_holds_while_urgent_jobs_move_others(first: int) -> None:
     results = [play(seed) for seed in range(first, first + BATCH)]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["moved"] for result in results) > 0
+
+
+@pytest.mark.parametrize("first", range(FIRST_VARIED, FIRST_VARIED + VARIED_SEEDS, BATCH))
+def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
+    assert problems(range(first, first + BATCH)) == {}
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

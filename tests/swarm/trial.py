@@ -15,6 +15,7 @@ from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.job import JobRecord
 from overfly.model.plan import Plan
+from overfly.model.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import STRIDE_S, Simulation
 from overfly.traffic.faults import STRIKES, Fault, write_faults
@@ -50,10 +51,14 @@ class Trial:
         seed: int = 0,
         noise: Noise | None = None,
         policy: str = "",
+        variation: Variation = EXACT,
     ) -> None:
         """Start a run on one of the swarm's fleets. `policy` has lines for the fleet file's `[policy]` table."""
         folder.mkdir(parents=True, exist_ok=True)
-        scenario = Scenario(folder / "fleet.toml", folder / "workload.jsonl", None, folder / "record")
+        scenario = Scenario(
+            folder / "fleet.toml", folder / "workload.jsonl", folder / FAULTS, folder / "record"
+        )
+        write_faults(folder / FAULTS, (), variation)
         scenario.fleet_path.write_text(ALL_SHAPES[shape].text() + (policy and f"\n[policy]\n{policy}\n"))
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, contacts_of(shape))
@@ -104,16 +109,17 @@ class Trial:
             problems.append("settling: a client is still waiting")
         self._simulation.finish()
         folder = self._simulation.record.folder
-        write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at))
+        write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at), self.world.variation)
         verdict = check(folder)
         # Noise is no fault of the contract's, so nothing that it delays can name a faulty node.
         excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._noise else ()
         problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
-        if self.faults and not self._noise:
+        is_exact = not self._noise and self.world.variation == EXACT
+        if self.faults and is_exact:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, self.faults)]
-        if not self.faults and not self._noise:
+        if not self.faults and is_exact:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             problems += [f"calm: with no fault, {event}" for event in failures if not is_move(event)]
         return Outcome(problems, verdict.figures | {"moved": sum(map(is_move, self.events))})

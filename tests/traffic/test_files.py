@@ -1,10 +1,12 @@
 import gzip
+import hashlib
 import json
 
 import pytest
 
 from overfly.model.errors import InputError
-from overfly.traffic.faults import read_faults
+from overfly.model.variation import EXACT, Variation
+from overfly.traffic.faults import read_faults, read_variation, write_faults
 from overfly.traffic.workload import Submission, read_workload, write_workload
 from tests.fleets import kestrel
 
@@ -59,6 +61,49 @@ def faults_from(tmp_path, *lines):
     path = tmp_path / "faults.jsonl"
     path.write_text("\n".join(map(json.dumps, lines)))
     return read_faults(path, FLEET)
+
+
+VARY = {"at": 0, "kind": "vary", "seed": 1, "step_time": [0.9, 1.3]}
+REBOOT = {"at": 0, "kind": "reboot", "node": "a-017"}
+
+
+def test_a_vary_line_gives_the_factors_of_the_contract(tmp_path):
+    faults = faults_from(tmp_path, VARY, REBOOT)
+    variation = read_variation(tmp_path / "faults.jsonl")
+    assert [fault.line() for fault in faults] == [REBOOT]
+    assert variation.time_factor("port-17", "mask") == pytest.approx(0.98016, abs=5e-6)
+    assert variation.size_factor("port-17", "mask") == 1
+    write_faults(tmp_path / "again.jsonl", faults, variation)
+    assert list(map(json.loads, (tmp_path / "again.jsonl").read_text().splitlines())) == [VARY, REBOOT]
+
+
+def test_a_contact_is_named_by_its_sorted_nodes_and_its_whole_second():
+    share = int(hashlib.sha256(b"7/link_rate/a-017/oregon/120").hexdigest()[:16], 16) / 2**64
+    assert Variation(7, link_rate=(0.5, 1)).rate_factor("oregon", "a-017", 120.9) == 0.5 + share / 2
+
+
+def test_without_a_vary_line_the_world_is_exact(tmp_path):
+    faults_from(tmp_path, REBOOT)
+    assert read_variation(tmp_path / "faults.jsonl") == read_variation(None) == EXACT
+
+
+@pytest.mark.parametrize(
+    ("lines", "said"),
+    [
+        ([REBOOT, VARY], "line 2: .* make it the first line"),
+        ([VARY, VARY], "line 2: .* one `vary` line at most"),
+        ([VARY | {"at": 5}], "set `at` to 0"),
+        ([{"at": 0, "kind": "vary"}], "`seed` is missing"),
+        ([VARY | {"step_time": [1.3, 0.9]}], "`step_time` goes down from 1.3 to 0.9"),
+        ([VARY | {"step_time": 1.3}], r"`step_time` must be \[low, high\]"),
+        ([VARY | {"output_size": [0, 1]}], "`output_size` must be"),
+        ([VARY | {"link_rate": [0.8, 1.2]}], "`link_rate` must be .* to 1, not"),
+        ([VARY | {"link_rates": [0.8, 1]}], "did you mean 'link_rate'"),
+    ],
+)
+def test_a_bad_vary_line_is_explained(tmp_path, lines, said):
+    with pytest.raises(InputError, match=said):
+        faults_from(tmp_path, *lines)
 
 
 def test_faults_give_back_their_lines(tmp_path):

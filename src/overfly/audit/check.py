@@ -29,9 +29,9 @@ from overfly.audit.record import gc_paused, read_record
 from overfly.audit.status import check_status
 from overfly.audit.stores import Stores
 from overfly.audit.tolerance import SIZE_MB
+from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Rule, Verdict
 from overfly.model.job import DOWNLINK, Job
-from overfly.model.job_format import output_sizes_mb
 from overfly.processes.parallel import side_by_side
 
 FORK_FROM_CONTACTS = 20_000
@@ -74,6 +74,7 @@ def _check_jobs(audit: Audit, logs: Sequence[JobLog]) -> Figures:
         check_answers(audit, log)
         check_status(audit, log)
         check_feasibility(audit, log)
+    check_variation(audit)
     check_commands(audit, logs)
     check_added_contacts(audit)
     audit.verdict.figures |= job_figures(audit, logs)
@@ -142,7 +143,7 @@ def _traced(
     tracer.verdict = audit.verdict if flag else Verdict()
     for log in logs:
         if (job := log.job) is not None and log.events:
-            sizes_mb = output_sizes_mb(job, audit.fleet)
+            sizes_mb = audit.sizes_mb(job)
             if _makes_sense(tracer, log, job, sizes_mb):
                 yield log, job, sizes_mb, trace_outputs(tracer, log, sizes_mb)
 

@@ -2,13 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 from overfly.audit.events import Failure, JobEvent, Ordered, Replanned
+from overfly.audit.job_log import gather_job_logs
 from overfly.audit.outages import Outages
-from overfly.audit.record import Record
+from overfly.audit.record import Contact, Record
 from overfly.audit.tolerance import Tolerance
 from overfly.audit.verdict import Rule, Verdict
+from overfly.model.job import Job, Step
+from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.traffic.workload import run_limit_s
 
 
@@ -47,6 +51,24 @@ class Audit:
 
     def flag(self, rule: Rule, message: str) -> None:
         self.verdict.flag(rule, message)
+
+    def sizes_mb(self, job: Job) -> dict[str, float]:
+        """Return the real size of each of the job's outputs."""
+        return output_sizes_mb(job, self.fleet, self.record.variation.size_factor)
+
+    def step_s(self, job: Job, step: Step, sizes_mb: dict[str, float]) -> float:
+        """Return how long a processing step really takes, given the real sizes of the job's outputs."""
+        return duration_s(step, sizes_mb, self.fleet) * self.record.variation.time_factor(job.key, step.id)
+
+    @cached_property
+    def jobs(self) -> dict[str | None, Job]:
+        """The valid jobs, by key."""
+        return {log.key: log.job for log in gather_job_logs(self.record) if log.job}
+
+    @cached_property
+    def contact_from(self) -> dict[tuple[str, str | None, float | None], Contact]:
+        """Each contact, by either of its nodes, the other node and its start."""
+        return {(a, b, c.start_s): c for c in self.record.contacts for a, b in ((c.a, c.b), (c.b, c.a))}
 
     def _follow_repairs(self, events: Sequence[JobEvent]) -> None:
         """Add to `noticed` the failures that satellites learned of through the commands in one job's `events`.

@@ -192,7 +192,8 @@ class Crossings:
             self._audit.flag(Rule.OUTAGE, f"every contact went on carrying job data after {miss}")
 
     def _mbps(self, contact: Contact, sender: str) -> float:
-        return self._audit.fleet.ground_link.up_mbps if sender in self._audit.stations else contact.mbps
+        mbps = self._audit.fleet.ground_link.up_mbps if sender in self._audit.stations else contact.mbps
+        return mbps * self._audit.record.variation.rate_factor(contact.a, contact.b, contact.start_s)
 
     def _flag(self, rule: Rule, event: Stored, wrong: str) -> None:
         self._audit.flag(rule, f"{piece_named(event)} came from {event.source}, {wrong}")

@@ -47,6 +47,10 @@ class Failure(Logged):
     detail: object = None
     lag_s: float = 0.0
     """For an overrun, how far the node had fallen behind the clock."""
+    job: str | None = None
+    peer: str | None = None
+    start: float | None = None
+    """With `step`, these name the step, output or contact that was worse than its figure: see `variation.py`."""
 
 
 class Incident(Logged):

@@ -49,7 +49,7 @@ class Executions:
             elif isinstance(event, Captured):
                 wrong = self._capture(event, step, log, commanded_s.get(event.node))
             else:
-                wrong = self._step(event, step, sizes_mb, traces)
+                wrong = self._step(event, step, self._audit.step_s(job, step, sizes_mb), traces)
             if wrong:
                 self._audit.flag(rule, f"{_named(event)} {wrong}")
         for stored in log.all(Stored):
@@ -84,10 +84,9 @@ class Executions:
             return f"was spoiled by {outage}"
         return None
 
-    def _step(self, event: Computed, step: Step, sizes_mb: dict[str, float], traces: Traces) -> str | None:
-        """Return what is wrong with a processing step, or None."""
+    def _step(self, event: Computed, step: Step, takes_s: float, traces: Traces) -> str | None:
+        """Return what is wrong with a processing step that takes `takes_s`, or None."""
         audit = self._audit
-        takes_s = sum(sizes_mb[source] for source in step.inputs) / audit.fleet.ops[step.op].mb_per_s
         paused_s = audit.outages.seconds(event.node, event.start, event.t, ("pause",))
         # The event can come late on a busy host, so the processor counts as free when the work was done.
         end_s = event.start + takes_s

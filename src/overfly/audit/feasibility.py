@@ -11,7 +11,11 @@ An event excuses a job if all of this holds for one node that it names:
 An overrun of a host may delay a job but must not break it, so it excuses a late job that it affected, but never a
 failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
 
-In a run without faults, no failure event may name a job, unless an overrun or the job's own plug-in is behind it.
+A step, output or contact that is worse than its figure is a fault too, but only for the jobs that an event which names
+it says it has held up: see `variation.py`.
+
+In a run without faults, no failure event may name a job, unless an overrun, variation or the job's own plug-in is
+behind it.
 """
 
 import math
@@ -23,6 +27,7 @@ from overfly.audit.events import Booked, Failure, Ordered, Stored
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SKEW_S
+from overfly.audit.variation import KINDS, variation_objection
 from overfly.audit.verdict import Rule
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.job import CAPTURE, DOWNLINK
@@ -34,13 +39,21 @@ A node does not log every lag.
 """
 
 _NEED_NO_FAULT = frozenset({"overrun", "cloudy"})
+_TOO_LATE = "was logged only once the job was late"
 
 
 def check_feasibility(audit: Audit, log: JobLog) -> None:
     if log.ending == "failed" or log.late(by_s=SKEW_S):
         _check_excuse(audit, log)
-    elif not audit.outages.all and not plug_in_failed(audit, log):
+    elif not (audit.outages.all or plug_in_failed(audit, log) or _was_held_up_by_variation(audit, log)):
         _check_never_set_back(audit, log)
+
+
+def _was_held_up_by_variation(audit: Audit, log: JobLog) -> bool:
+    if not (failures := [failure for failure in audit.setbacks[log.key] if failure.kind in KINDS]):
+        return False
+    dependencies = Dependencies(audit, log)
+    return any(variation_objection(audit, dependencies, failure) is None for failure in failures)
 
 
 def _check_never_set_back(audit: Audit, log: JobLog) -> None:
@@ -50,6 +63,8 @@ def _check_never_set_back(audit: Audit, log: JobLog) -> None:
     """
     lagged_s = min((t for t in audit.overruns_s if t >= log.submitted_s - OVERRUN_REACH_S), default=math.inf)
     for failure in audit.setbacks[log.key]:
+        if failure.kind in KINDS and failure.t > log.ended_s:
+            continue  # A satellite passes a job's pieces on until it hears that the job has ended.
         if failure.kind not in _NEED_NO_FAULT and failure.t < lagged_s - OVERRUN_REACH_S:
             return audit.flag(Rule.SET_BACK, f"job {log.key}: {_named(failure)}, in a run without faults")
 
@@ -125,6 +140,9 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     """Return the reason why `failure` does not excuse the job for being late or failing, or None if it does."""
     if failure.t > log.ended_s + SKEW_S:
         return "came after the end"
+    if failure.kind in KINDS:
+        is_in_time = failure.t <= log.due_s + SKEW_S
+        return variation_objection(audit, dependencies, failure) if is_in_time else _TOO_LATE
     if not (faults := list(_faults(audit, failure))):
         return "names no node that had had a fault"
     nodes = relied_on(log) | set(audit.fleet.sites)
@@ -140,7 +158,7 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     known_s = max([due_s, *(booked.t for booked in log.all(Booked)[:1])])
     in_time_s = max(known_s + SKEW_S, min(due_s + audit.tolerance.act_s, dependencies.left_orbit_s))
     if failure.t > in_time_s and not _ground_was_recovering(audit, failure.t, outages):
-        return "was logged only once the job was late"
+        return _TOO_LATE
     return None
 
 

@@ -30,6 +30,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
+from overfly.model.variation import EXACT, Variation
 from overfly.traffic import faults
 from overfly.traffic.workload import Submission, read_workload
 
@@ -79,6 +80,7 @@ class Record:
     scheduled_faults: list[faults.Fault] | None
     contacts: list[Contact]
     calls: list[Call]
+    variation: Variation = EXACT
     job_events: defaultdict[str, list[JobEvent]] = field(default_factory=lambda: defaultdict(list))
     starts: list[Started] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
@@ -130,6 +132,7 @@ def read_record(folder: Path, only: str | None = None) -> Record:
         faults.read_faults(faults_path, fleet) if faults_path else None,
         _read_contacts(_required(folder, "contacts.csv"), fleet) if only is None else [],
         sorted(read_calls(_required(folder, "history.jsonl")), key=lambda call: call.sent),
+        faults.read_variation(faults_path or _find(folder, "variation.jsonl")),
     )
     record.end_s = max((call.returned for call in record.calls), default=0.0)
     for path in sorted([*folder.glob("events/*.jsonl"), *folder.glob("events/*.jsonl.gz")]):

@@ -41,6 +41,7 @@ class Rule(StrEnum):
     LATE = "promise-5.late"
     FAILED = "promise-5.failed"
     SET_BACK = "promise-5.set-back"
+    VARIATION = "promise-5.variation"
     EVENTS = "record.events"
     CLIENTS = "record.clients"
     FAULTS = "record.faults"

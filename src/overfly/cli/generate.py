@@ -5,7 +5,16 @@ from typing import Annotated
 
 import typer
 
-from overfly.cli.options import AsJson, FleetFile, Seed, positive
+from overfly.cli.options import (
+    AsJson,
+    FleetFile,
+    LinkRate,
+    OutputSize,
+    Seed,
+    StepTime,
+    given_ranges,
+    positive,
+)
 from overfly.cli.output import show
 
 Out = Annotated[Path, typer.Option("--out", "-o", help="The file to write; gzipped if it ends in .gz.")]
@@ -42,13 +51,23 @@ def churn(
     hours: Hours = 27,
     rate: Annotated[float, typer.Option(help="The share of satellites that go down each hour.")] = 0.05,
     seed: Seed = 0,
+    step_time: StepTime = None,
+    output_size: OutputSize = None,
+    link_rate: LinkRate = None,
     as_json: AsJson = False,
 ) -> None:
-    """Write satellite faults: three in four are reboots of 2 to 20 minutes, the rest dropouts of 1 to 6 hours."""
+    """Write satellite faults: three in four are reboots of 2 to 20 minutes, the rest dropouts of 1 to 6 hours.
+
+    With a range, steps and links also depart from their figures. `--rate 0` gives that alone.
+    """
+    from overfly.model.fields import convert
     from overfly.model.fleet_file import load_fleet
+    from overfly.model.variation import EXACT, Variation
     from overfly.traffic.faults import write_faults
     from overfly.traffic.generate import make_churn
 
-    faults = make_churn(load_fleet(fleet), seed, hours, rate)
-    write_faults(out, faults)
+    ranges = given_ranges(step_time, output_size, link_rate)
+    variation = convert({"seed": seed, **ranges}, Variation, "the variation") if ranges else EXACT
+    faults = [] if ranges and rate == 0 else make_churn(load_fleet(fleet), seed, hours, rate)
+    write_faults(out, faults, variation)
     show({"path": str(out), "faults": len(faults)}, f"Wrote {len(faults):,} faults to {out}", as_json)

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 import typer
 
 from overfly.cli.exits import Exit
-from overfly.cli.options import AsJson
+from overfly.cli.options import AsJson, LinkRate, OutputSize, StepTime, given_ranges
 
 
 def _what(about: str, *names: str) -> Any:
@@ -40,6 +40,9 @@ def study(
         float | None, _what("The share of satellites that go down each hour, such as 0.05.")
     ] = None,
     faults: Annotated[Path | None, _what("A fault file, in place of churn.")] = None,
+    step_time: StepTime = None,
+    output_size: OutputSize = None,
+    link_rate: LinkRate = None,
     seeds: Annotated[int | None, _what("How many seeds each variant is run with: 5 by default.")] = None,
     first_seed: Annotated[int | None, _what("The number of the first seed: 1 by default.")] = None,
     target_min: Annotated[
@@ -79,6 +82,7 @@ def study(
         "hours": hours,
         "churn": churn,
         "faults": faults,
+        "variation": given_ranges(step_time, output_size, link_rate) or None,
         "seeds": seeds,
         "first_seed": first_seed,
         "target_min": target_min,

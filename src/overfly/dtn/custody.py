@@ -24,6 +24,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Held, Store, is_intact
@@ -327,7 +328,11 @@ class Custody:
         self.spare_storage.give_way(piece.size_mb)
         if self._store.used_mb + piece.size_mb <= self._storage_mb:
             return True
-        return not data_bundle.source_route.detours and self._owner.make_room(piece.output.job, piece.size_mb)
+        if not data_bundle.source_route.detours and self._owner.make_room(piece.output.job, piece.size_mb):
+            return True
+        if piece.is_oversize:
+            log_hold_up(self._host.log, "large_output", [self._host.name], [piece.output.job], piece.output)
+        return False
 
     def _is_reserved(self, source_route: SourceRoute) -> bool:
         """Return whether a plan has reserved storage here for a piece that comes by `source_route`."""

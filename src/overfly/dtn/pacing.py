@@ -14,6 +14,7 @@ import heapq
 import math
 from collections import deque
 
+from overfly.dtn.hold_ups import ContactWatch, Log
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
@@ -26,10 +27,20 @@ _Queued = tuple[float, int, float, DataBundle]
 
 
 class Pacer:
-    def __init__(self, fleet: Fleet, node: str, contact: Contact) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        node: str,
+        contact: Contact,
+        rate_factor: float = 1.0,
+        log: Log = lambda *_, **__: None,
+    ) -> None:
+        """Pace at `rate_factor` times the contact's rate, and `log` the jobs that variation holds up."""
+        self._watch = ContactWatch(log, node, contact, is_slow=rate_factor < 1)
+        mbps = contact.out_mbps * rate_factor
         share = 1.0 if fleet.is_station(node) else fleet.settings.control_share
-        self._control_bytes_per_s = contact.out_mbps * 1e6 / 8
-        self._data_mb_per_s = contact.out_mbps * (1 - share) / 8
+        self._control_bytes_per_s = mbps * 1e6 / 8
+        self._data_mb_per_s = mbps * (1 - share) / 8
         self._closes_s = contact.end_s
         self._control: deque[tuple[float, ControlBundle | CustodySignal]] = deque()
         self._control_free_s = -math.inf
@@ -46,14 +57,15 @@ class Pacer:
         if self._on_air is not None:
             self._ends_s += airtime_s
             if self._ends_s > self._closes_s:
-                self._too_long.append(self._on_air[-1])
+                self._give_up(self._on_air[-1])
                 self._start_next(self._control_free_s)
 
     def offer_data_bundle(self, data_bundle: DataBundle, now_s: float) -> None:
         assert self._data_mb_per_s > 0, "job data never goes up from a station"
+        self._watch.offered(data_bundle)
         now_s = max(now_s, self._control_free_s)
         if now_s + self._airtime_s(data_bundle) > self._closes_s:
-            self._too_long.append(data_bundle)
+            self._give_up(data_bundle)
             return
         slot_s = self._slot_s(data_bundle, now_s + self._airtime_s(data_bundle))
         heapq.heappush(self._waiting, (slot_s, data_bundle.sequence, now_s, data_bundle))
@@ -81,7 +93,7 @@ class Pacer:
             for *_, waiting in self._waiting
         )
         if self._ends_s > self._closes_s:
-            self._too_long.append(data_bundle)
+            self._give_up(data_bundle)
             self._start_next(now_s)
         elif self._waiting:
             self._preempt(self._waiting[0][0], now_s)
@@ -99,7 +111,9 @@ class Pacer:
         while self._control and self._control[0][0] <= now_s + burst_s:
             done.append(self._control.popleft()[1])
         while self._on_air is not None and self._ends_s <= now_s:
-            done.append(self._on_air[-1])
+            done.append(data_bundle := self._on_air[-1])
+            if self._ends_s > data_bundle.source_route.route[0].end_s:
+                self._watch.missed_slot(data_bundle)
             self._start_next(self._ends_s)
         return done
 
@@ -133,7 +147,12 @@ class Pacer:
             if ends_s <= self._closes_s:
                 self._on_air, self._ends_s = queued, ends_s
                 return
-            self._too_long.append(data_bundle)
+            self._give_up(data_bundle)
+
+    def _give_up(self, data_bundle: DataBundle) -> None:
+        """Set aside a data bundle that cannot cross before the contact closes."""
+        self._too_long.append(data_bundle)
+        self._watch.missed_slot(data_bundle)
 
     def _airtime_s(self, data_bundle: DataBundle) -> float:
         return data_bundle.piece.size_mb / self._data_mb_per_s

@@ -47,13 +47,21 @@ def is_intact(piece: Piece, data: bytes) -> bool:
 
 
 def cut(
-    output: Output, data: bytes, count: int, size_mb: float, lineage: dict[str, int], expires_s: float
+    output: Output,
+    data: bytes,
+    count: int,
+    size_mb: float,
+    lineage: dict[str, int],
+    expires_s: float,
+    *,
+    is_oversize: bool = False,
 ) -> list[tuple[Piece, bytes]]:
     """Split an output's `data` into `count` equal pieces, and return each piece's metadata with its bytes."""
     parts = []
     for i in range(count):
         part = data[len(data) * i // count : len(data) * (i + 1) // count]
-        parts.append((Piece(output, i, count, size_mb, lineage, google_crc32c.value(part), expires_s), part))
+        crc32c = google_crc32c.value(part)
+        parts.append((Piece(output, i, count, size_mb, lineage, crc32c, expires_s, is_oversize), part))
     return parts
 
 

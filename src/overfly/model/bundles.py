@@ -7,7 +7,7 @@ from msgspec import Struct
 from overfly.model.plan import Output, Route
 
 
-class Piece(Struct, frozen=True, array_like=True):
+class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The metadata of one piece: which output it belongs to, and which of that output's `count` equal parts it is."""
 
     output: Output
@@ -20,6 +20,8 @@ class Piece(Struct, frozen=True, array_like=True):
     """The checksum of the piece's real bytes, computed by the satellite that produced them."""
     expires_s: float
     """When satellites may discard the piece, which is six hours after its job's deadline."""
+    is_oversize: bool = False
+    """Whether the output is larger than its plan booked. It has as many pieces as planned, so each is larger too."""
 
     @property
     def size_mb(self) -> float:

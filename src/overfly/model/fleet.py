@@ -106,6 +106,10 @@ class OpCost(Table, frozen=True):
     memory_limit_mb: Positive | None = None
     """The memory that one plug-in step may use on the host. `imaging/plug_ins.py` has the defaults of both limits."""
 
+    def duration_s(self, output_mb: float) -> float:
+        """Return how long a step takes, by these figures, that yields `output_mb` by them."""
+        return output_mb / self.output_ratio / self.mb_per_s
+
 
 class Camera(Struct, frozen=True):
     max_off_nadir_deg: float

@@ -6,7 +6,7 @@ beyond what any fleet could serve. They only keep absurd input away from the pla
 
 import hashlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from itertools import accumulate
 from typing import Annotated, Literal
 from urllib.parse import quote
@@ -132,10 +132,17 @@ def fingerprint(job: Job) -> str:
     return hashlib.sha256(body).hexdigest()[:32]
 
 
-def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
+def limited_mb(size_mb: float) -> float:
+    """Return an output's size, kept finite and above zero however many steps have shrunk or grown the data."""
+    return min(max(size_mb, _MIN_SIZE_MB), MAX_SIZE_MB)
+
+
+def output_sizes_mb(
+    job: Job, fleet: Fleet, factor: Callable[[str, str], float] | None = None
+) -> dict[str, float]:
     """Return the modelled size of every step's output. The downlink has none.
 
-    Sizes are clamped to be finite and above zero, however many steps shrink or grow the data.
+    `factor` takes a job's key and a step, and says how many times its figure that processing step really yields.
     """
     sizes_mb: dict[str, float] = {}
     for step in job.steps:
@@ -144,7 +151,9 @@ def output_sizes_mb(job: Job, fleet: Fleet) -> dict[str, float]:
             size_mb = (
                 step.size_mb if is_capture else _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio
             )
-            sizes_mb[step.id] = min(max(size_mb, _MIN_SIZE_MB), MAX_SIZE_MB)
+            if factor and not is_capture:
+                size_mb *= factor(job.key, step.id)
+            sizes_mb[step.id] = limited_mb(size_mb)
     return sizes_mb
 
 

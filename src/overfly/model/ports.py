@@ -4,14 +4,16 @@ A core is single-threaded. The driver never calls into it from inside one of the
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import Protocol
 
 from msgspec import Struct
 
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
+from overfly.model.errors import OverflyError
 from overfly.model.future import Future
-from overfly.model.plan import PlanRequest, Proposal, Reservations
+from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
 
 
 class Clock(Protocol):
@@ -50,6 +52,48 @@ def next_turn(clock: Clock) -> Future[None]:
 def call_next_turn(clock: Clock, callback: Callable[[], None]) -> None:
     """Call `callback` after yielding to the event loop, so that the rest of the node can run first."""
     clock.at(clock.now() + TURN_WALL_S * clock.speed, callback)
+
+
+def start_early(clock: Clock, make: Callable[[], bytes]) -> Callable[[], bytes]:
+    """Run `make` on the next turn of the loop, and return a function that gives its result or raises its error.
+
+    Waiting for one turn lets the previous task's output leave first.
+    """
+    results: list[bytes] = []
+
+    def made() -> bytes:
+        if not results:
+            results.append(make())
+        return results[0]
+
+    def begin() -> None:
+        with suppress(OverflyError):
+            made()
+
+    call_next_turn(clock, begin)
+    return made
+
+
+class Countdown:
+    """A span of work on a node. Time for which the node is frozen does not count, and postpones its end."""
+
+    def __init__(self, clock: NodeClock, duration_s: float, start_s: float) -> None:
+        self._clock = clock
+        self._frozen_s = clock.frozen_s
+        self._duration_s = duration_s
+        self.start_s = start_s
+
+    @property
+    def end_s(self) -> float:
+        return self.start_s + self._duration_s + (self._clock.frozen_s - self._frozen_s)
+
+    @property
+    def stalled(self) -> bool:
+        return self._clock.frozen_s > self._frozen_s
+
+    def when_over(self, callback: Callable[[], None]) -> None:
+        end_s = self.end_s
+        self._clock.at(end_s, lambda: self.when_over(callback) if self.end_s > end_s else callback())
 
 
 class Disk(Protocol):
@@ -241,9 +285,45 @@ class PlugIns(Protocol):
         """Stop a call whose output is no longer wanted. Its future may fail at once."""
 
 
+class StepCall(Struct, frozen=True):
+    """A request to run one processing step on the inputs that it really has."""
+
+    output: Output
+    op: str
+    inputs: Sequence[bytes]
+    input_mb: float
+    product: bool
+    start_s: float
+    booked_s: float
+    """How long the plan expects the step to take."""
+
+
+class StepRun(Protocol):
+    """A step that the computer has begun. How long it takes and how much it yields are known only once it has ended."""
+
+    overran: Future[None]
+    """Resolves when the step has had its booked time, if it has not ended by then."""
+    ended: Future[None]
+    """Resolves when the step frees the processor."""
+    plug_in: Future[bytes] | None
+    """If a plug-in computes the output, this resolves when that has finished. On a slow host that is after `ended`."""
+
+    def result(self) -> tuple[bytes, float]:
+        """Return the output's bytes and its modelled size in MB, or raise the `OverflyError` of a failed plug-in."""
+
+    def stop(self) -> None:
+        """Give up a step whose output is no longer wanted. Its futures may still resolve."""
+
+
+class Computer(Protocol):
+    """A satellite's on-board computer, which runs the processing steps."""
+
+    def start(self, call: StepCall) -> StepRun: ...
+
+
 class SatelliteHost(Host, Protocol):
     @property
-    def plug_ins(self) -> PlugIns: ...
+    def computer(self) -> Computer: ...
 
 
 class StationHost(Host, Protocol):

@@ -19,7 +19,6 @@ from overfly.audit.record import Record, Summary, gc_paused, read_record
 from overfly.audit.stores import Stores
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
-from overfly.model.job_format import output_sizes_mb
 from overfly.reports.incidents import Comparison, compare
 
 Floats = NDArray[np.float64]
@@ -134,7 +133,7 @@ def _store_use(audit: Audit, logs: Sequence[JobLog], edges_s: Floats) -> tuple[F
     fleet, stores = audit.fleet, Stores(audit)
     for log in logs:
         if log.job:
-            stores.add(log, trace_outputs(audit, log, output_sizes_mb(log.job, fleet)))
+            stores.add(log, trace_outputs(audit, log, audit.sizes_mb(log.job)))
     levels = [
         np.zeros(len(edges_s) - 1),
         *(_mean_level(held_mb, edges_s) for held_mb in stores.held.values()),

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
+from overfly.model.variation import EXACT, Variation
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.security.identity import Address
 from overfly.security.trust import AUTHORITY
@@ -120,6 +121,8 @@ class Deployment(Struct, frozen=True):
     It is allowed only if the whole fleet is on loopback. The API is then plain HTTP. Every other connection between
     nodes uses mutual TLS in any case.
     """
+    variation: Variation = EXACT
+    """How the world departs from the fleet's figures. It is for the radio and the computer, and never for a core."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

@@ -12,6 +12,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
+from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import Imager
@@ -55,6 +56,7 @@ TELEMETRY_DELAY_S = 2
 REPEAT_ALARM_S = 6 * 3600
 
 _ALARMS = "alarms"
+_ROUNDING = 1e-12
 
 
 class SatelliteCore(Agent):
@@ -62,9 +64,8 @@ class SatelliteCore(Agent):
         super().__init__(host, fleet, contacts)
         self._copies = CopyKeeper(host, fleet, contacts, self.links, self.store, self.custody)
         self._signer = Signer(host, on_ground=False)
-        imager = Imager(fleet)
-        self._camera = Unit(host, Camera(host, fleet, imager, self))
-        self._processor = Unit(host, Processor(host, fleet, self.store, imager, self))
+        self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self))
+        self._processor = Unit(host, Processor(host, fleet, self.store, self))
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
         self._to_report: dict[str, None] = {}
@@ -174,10 +175,19 @@ class SatelliteCore(Agent):
         return task.output.step == self._command_of(task).product
 
     def made(
-        self, task: Task, data: TaskOutput, lineage: dict[str, int], event: str, **fields: object
+        self,
+        task: Task,
+        data: TaskOutput,
+        size_mb: float,
+        lineage: dict[str, int],
+        event: str,
+        **fields: object,
     ) -> None:
         output = task.output
-        if not self.make_room(output.job, task.size_mb, task):
+        is_oversize = size_mb > task.size_mb * (1 + _ROUNDING)
+        if not self.make_room(output.job, size_mb, task):
+            if is_oversize:
+                log_hold_up(self.host.log, "large_output", [self.host.name], [output.job], output)
             self.drop(task, "store_full")
             return
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
@@ -185,13 +195,14 @@ class SatelliteCore(Agent):
         assignment.made[output] = self.host.now()
         # The next capture starts before this one is stored. Otherwise delays would add up along a row of them.
         self._camera.advance()
+        # Transfers name pieces by number, so an output has as many as were planned, and they share its real size.
         count = self.fleet.artifact(task.size_mb).piece_count
         lineage = {**lineage, output.step: output.attempt}
         expires_s = self._command_of(task).expires_s
         if isinstance(data, Spool):
-            self._await_spool(task, data, Piece(output, 0, count, task.size_mb, lineage, 0, expires_s))
+            self._await_spool(task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s))
         else:
-            self.store.add(cut(output, data, count, task.size_mb, lineage, expires_s))
+            self.store.add(cut(output, data, count, size_mb, lineage, expires_s, is_oversize=is_oversize))
             self._stored(task, assignment)
 
     def _await_spool(self, task: Task, spool: Spool, label: Piece) -> None:
@@ -243,10 +254,16 @@ class SatelliteCore(Agent):
     # The store
 
     def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
-        """Return whether the store has `size_mb` free for `job`, after evicting outputs if that frees enough."""
+        """Return whether the store has `size_mb` free for `job`, after evicting outputs if that frees enough.
+
+        If an output here is larger than was booked, it is logged as holding up the jobs that go without.
+        """
         self.custody.spare_storage.give_way(size_mb)
         max_used_mb = self.fleet.capabilities[self.host.name].storage_mb - size_mb
         if self.store.used_mb > max_used_mb:
+            oversize = next(
+                (held.piece.output for held in self.store.everything() if held.piece.is_oversize), None
+            )
             outputs = dict.fromkeys(evictable(self._assignments, self.store, self.custody, job, ending))
             sizes_mb = {
                 o: sum(h.piece.size_mb for h in self.store.pieces(o).values())
@@ -258,6 +275,8 @@ class SatelliteCore(Agent):
                     if held_mb and self.store.used_mb > max_used_mb:
                         self._free([output])
                         self._report_soon(output.job)
+            if oversize and self.store.used_mb > max_used_mb:
+                log_hold_up(self.host.log, "large_output", [self.host.name], [job], oversize)
         return self.store.used_mb <= max_used_mb
 
     def _free(self, outputs: Iterable[Output]) -> None:

@@ -1,11 +1,10 @@
 """The satellite's camera and processor: when a capture or a processing step can start, and what it produces.
 
-A task's output is computed when the task starts, so that the computation overlaps the task's planned duration. If it
-were computed at the end, each task would finish late, and the delays would add up along a chain of steps.
+A capture's image is computed when the capture starts, so that the computation overlaps its duration. If it were
+computed at the end, each capture would finish late. Processing steps run on the host's `Computer`.
 """
 
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
@@ -14,9 +13,10 @@ from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
+from overfly.model.job_format import limited_mb
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Task
-from overfly.model.ports import Host, PlugInCall, SatelliteHost, call_next_turn
+from overfly.model.ports import Host, SatelliteHost, StepCall, start_early
 from overfly.orbits.sky import Sky
 from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
@@ -31,9 +31,15 @@ class Owner(Protocol):
     def is_product(self, task: Task) -> bool: ...
 
     def made(
-        self, task: Task, data: TaskOutput, lineage: dict[str, int], event: str, **fields: object
+        self,
+        task: Task,
+        data: TaskOutput,
+        size_mb: float,
+        lineage: dict[str, int],
+        event: str,
+        **fields: object,
     ) -> None:
-        """Store `data` as the output of a finished task, and log `event` with `fields`."""
+        """Store `data` as a finished task's output, of the real size `size_mb`, and log `event` with `fields`."""
 
     def drop(self, task: Task, kind: str) -> None:
         """Record that this attempt of the task will never run, and log a `failure` event of the given `kind`."""
@@ -60,26 +66,6 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
     return merged
 
 
-def _start_early(host: Host, make: Callable[[], bytes]) -> Callable[[], bytes]:
-    """Run `make` on the next turn of the loop, and return a function that gives its result or raises its error.
-
-    Waiting for one turn lets the previous task's output leave first.
-    """
-    results: list[bytes] = []
-
-    def made() -> bytes:
-        if not results:
-            results.append(make())
-        return results[0]
-
-    def begin() -> None:
-        with suppress(OverflyError):
-            made()
-
-    call_next_turn(host, begin)
-    return made
-
-
 class Camera:
     def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: Owner) -> None:
         self._host = host
@@ -101,9 +87,7 @@ class Camera:
             return None
         shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
         if not self._fleet.settings.is_large(task.size_mb):
-            data = _start_early(
-                self._host, partial(self._imager.capture, shot, task.size_mb, product=product)
-            )
+            data = start_early(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
             return partial(self._finish, execution, shot, data)
         stream = self._imager.stream(shot, task.size_mb, product=product)
         count = self._fleet.artifact(task.size_mb).piece_count
@@ -126,7 +110,9 @@ class Camera:
             return
         data = begun if isinstance(begun, Spool) else begun()
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
-        self._owner.made(task, data, {}, "captured", t=round(now_s, 3), start=shot.time_s, **angles)
+        self._owner.made(
+            task, data, task.size_mb, {}, "captured", t=round(now_s, 3), start=shot.time_s, **angles
+        )
 
     def _shot(self, task: Task, start_s: float) -> Shot:
         target, start_s = task.target, round(start_s, 3)
@@ -137,16 +123,19 @@ class Camera:
 
 
 class Processor:
-    def __init__(self, host: SatelliteHost, fleet: Fleet, store: Store, imager: Imager, owner: Owner) -> None:
+    def __init__(self, host: SatelliteHost, fleet: Fleet, store: Store, owner: Owner) -> None:
         self._host = host
         self._ops = fleet.capabilities[host.name].operations
         self._store = store
-        self._imager = imager
         self._owner = owner
 
     def duration_s(self, task: Task) -> float:
+        """Return the step's time by the fleet's figures, from the real sizes of its inputs once they are here."""
         cost = self._ops[task.op]
-        return task.size_mb / cost.output_ratio / cost.mb_per_s
+        firsts = [self._store.pieces(source).get(0) for source in task.inputs]
+        sizes_mb = [held.piece.output_mb for held in firsts if held]
+        is_known = len(sizes_mb) == len(firsts)
+        return cost.duration_s(limited_mb(sum(sizes_mb) * cost.output_ratio) if is_known else task.size_mb)
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         task = execution.task
@@ -160,31 +149,31 @@ class Processor:
         inputs = [data for source in task.inputs if (data := self._store.read_whole(source)) is not None]
         if len(inputs) < len(task.inputs):
             return None
+        input_mb, booked_s = (
+            sum(label.output_mb for label in labels),
+            self._ops[task.op].duration_s(task.size_mb),
+        )
         product = self._owner.is_product(task)
-        result: Callable[[], bytes]
-        if self._imager.is_plug_in(task.op):
-            call = PlugInCall(task.op, inputs, task.size_mb, product)
-            execution.plug_in = self._host.plug_ins.run(call, execution.end_s)
-            result = execution.plug_in.result
-        else:
-            result = _start_early(
-                self._host, partial(self._imager.compute, task.op, inputs, task.size_mb, product=product)
-            )
+        call = StepCall(task.output, task.op, inputs, input_mb, product, execution.start_s, booked_s)
+        execution.step = step = self._host.computer.start(call)
 
         def finish() -> None:
             try:
-                data = result()
+                data, size_mb = step.result()
             except OverflyError as error:
                 self._owner.failed(task, str(error))
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
-            self._owner.made(task, data, lineage, "computed", start=execution.start_s, inputs=attempts)
+            self._owner.made(
+                task, data, size_mb, lineage, "computed", start=execution.start_s, inputs=attempts
+            )
             if execution.stalled:
                 output, about = task.output, [self._host.name]
                 self._host.log(
                     "failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step
                 )
-            if execution.start_s > task.start_s + ON_TIME_S or execution.stalled:
+            is_slow = step.overran.done and self._host.now() > task.end_s + ON_TIME_S
+            if execution.start_s > task.start_s + ON_TIME_S or execution.stalled or is_slow:
                 self._owner.report_setback(task.output.job)
 
         return finish
@@ -193,5 +182,5 @@ class Processor:
         self._owner.report_setback(task.output.job)
 
     def abandon(self, execution: Execution) -> None:
-        if execution.plug_in is not None:
-            self._host.plug_ins.cancel(execution.plug_in)
+        if execution.step is not None:
+            execution.step.stop()

@@ -10,6 +10,8 @@ commands came, and the other is treated like one that has missed its slot.
 
 Time for which the satellite was frozen does not count as work. It postpones the task's end, and marks it as stalled.
 
+A step may take longer than its slot. It is not cut short for that, and the jobs that it holds up are logged.
+
 A plug-in runs in another process, and may need longer than its task's slot. The task then frees the unit for the
 next one, and ends when the plug-in does.
 """
@@ -18,37 +20,30 @@ import math
 from collections.abc import Callable, Collection
 from typing import Protocol
 
+from overfly.dtn.hold_ups import log_hold_up
 from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S, Command, Run
 from overfly.model.plan import Output, Task
-from overfly.model.ports import Host
+from overfly.model.ports import Countdown, Host, StepRun
 
 
-class Execution:
+class Execution(Countdown):
     """One run of a task on the camera or the processor, with its start time and expected end."""
 
     def __init__(self, host: Host, task: Task, duration_s: float) -> None:
-        self._host = host
-        self._frozen_s = host.frozen_s
-        self._duration_s = duration_s
+        super().__init__(host, duration_s, host.now())
         self.task = task
-        self.start_s = host.now()
-        self.plug_in: Future[bytes] | None = None
-        """The future that will hold the task's output, if a plug-in computes it."""
-
-    @property
-    def end_s(self) -> float:
-        return self.start_s + self._duration_s + (self._host.frozen_s - self._frozen_s)
-
-    @property
-    def stalled(self) -> bool:
-        return self._host.frozen_s > self._frozen_s
+        self.step: StepRun | None = None
+        """The computer's side of a processing step, which may end before or after `end_s`. A capture has none."""
+        self.held_up: set[str] = set()
+        """The jobs that this step has been reported to hold up, by taking longer than was booked."""
 
 
 class Work(Protocol):
     """The interface through which a `Unit` runs its tasks. `Camera` and `Processor` in `payload.py` implement it."""
 
-    def duration_s(self, task: Task) -> float: ...
+    def duration_s(self, task: Task) -> float:
+        """Return how long the task is expected to take."""
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         """Start the task, and return what to call at its end. Return None if it cannot start now."""
@@ -109,13 +104,13 @@ class Unit:
         """Return the job's executions that are under way, each with its expected end.
 
         Ground control replans the job whenever an expected end changes. To keep that rare, the estimate for an
-        overrunning plug-in changes only once it has passed. The estimated overrun is then doubled, up to an end at
+        overrunning step changes only once it has passed. The estimated overrun is then doubled, up to an end at
         `latest_s`.
         """
         now_s, runs = self._host.now(), []
         for execution in self._under_way(job):
             end_s = execution.end_s
-            if execution is not self.running:
+            if execution is not self.running or (execution.step is not None and now_s > end_s):
                 doublings = math.ceil(math.log2(max(1, (now_s - end_s) / ON_TIME_S)))
                 end_s = max(now_s + ON_TIME_S, min(end_s + ON_TIME_S * 2**doublings, latest_s))
             runs.append(Run(execution.task.output, end_s))
@@ -186,6 +181,7 @@ class Unit:
 
     def _schedule(self, task: Task) -> None:
         def when_due() -> None:
+            self._report_slow_step()
             if self.pending.get(task.output) is task and self._is_in_the_way(task):
                 self.interrupt()
             self.advance()
@@ -220,22 +216,42 @@ class Unit:
         )
 
     def _await_end(self, execution: Execution, finish: Callable[[], None]) -> None:
-        end_s = execution.end_s
+        step = execution.step
 
-        def elapsed() -> None:
+        def ended() -> None:
             if self.running is not execution:
                 return
-            if execution.end_s > end_s:
-                self._await_end(execution, finish)
-                return
+            self._report_slow_step()
             self.running = None
-            if execution.plug_in is None or execution.plug_in.done:
+            if step is None or step.plug_in is None or step.plug_in.done:
                 finish()
             else:
-                self._await_plug_in(execution, execution.plug_in, finish)
+                self._await_plug_in(execution, step.plug_in, finish)
             self.advance()
 
-        self._host.at(end_s, elapsed)
+        if step is None:
+            execution.when_over(ended)
+        else:
+            step.overran.when_done(self._report_slow_step)
+            step.ended.when_done(ended)
+
+    def _report_slow_step(self) -> None:
+        """If the running step has had its booked time, log a failure for each job that it newly holds up.
+
+        Those are its own job, and the jobs whose slots it has run into, or into which it pushes the tasks between.
+        """
+        if (slow := self.running) is None or slow.step is None or not slow.step.overran.done:
+            return
+        jobs, free_s = {slow.task.output.job}, self._host.now()
+        for task in sorted(self.pending.values(), key=lambda task: task.start_s):
+            if slow.start_s <= task.start_s + ON_TIME_S and task.start_s <= free_s:
+                jobs.add(task.output.job)
+                free_s += task.end_s - task.start_s if free_s <= task.start_s + ON_TIME_S else 0
+        if jobs := jobs - slow.held_up:
+            slow.held_up |= jobs
+            log_hold_up(
+                self._host.log, "slow_step", [self._host.name], jobs, slow.task.output, start=slow.start_s
+            )
 
     def _await_plug_in(
         self, execution: Execution, plug_in: Future[bytes], finish: Callable[[], None]

@@ -8,7 +8,7 @@ from typing import Protocol
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Planners, PlugIns, Records
+from overfly.model.ports import Computer, Planners, PlugIns, Records
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -22,6 +22,7 @@ class Machine:
     records: Records
     planners: Planners
     plug_ins: PlugIns
+    computer: Computer
     signing_key: bytes | None = None
 
     def __init__(

@@ -18,6 +18,7 @@ from overfly.dtn.wire.bundles import overhead_bytes
 from overfly.model.bundles import Bundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
+from overfly.model.variation import Variation
 from overfly.orbits.contacts import ContactPlan
 from overfly.simulation.exchange import Exchange, Frame
 from overfly.simulation.machine import Machine
@@ -71,6 +72,7 @@ class Radios:
         timeline: Timeline,
         machines: Mapping[str, Machine],
         randomness: Randomness,
+        variation: Variation,
     ) -> None:
         """Create the radios for the nodes in `machines`, which holds only the nodes that this process simulates."""
         self._fleet = fleet
@@ -78,6 +80,7 @@ class Radios:
         self._timeline = timeline
         self._machines = machines
         self._randomness = randomness
+        self._variation = variation
         self._tick_s = tick_s(fleet)
         self._ends: defaultdict[str, dict[str, End]] = defaultdict(dict)
         self._due: dict[float, list[End]] = {}
@@ -112,7 +115,8 @@ class Radios:
     def transmit(self, sender: str, peer: str, bundle: Bundle) -> None:
         end, now_s = self._ends[sender][peer], self._timeline.now_s
         if end.pacer is None:
-            end.pacer = Pacer(self._fleet, sender, end.contact)
+            rate_factor = self._variation.rate_factor(*end.key)
+            end.pacer = Pacer(self._fleet, sender, end.contact, rate_factor, end.machine.log)
         size_bytes = overhead_bytes(bundle) + TRANSFER_BYTES
         self.control_bytes[end.key] += size_bytes
         if isinstance(bundle, DataBundle):

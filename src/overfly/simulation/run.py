@@ -30,7 +30,7 @@ from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
 from overfly.simulation.world import World
 from overfly.traffic.analysts import Analysts
-from overfly.traffic.faults import read_faults
+from overfly.traffic.faults import read_faults, read_variation
 from overfly.traffic.record import Record
 from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
@@ -120,11 +120,12 @@ class Simulation:
         check_ops(fleet, stand_ins=True)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
+        variation = read_variation(scenario.faults_path)
         self.record = record = Record.create(
             scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, buffered=True
         )
         events = ShardLogs(fleet, record)
-        self.world = world = World(fleet, contacts or ContactPlan(fleet), events, seed, noise)
+        self.world = world = World(fleet, contacts or ContactPlan(fleet), events, seed, noise, variation)
         self.injector = Injector(world, faults)
         self.analysts = Analysts(
             world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products

@@ -6,10 +6,12 @@ from functools import partial
 from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
+from overfly.imaging.computer import OnBoardComputer
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
 from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.variation import EXACT, Variation
 from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
@@ -29,11 +31,18 @@ CLIENT_TIMEOUT_S = 600
 
 class World:
     def __init__(
-        self, fleet: Fleet, contacts: ContactPlan, events: Events, seed: int, noise: Noise | None = None
+        self,
+        fleet: Fleet,
+        contacts: ContactPlan,
+        events: Events,
+        seed: int,
+        noise: Noise | None = None,
+        variation: Variation = EXACT,
     ) -> None:
         self.fleet = fleet
         self.contacts = contacts
         self.events = events
+        self.variation = variation
         self.timeline = Timeline()
         self.randomness = Randomness(self.timeline, seed, noise)
         self.nodes: Sequence[str] = fleet.names
@@ -42,7 +51,7 @@ class World:
         self.plan_ms: list[float] = []
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
-        self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness)
+        self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness, variation)
         self.terrestrial = Terrestrial(self.timeline, self.machines, self.randomness)
         self.cluster = Cluster(fleet.sites, self.timeline, self.machines, self.terrestrial)
 
@@ -102,6 +111,7 @@ class World:
             machine.core = StationCore(machine, self.fleet, self.contacts)
         else:
             machine.plug_ins = self.plug_ins
+            machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
             machine.core = SatelliteCore(machine, self.fleet, self.contacts)
         return machine
 

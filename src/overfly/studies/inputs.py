@@ -15,8 +15,9 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
 from overfly.model.job_format import parse_job
+from overfly.model.variation import Variation
 from overfly.studies.study import Generator
-from overfly.traffic.faults import write_faults
+from overfly.traffic.faults import read_faults, write_faults
 from overfly.traffic.generate import make_paired_churn, make_workload
 from overfly.traffic.scenario import Scenario
 from overfly.traffic.workload import Submission, read_workload, write_workload
@@ -44,6 +45,8 @@ class Inputs(Struct, frozen=True, dict=True):
     seed: int
     quick: bool
     check: bool
+    variation: Variation | None = None
+    """The ranges by which steps and links vary. Their factors are drawn from `seed`."""
 
     @cached_property
     def digest(self) -> str:
@@ -71,6 +74,10 @@ class Inputs(Struct, frozen=True, dict=True):
             hours = max(dues_s, default=self.hours * 3600) / 3600
             write_faults(folder / FAULTS, make_paired_churn(fleet, self.seed, hours, self.churn))
         faults = folder / FAULTS if self.churn or FAULTS in self.files else None
+        if self.variation:
+            variation = msgspec.structs.replace(self.variation, seed=self.seed)
+            write_faults(folder / FAULTS, read_faults(faults, fleet), variation)
+            faults = folder / FAULTS
         return Scenario(folder / FLEET, folder / WORKLOAD, faults, folder / "record")
 
 

@@ -125,6 +125,9 @@ class Results:
         source = f"from {study.workload}" if study.workload else "on a new map of demand for each seed"
         churn = f"{100 * inputs.churn:g}% churn" if inputs.churn else "no faults"
         faults = f"the faults of {study.faults}" if study.faults else churn
+        faults += "".join(
+            f", {name} times {low:g} to {high:g}" for name, (low, high) in study.variation.items()
+        )
         return (
             f"The baseline is {', '.join([study.fleet, *study.base])}, with {inputs.jobs:,} jobs in "
             f"{inputs.hours:g} h {source}, and {faults}."

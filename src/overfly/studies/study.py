@@ -37,6 +37,8 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     """The length of the period in which jobs arrive. The default covers the whole workload file, or else is 24."""
     faults: str | None = None
     churn: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    variation: dict[str, Any] = {}
+    """The ranges `step_time`, `output_size` and `link_rate`, as in a `vary` line. Each seed draws its own factors."""
     seeds: Annotated[int, Meta(ge=1, le=100_000)] = 5
     first_seed: Annotated[int, Meta(ge=-(10**18), le=10**18)] = 1
     base: list[str] = []

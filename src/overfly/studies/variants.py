@@ -12,13 +12,15 @@ from msgspec.structs import asdict, replace
 
 from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
+from overfly.model.fields import convert
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, parse_fleet
 from overfly.model.job_format import parse_job
+from overfly.model.variation import EXACT, Variation
 from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
 from overfly.studies.inputs import FAULTS, FLEET, WORKLOAD, Inputs, first_hours, valid_jobs
 from overfly.studies.study import Generator, Study
-from overfly.traffic.faults import read_faults
+from overfly.traffic.faults import read_faults, read_variation
 from overfly.traffic.generate import make_workload
 from overfly.traffic.workload import read_workload
 
@@ -156,11 +158,35 @@ class _Source:
             raise InputError(
                 "a `quick` run plans on paper and has no faults; set `churn` to 0 and name no `faults`"
             )
+        variation = self._variation()
         self._check_files(parse_fleet(tomli_w.dumps(document), self._folder))
         files = self._gather_files(document)
         return Inputs(
-            files, self._generator, jobs, float(self._hours), float(churn), 0, study.quick, study.check
+            files,
+            self._generator,
+            jobs,
+            float(self._hours),
+            float(churn),
+            0,
+            study.quick,
+            study.check,
+            variation,
         )
+
+    def _variation(self) -> Variation | None:
+        """Return the study's own variation, with a seed that each run replaces, or None if it has none."""
+        study = self._study
+        if not study.variation:
+            return None
+        if study.quick:
+            raise InputError(
+                "a `quick` run plans on paper, where nothing varies; remove `variation` or `quick`"
+            )
+        if "seed" in study.variation:
+            raise InputError("`variation` takes its seed from each run; remove `seed`")
+        if study.faults and read_variation(Path(study.faults)) != EXACT:
+            raise InputError("the `faults` file has a `vary` line of its own; remove that or `variation`")
+        return convert(study.variation | {"seed": 0}, Variation, "`variation`")
 
     def _check_files(self, fleet: Fleet) -> None:
         """Raise `InputError` if the study's fault file, or a sample of its workload, is not valid for `fleet`."""

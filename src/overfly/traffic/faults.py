@@ -1,20 +1,27 @@
-"""Reads and writes fault files, which list the faults to inject into a run: their kind, node, time and duration."""
+"""Reads and writes fault files, which list the faults to inject into a run: their kind, node, time and duration.
+
+The first line may instead say how steps and links vary, for the whole run.
+"""
 
 import math
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, to_builtins
 
 from overfly.model.errors import InputError
 from overfly.model.fields import convert, shown, suggestion
 from overfly.model.fleet import Fleet
+from overfly.model.variation import EXACT, Variation
 from overfly.traffic.lines import Seconds, read_timed, write_timed
 
 Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt", "damage"]
 STRIKES: tuple[Kind, ...] = ("miss", "corrupt")
 """The kinds of fault that have no duration. Each takes effect once, at the first opportunity after its start time."""
+
+
+VARY = "vary"
 
 
 class Fault(Struct, frozen=True):
@@ -43,10 +50,18 @@ class Fault(Struct, frozen=True):
 
 
 def read_faults(path: Path | None, fleet: Fleet) -> list[Fault]:
-    """Return the faults in the file at `path`, validated against `fleet`. If `path` is None, return an empty list."""
+    """Return the faults in the file at `path`, validated against `fleet`. If `path` is None, return an empty list.
+
+    A `vary` line is validated and left out. `read_variation` returns it.
+    """
     faults = []
     down_until_s: dict[str, float] = {}
-    for raw, place in read_timed(path, Fault.__struct_fields__) if path else ():
+    for number, (raw, place) in enumerate(read_timed(path, Fault.__struct_fields__) if path else ()):
+        if raw.get("kind") == VARY:
+            if number:
+                raise InputError(f"{place}: a file has one `vary` line at most; make it the first line")
+            _parse_variation(raw, place)
+            continue
         fault = _parse_fault(raw, place, fleet)
         if fault.node is not None and fault.kind not in STRIKES:
             if fault.at < down_until_s.get(fault.node, 0) - 1e-6:
@@ -59,8 +74,22 @@ def read_faults(path: Path | None, fleet: Fleet) -> list[Fault]:
     return faults
 
 
-def write_faults(path: Path, faults: Iterable[Fault]) -> None:
-    write_timed(path, (fault.line() for fault in faults))
+def read_variation(path: Path | None) -> Variation:
+    """Return the variation that the fault file at `path` begins with, or `EXACT` if there is none."""
+    for raw, place in read_timed(path, Fault.__struct_fields__) if path else ():
+        return _parse_variation(raw, place) if raw.get("kind") == VARY else EXACT
+    return EXACT
+
+
+def write_faults(path: Path, faults: Iterable[Fault], variation: Variation = EXACT) -> None:
+    first = [] if variation == EXACT else [{"at": 0, "kind": VARY, **to_builtins(variation)}]
+    write_timed(path, (*first, *(fault.line() for fault in faults)))
+
+
+def _parse_variation(raw: dict[str, object], place: str) -> Variation:
+    if raw["at"] != 0:
+        raise InputError(f"{place}: a `vary` line holds for the whole run; set `at` to 0")
+    return convert({key: value for key, value in raw.items() if key not in ("at", "kind")}, Variation, place)
 
 
 def _parse_fault(raw: dict[str, object], place: str, fleet: Fleet) -> Fault:

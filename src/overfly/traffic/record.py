@@ -26,6 +26,8 @@ from overfly.traffic.workload import read_workload
 FLEET = "fleet.toml"
 WORKLOAD = "workload.jsonl.gz"
 FAULTS = "faults.jsonl"
+VARIATION = "variation.jsonl"
+"""The `vary` line of a run whose record has no fault file."""
 HISTORY = "history.jsonl"
 CONTACTS = "contacts.csv"
 SUMMARY = "summary.json"
@@ -68,7 +70,7 @@ class Record:
             write_plain(inputs / FAULTS, read_plain(faults_path) if faults_path else b"")
             shutil.rmtree(out / EVENTS_FOLDER, ignore_errors=True)
             (out / EVENTS_FOLDER).mkdir(parents=True)
-            for name in (HISTORY, CONTACTS, SUMMARY):
+            for name in (HISTORY, CONTACTS, SUMMARY, VARIATION):
                 (out / name).unlink(missing_ok=True)
                 (out / f"{name}.gz").unlink(missing_ok=True)
             for path in inputs.iterdir():

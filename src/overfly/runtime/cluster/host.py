@@ -18,6 +18,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
@@ -37,7 +38,7 @@ from overfly.runtime.layout import Deployment, Folders
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
 from overfly.traffic.events import EventLog
-from overfly.traffic.faults import read_faults
+from overfly.traffic.faults import read_faults, read_variation
 
 STATUS = "status.json"
 RECORD = "record"
@@ -87,7 +88,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         for site in set(names) & set(bundle.fleet.sites):
             if not (data / STATUS).exists() and not folders.node(site).exists():
                 mark_new(folders.node(site) / RECORDS_FOLDER)
-        deployment = _deploy(bundle, folders, names)
+        deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))

@@ -4,7 +4,7 @@
   machine and of its replacement.
 - Faults of whole hosts may overlap the scheduled faults, and a fault file cannot express overlapping faults. So a
   record with host faults has no faults.jsonl, and the check takes all faults from the `fault` events instead of
-  comparing them with a schedule.
+  comparing them with a schedule. Its `vary` line is kept in variation.jsonl.
 """
 
 import shutil
@@ -15,14 +15,15 @@ from pathlib import Path
 import msgspec
 
 from overfly.model.errors import InputError
+from overfly.model.variation import EXACT
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.bundles import FLEET, HostBundle
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.host.rotation import files_of, read_meters, whole_lines
 from overfly.traffic.events import read_events
-from overfly.traffic.faults import Fault
+from overfly.traffic.faults import Fault, read_variation, write_faults
 from overfly.traffic.history import HistoryEntry
-from overfly.traffic.record import EVENTS_FOLDER, FAULTS, HISTORY, WORKLOAD, Record
+from overfly.traffic.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, WORKLOAD, Record
 from overfly.traffic.summary import Summary
 
 
@@ -62,6 +63,8 @@ def merge(
         _declare(record, read_host_faults(host_faults_path, bundle, starts_s))
     if host_faults_path is not None or faults_path is None:
         (out / FAULTS).unlink()
+        if (variation := read_variation(faults_path)) != EXACT:
+            write_faults(out / VARIATION, (), variation)
 
     record.write_contacts(ContactPlan(bundle.fleet).rows(0, end_s), read_meters(parts))
     speed = bundle.cluster.speed

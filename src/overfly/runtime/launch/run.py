@@ -11,6 +11,8 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 
+from msgspec.structs import replace
+
 from overfly.aio.rpc import decoder, encode
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
@@ -24,7 +26,7 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import write_endpoints
 from overfly.runtime.layout import Folders
-from overfly.traffic.faults import read_faults
+from overfly.traffic.faults import read_faults, read_variation
 from overfly.traffic.record import EVENTS_FOLDER, Record
 from overfly.traffic.scenario import RunStatus, Scenario
 from overfly.traffic.summary import Summary
@@ -60,6 +62,7 @@ class _Run:
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
         deployment = deploy_locally(fleet, folders, held, tls=tls, stand_ins=True)
+        deployment = replace(deployment, variation=read_variation(scenario.faults_path))
         claim(out, folders, held)
         self._record = Record.create(out, scenario.fleet_path, scenario.workload_path, scenario.faults_path)
         for stale in (folders.work, folders.logs):

@@ -38,6 +38,8 @@ _TOLD_BY_INCIDENTS = (
     "copy_lost",
 )
 """The failures of which one fault causes dozens. The leader's `incident` events tell of them all."""
+_ROUTINE = ("slow_step", "slow_contact", "large_output")
+"""The failures that nearly every job has in a world that varies. They are in the job's events, and not in this log."""
 
 
 class OperatorLog:
@@ -50,7 +52,7 @@ class OperatorLog:
         """Append an event to the log, if it is of a kind that an operator should see."""
         if (level := _LEVELS.get(event)) is None:
             return
-        if event == "failure" and fields["kind"] in _TOLD_BY_INCIDENTS:
+        if event == "failure" and fields["kind"] in (*_TOLD_BY_INCIDENTS, *_ROUTINE):
             return
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),

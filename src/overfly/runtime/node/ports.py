@@ -7,6 +7,7 @@ import traceback
 from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
+from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import Clock, Planners, Records
@@ -64,6 +65,7 @@ class ProcessHost:
             folders.meters / name,
             self.identity,
             deployment.loopback_key,
+            deployment.variation,
         )
 
     @property
@@ -114,6 +116,7 @@ class SatelliteProcessHost(ProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         super().__init__(deployment, name, contacts)
         self.plug_ins = ForkedPlugIns(deployment.fleet)
+        self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation)
 
 
 class StationProcessHost(ProcessHost):

@@ -9,6 +9,7 @@ from overfly.dtn.wire.bundles import Codec
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Clock, Node, NodeClock
+from overfly.model.variation import Variation
 from overfly.runtime.clock import TICK_WALL_S
 from overfly.runtime.radio.connection import Connection, Owner
 from overfly.runtime.radio.link_faults import LinkFaults
@@ -80,6 +81,7 @@ class RadioContext:
     identity: Identity
     proofs: Proofs | None
     """What makes and checks the HMACs that authenticate contacts on loopback, or None if contacts use TLS."""
+    variation: Variation
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
         """Return a new TCPCL connection to the node `to`, or for an incoming connection if `to` is None."""

@@ -24,6 +24,7 @@ from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Node, NodeClock
+from overfly.model.variation import EXACT, Variation
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import SKEW_S, RadioContext, Timeouts
 from overfly.runtime.radio.link import Link, Phase
@@ -54,9 +55,10 @@ class Radio:
         meter: Path,
         identity: Identity,
         loopback_key: bytes | None,
+        variation: Variation = EXACT,
     ) -> None:
         """Prepare a radio. Its contacts use TLS, unless there is a `loopback_key` to authenticate them with."""
-        self._identity, self._loopback_key = identity, loopback_key
+        self._identity, self._loopback_key, self._variation = identity, loopback_key, variation
         self._fleet, self._name, self._contacts, self._clock = fleet, name, contacts, clock
         self._link_faults, self._addresses, self._log, self._meter_path = link_faults, addresses, log, meter
         self._links: list[Link] = []
@@ -83,7 +85,17 @@ class Radio:
         proofs = Proofs(self._loopback_key, node_id(name)) if self._loopback_key else None
         codec, timeouts = Codec(fleet, name), Timeouts(clock)
         self._context = RadioContext(
-            fleet, name, core, clock, timeouts, self._link_faults, codec, self._log, self._identity, proofs
+            fleet,
+            name,
+            core,
+            clock,
+            timeouts,
+            self._link_faults,
+            codec,
+            self._log,
+            self._identity,
+            proofs,
+            self._variation,
         )
         self._read_to_s = clock.now()
         self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)

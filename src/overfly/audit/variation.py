@@ -1,0 +1,91 @@
+"""Holds each failure event that blames variation to the record, so that variation is no blanket excuse.
+
+Such an event names one step, output or contact. It is false unless that really was worse than its figure. Even if it
+is true, it excuses a job only if the job had work or data at that node while the step, output or contact was there.
+"""
+
+import math
+
+from overfly.audit.context import Audit
+from overfly.audit.dependencies import Dependencies
+from overfly.audit.events import Failure, Kept, Ordered, Released, Stored
+from overfly.audit.tolerance import SIZE_MB, SKEW_S
+from overfly.audit.verdict import Rule
+from overfly.model.job import CAPTURE, Job
+from overfly.model.job_format import duration_s, output_sizes_mb
+
+KINDS = frozenset({"slow_step", "large_output", "slow_contact"})
+
+
+def check_variation(audit: Audit) -> None:
+    for failure in audit.record.failures:
+        if failure.kind in KINDS and (untruth := _untruth(audit, failure)):
+            audit.flag(Rule.VARIATION, f"{failure.kind} from {failure.node} at {failure.t:.1f} s {untruth}")
+
+
+def variation_objection(audit: Audit, dependencies: Dependencies, failure: Failure) -> str | None:
+    """Return why what `failure` names cannot have held up the job, or None if it can."""
+    if untruth := _untruth(audit, failure):
+        return untruth
+    node, at_s, act_s = failure.node, failure.t, audit.tolerance.act_s
+    from_s, until_s = _span_s(audit, failure)
+    since_s = min(from_s, at_s) if failure.kind == "slow_step" else at_s
+    if not dependencies.touched(node, since_s - act_s, at_s):
+        return "names a node at which the job had no work or data just then"
+    until_s += audit.outages.seconds(node, from_s, at_s, ("pause",))
+    if not from_s - SKEW_S <= at_s <= until_s + act_s:
+        return "was not logged while what it names was in the way"
+    return None
+
+
+def _untruth(audit: Audit, failure: Failure) -> str | None:
+    """Return what is false in the event, or None if it names something that was worse than its figure."""
+    if failure.node not in failure.about:
+        return "is not about the node that logs it"
+    if failure.kind == "slow_contact":
+        if (contact := audit.contact_from.get((failure.node, failure.peer, failure.start))) is None:
+            return "names no contact of that node"
+        is_slow = audit.record.variation.rate_factor(contact.a, contact.b, contact.start_s) < 1
+        return None if is_slow else f"names the {contact}, which kept to its rate"
+    job = audit.jobs.get(failure.job)
+    step = job.step.get(failure.step) if job and isinstance(failure.step, str) else None
+    if job is None or step is None or step.op == CAPTURE or step.id == job.steps[-1].id:
+        return "names no processing step"
+    booked_mb = output_sizes_mb(job, audit.fleet)
+    if failure.kind == "large_output":
+        is_worse = audit.sizes_mb(job)[step.id] > booked_mb[step.id]
+    else:
+        is_worse = _takes_s(audit, job, step.id) > duration_s(step, booked_mb, audit.fleet)
+    return None if is_worse else f"names step {step.id} of job {job.key}, which kept to its figure"
+
+
+def _takes_s(audit: Audit, job: Job, step: str) -> float:
+    return audit.step_s(job, job.step[step], audit.sizes_mb(job))
+
+
+def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
+    """Return from when until when the step, output or contact that a true event names was at the event's node."""
+    node, never = failure.node, (math.inf, -math.inf)
+    if failure.kind == "slow_contact":
+        contact = audit.contact_from[node, failure.peer, failure.start]
+        return contact.start_s, contact.end_s
+    job = audit.jobs.get(failure.job)
+    assert job is not None
+    events = [
+        e for e in audit.record.job_events.get(job.key, ()) if e.node == node and e.t <= failure.t + SKEW_S
+    ]
+    if failure.kind == "slow_step":
+        # A step that is interrupted leaves no `computed` event, so the event itself says when the step began.
+        if failure.start is None or not any(
+            isinstance(e, Ordered) and e.t <= failure.start + SKEW_S for e in events
+        ):
+            return never
+        return failure.start, failure.start + _takes_s(audit, job, str(failure.step))
+    held = [e for e in events if isinstance(e, Stored | Kept | Released) and e.step == failure.step]
+    if not held:
+        return never
+    left_mb = sum(-e.size_mb if isinstance(e, Released) else e.size_mb for e in held)
+    until_s = held[-1].t if left_mb <= SIZE_MB else math.inf
+    # A piece that has crossed a contact leaves the pieces behind it late for the rest of that contact.
+    crossed = audit.contact_from.get((node, failure.peer, failure.start))
+    return held[0].t, max(until_s, crossed.end_s) if crossed and until_s >= crossed.start_s else until_s

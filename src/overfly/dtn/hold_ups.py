@@ -1,0 +1,50 @@
+"""Logs the jobs that are held up by a step, an output or a contact that has turned out worse than its figure.
+
+| kind of failure | names | is logged when |
+|---|---|---|
+| `slow_step` | an output, and its step's `start` | the step has had its booked time, or runs into a later slot |
+| `large_output` | an output | it leaves a job without room in a store, or without its slot in a contact |
+| `slow_contact` | the contact's `peer` and `start` | a piece misses its slot in a contact that is below its rate |
+"""
+
+from collections.abc import Callable, Iterable
+
+from overfly.model.bundles import DataBundle
+from overfly.model.contact import Contact
+from overfly.model.plan import Output
+
+Log = Callable[..., None]
+
+
+def log_hold_up(
+    log: Log, kind: str, about: list[str], jobs: Iterable[str], output: Output, **more: object
+) -> None:
+    """Log that `output`, or the step that makes it, has held up `jobs`."""
+    named = {"job": output.job, "step": output.step, "attempt": output.attempt}
+    log("failure", kind=kind, about=about, jobs=sorted(jobs), **named, **more)
+
+
+class ContactWatch:
+    """Logs the jobs whose pieces miss their slots in one direction of a contact, for its rate or an oversize piece."""
+
+    def __init__(self, log: Log, node: str, contact: Contact, *, is_slow: bool) -> None:
+        self._log, self._node, self._contact, self._is_slow = log, node, contact, is_slow
+        self._oversize: Output | None = None
+        self._named: set[str] = set()
+
+    def offered(self, bundle: DataBundle) -> None:
+        if bundle.piece.is_oversize:
+            self._oversize = bundle.piece.output
+
+    def missed_slot(self, bundle: DataBundle) -> None:
+        piece, contact = bundle.piece, self._contact
+        job, oversize = piece.output.job, piece.output if piece.is_oversize else self._oversize
+        if job in self._named or bundle.source_route.spare:
+            return
+        about, named = [self._node, contact.peer], {"peer": contact.peer, "start": contact.start_s}
+        if self._is_slow:
+            self._named.add(job)
+            self._log("failure", kind="slow_contact", about=about, jobs=[job], **named)
+        elif oversize:
+            self._named.add(job)
+            log_hold_up(self._log, "large_output", about, [job], oversize, **named)

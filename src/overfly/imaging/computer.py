@@ -1,0 +1,77 @@
+"""A satellite's on-board computer, as both drivers supply it. It alone knows how long a step will take, and its size.
+
+A step's output is computed when the step starts, so that the computation overlaps the step's duration. If it were
+computed at the end, each step would finish late, and the delays would add up along a chain of steps.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol
+
+from overfly.imaging.imager import Imager
+from overfly.model.fleet import Fleet
+from overfly.model.future import Future
+from overfly.model.job_format import limited_mb
+from overfly.model.ports import Countdown, Host, PlugInCall, PlugIns, StepCall, start_early
+from overfly.model.variation import Variation
+
+
+class ComputerHost(Host, Protocol):
+    """The part of a driver that the computer runs on."""
+
+    @property
+    def plug_ins(self) -> PlugIns: ...
+
+
+class OnBoardComputer:
+    """Implements the `Computer` port in a world that varies by `variation`."""
+
+    def __init__(self, host: ComputerHost, fleet: Fleet, variation: Variation) -> None:
+        self._host = host
+        self._ops = fleet.capabilities[host.name].operations
+        self._imager = Imager(fleet)
+        self._variation = variation
+
+    def start(self, call: StepCall) -> "_Step":
+        host, cost, name = self._host, self._ops[call.op], (call.output.job, call.output.step)
+        takes_s = cost.duration_s(limited_mb(call.input_mb * cost.output_ratio))
+        takes_s *= self._variation.time_factor(*name)
+        size_mb = limited_mb(call.input_mb * cost.output_ratio * self._variation.size_factor(*name))
+        work = Countdown(host, takes_s, call.start_s)
+        if self._imager.is_plug_in(call.op):
+            plug_in = host.plug_ins.run(PlugInCall(call.op, call.inputs, size_mb, call.product), work.end_s)
+            step = _Step(host, plug_in.result, size_mb, plug_in)
+        else:
+            compute = partial(self._imager.compute, call.op, call.inputs, size_mb, product=call.product)
+            step = _Step(host, start_early(host, compute), size_mb)
+        if takes_s > call.booked_s + _ROUNDING_S:
+            Countdown(host, call.booked_s, call.start_s).when_over(partial(step.overran.resolve, None))
+        work.when_over(partial(step.ended.resolve, None))
+        return step
+
+
+_ROUNDING_S = 1e-6
+
+
+class _Step:
+    """Implements `StepRun`."""
+
+    def __init__(
+        self,
+        host: ComputerHost,
+        data: Callable[[], bytes],
+        size_mb: float,
+        plug_in: Future[bytes] | None = None,
+    ) -> None:
+        self._host, self._data, self._size_mb = host, data, size_mb
+        self.plug_in = plug_in
+        self.overran: Future[None] = Future()
+        self.ended: Future[None] = Future()
+
+    def result(self) -> tuple[bytes, float]:
+        assert self.ended.done, "a step's size is not known before it has ended"
+        return self._data(), self._size_mb
+
+    def stop(self) -> None:
+        if self.plug_in is not None:
+            self._host.plug_ins.cancel(self.plug_in)

@@ -1,0 +1,121 @@
+"""A record of a world that varies: its steps, sizes and links are held to the factors, and so are its excuses.
+
+In `records.py`, the mask step runs for 25 s from 210 s and yields 600 MB, and the capture crosses at 25 MB/s.
+"""
+
+import pytest
+
+from overfly.audit.verdict import Rule
+from tests.audit.records import CAMERA, SPARE, WORKER, Draft
+from tests.audit.test_feasibility import make_late
+
+SLOW_STEP = {"kind": "slow_step", "job": "j", "step": "mask", "attempt": 1, "start": 210}
+LARGE_OUTPUT = {"kind": "large_output", "job": "j", "step": "mask", "attempt": 1}
+SLOW_CONTACT = {"kind": "slow_contact", "peer": "alpha", "start": 300}
+
+
+def vary(draft: Draft, **factors: float) -> None:
+    draft.faults.append({"at": 0, "kind": "vary", "seed": 1} | {name: [f, f] for name, f in factors.items()})
+
+
+def slow_down(draft: Draft, **more: float) -> None:
+    vary(draft, step_time=1.4, link_rate=0.9, **more)
+    draft.event("computed")["t"] = draft.event("stored", step="mask")["t"] = 245
+
+
+def held_up(draft: Draft, at_s: float, named: dict[str, object], node: str = WORKER) -> None:
+    draft.log(at_s, node, "failure", about=[node], jobs=["j"], **named)
+
+
+def test_a_step_takes_its_time_by_the_factor(draft: Draft) -> None:
+    vary(draft, step_time=1.4)
+    draft.breaks(Rule.STEP, "takes 35.0 s, but ran for 25.0")
+    draft.event("computed")["t"] = draft.event("stored", step="mask")["t"] = 245
+    draft.passes()
+
+
+def test_a_step_may_be_quicker_only_by_the_factor(draft: Draft) -> None:
+    draft.event("computed")["start"] = 220
+    draft.breaks(Rule.STEP, "takes 25.0 s, but ran for 15.0")
+    vary(draft, step_time=0.6)
+    draft.passes()
+
+
+def test_an_output_is_no_larger_than_the_factor_makes_it(draft: Draft) -> None:
+    vary(draft, output_size=0.8)
+    draft.breaks(Rule.EVENTS, "lies outside the output's 480.00 MB")
+
+
+def test_an_output_is_no_smaller_than_the_factor_makes_it(draft: Draft) -> None:
+    vary(draft, output_size=1.2)
+    draft.breaks(Rule.GROUND_COPIES, "MB 600.00 to 720.00")
+
+
+def test_a_contact_carries_its_rate_by_the_factor(draft: Draft) -> None:
+    vary(draft, link_rate=0.5)
+    draft.breaks(Rule.VOLUME, "at 25 MB/s")
+
+
+def test_variation_alone_excuses_nothing(draft: Draft) -> None:
+    slow_down(draft)
+    make_late(draft)
+    draft.breaks(Rule.LATE, "no failure event names it")
+    draft.log(240, "alpha", "failure", kind="plan_broken", about=[WORKER], jobs=["j"])
+    draft.breaks(Rule.LATE, "names no node that had had a fault")
+
+
+def test_a_job_is_set_back_only_by_variation_that_is_named(draft: Draft) -> None:
+    slow_down(draft)
+    draft.log(240, "alpha", "failure", kind="plan_broken", about=[WORKER], jobs=["j"])
+    draft.breaks(Rule.SET_BACK, "in a run without faults")
+    held_up(draft, 235, SLOW_STEP)
+    draft.passes()
+
+
+def test_a_piece_that_is_held_up_after_its_job_has_ended_breaks_no_rule(draft: Draft) -> None:
+    slow_down(draft)
+    held_up(draft, 450, SLOW_CONTACT)
+    draft.passes()
+
+
+@pytest.mark.parametrize(
+    ("at_s", "named", "node", "objection"),
+    [
+        (235, SLOW_STEP, WORKER, None),
+        (305, SLOW_CONTACT, WORKER, None),
+        (235, SLOW_STEP, SPARE, "names a node at which the job had no work or data just then"),
+        (308, SLOW_STEP, WORKER, "was not logged while what it names was in the way"),
+        (250, SLOW_CONTACT, WORKER, "was not logged while what it names was in the way"),
+        (318, SLOW_CONTACT, WORKER, "was logged only once the job was late"),
+    ],
+)
+def test_variation_excuses_a_job_that_it_was_in_the_way_of(
+    draft: Draft, at_s: float, named: dict[str, object], node: str, objection: str | None
+) -> None:
+    slow_down(draft)
+    make_late(draft)
+    held_up(draft, at_s, named, node)
+    if objection:
+        draft.breaks(Rule.LATE, objection)
+    else:
+        assert draft.passes().figures["late"] == 1
+
+
+@pytest.mark.parametrize(
+    ("named", "untruth"),
+    [
+        (SLOW_STEP, "names step mask of job j, which kept to its figure"),
+        (LARGE_OUTPUT, "names step mask of job j, which kept to its figure"),
+        (SLOW_STEP | {"step": "cap"}, "names no processing step"),
+        (SLOW_STEP | {"job": "other"}, "names no processing step"),
+        (SLOW_CONTACT, "which kept to its rate"),
+        (SLOW_CONTACT | {"peer": CAMERA}, "names no contact of that node"),
+    ],
+)
+def test_an_event_must_name_something_that_was_worse_than_its_figure(
+    draft: Draft, named: dict[str, object], untruth: str
+) -> None:
+    vary(draft, step_time=0.9)
+    make_late(draft)
+    held_up(draft, 305, named)
+    draft.breaks(Rule.VARIATION, untruth, also=(Rule.LATE,))

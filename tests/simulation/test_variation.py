@@ -1,0 +1,54 @@
+"""Steps, outputs and links that do not keep to their figures."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.model.variation import Variation
+from tests.simulation.stage import Stage, chain
+
+
+def mask_s(stage: Stage) -> float:
+    computed = stage.all("computed", step="mask")[0]
+    return computed["t"] - computed["start"]
+
+
+def test_a_step_takes_its_time_and_yields_its_size_from_the_inputs_that_it_really_has(tmp_path: Path) -> None:
+    variation = Variation(1, step_time=(0.5, 2), output_size=(1.1, 1.5))
+    stage = Stage(tmp_path, chain(), variation=variation)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    mask_mb = 1200 * 0.6 * variation.size_factor("a", "mask")
+    ortho = stage.all("computed", step="ortho")[0]
+    assert mask_s(stage) == pytest.approx(1200 / 12 * variation.time_factor("a", "mask"))
+    assert ortho["t"] - ortho["start"] == pytest.approx(mask_mb / 6 * variation.time_factor("a", "ortho"))
+    made_mb = stage.all("stored", step="ortho")[0]["size_mb"]
+    assert made_mb == pytest.approx(mask_mb * 0.5 * variation.size_factor("a", "ortho"))
+
+
+def test_nothing_differs_until_the_first_step_has_had_its_booked_time(tmp_path: Path) -> None:
+    exact = Stage(tmp_path / "exact", chain())
+    varied = Stage(tmp_path / "varied", chain(), variation=Variation(1, step_time=(3, 3), output_size=(2, 2)))
+    booked_end_s = exact.until("computed", step="mask")["t"]
+    assert varied.until("failure", kind="slow_step", step="mask", jobs=["a"])["t"] == booked_end_s
+    assert [e for e in varied.events if e["t"] < booked_end_s] == [
+        e for e in exact.events if e["t"] < booked_end_s
+    ]
+
+
+def test_a_slow_step_names_the_other_jobs_whose_slots_it_takes(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, *map(chain, "abcdef"), variation=Variation(1, step_time=(2, 2)))
+    assert stage.keeps_every_promise().figures["delivered"] == 6
+    assert any(set(event["jobs"]) - {event["job"]} for event in stage.all("failure", kind="slow_step"))
+
+
+def test_a_slow_contact_is_named_for_the_job_that_misses_its_slot(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="slow", variation=Variation(1, link_rate=(0.4, 0.6)))
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert stage.all("failure", kind="slow_contact", jobs=["a"])
+
+
+def test_an_output_that_is_larger_than_booked_never_overfills_a_store(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, *map(chain, "abcdef"), shape="tight", variation=Variation(1, output_size=(3, 3)))
+    assert stage.keeps_every_promise().figures["saved_outputs_lost"] == 0
+    assert stage.all("failure", kind="store_full")
+    assert stage.all("failure", kind="large_output")

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Proposal
+from overfly.planning.admission import Admission
 from overfly.planning.moves import Proposer
 from overfly.resources import timelines as tl
 from tests.fleets import small, small_contacts
@@ -81,3 +83,21 @@ def test_no_job_is_moved_beyond_its_slack(crowd: Crowd, slack_s: float) -> None:
     proposal = crowd.move(slack_s)
     assert all(plan.delivery_s <= crowd.plans[plan.job].delivery_s + slack_s for plan in proposal.moved)
     assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])
+
+
+def test_routine_jobs_keep_a_wider_margin_for_a_while_where_an_urgent_one_has_queued_for_cameras() -> None:
+    bench = Bench()
+
+    def margin_s(job: Job, now_s: float = 0) -> float:
+        request = PlanRequest(job, now_s, now_s, now_s + job.deadline_s)
+        return request.due_s - Admission(request, bench.ledger, small().policy.admission).deliver_by_s
+
+    here, urgent = tiled("here", 1), replace(tiled("urgent", 8, size_mb=10, hours=24), priority="urgent")
+    bench.admit(replace(urgent, key="at once"))
+    for i in range(24):
+        bench.admit(tiled(f"crowd-{i}", 8, size_mb=10, hours=24))
+    usual_s = margin_s(here)
+    bench.admit(urgent)
+    assert margin_s(here) > usual_s + 1800
+    assert margin_s(tiled("elsewhere", 1, lon=-100)) == margin_s(here, now_s=2 * HOUR_S) == usual_s
+    assert margin_s(replace(here, priority="urgent")) < usual_s

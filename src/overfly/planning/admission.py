@@ -2,7 +2,8 @@
 
 Every job must be delivered some margin before its deadline, to absorb small delays. A routine job must also leave
 headroom, so that under overload it is refused while an urgent job or a repair still fits. The headroom is a longer
-margin when the processors are heavily reserved, and a share of each satellite's storage.
+margin when the processors are heavily reserved or urgent jobs queue for the cameras, and a share of each satellite's
+storage. The longer margin also gives routine jobs the slack to make way for urgent ones.
 
 Crosslink time is kept for repairs in another way. The longer the crosslinks' backlog, the less of their time a new plan
 may take. So the jobs that would load them most are refused first, and the backlog stays short of a jam.
@@ -14,6 +15,7 @@ backlog falls, those that need least link time first, and all of them ahead of n
 
 import math
 
+from overfly.model.job import CAPTURE
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import AdmissionPolicy
 from overfly.planning import refusals
@@ -40,6 +42,9 @@ class Admission:
             self.headroom = max(0, min(int(policy.storage_share * FULL), (FULL - 2 * largest_parts) // 2))
             from_s, (busy, saturated) = max(request.now_s, request.start_s), policy.processor_loads
             pressure = (ledger.processor_load(from_s, from_s + 3600) - busy) / (saturated - busy)
+            captures = (step for step in request.job.steps if step.op == CAPTURE)
+            if any(ledger.demand.has_urgent_queue(from_s, step.lat, step.lon) for step in captures):
+                pressure = 1
             self._busy_share = policy.busy_margin_share * min(max(pressure, 0), 1)
         margin_s = self._margin_s(request.due_s - request.start_s) if is_controlled else 0
         self.deliver_by_s = request.due_s - margin_s

@@ -23,7 +23,9 @@ RESERVED = (
     "it could meet its deadline only on camera time, processor time or storage "
     "that is kept for urgent jobs, smaller jobs and repairs"
 )
-NO_MARGIN = "it could meet its deadline, but not with the margin of time that is kept for repairs"
+NO_MARGIN = (
+    "it could meet its deadline, but not with the margin of time that is kept for repairs and urgent jobs"
+)
 CONGESTED = (
     "the crosslinks are congested, and their time is kept for repairs and for jobs that need less of it"
 )

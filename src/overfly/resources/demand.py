@@ -32,6 +32,7 @@ class DemandMap:
         self._counted: dict[str, None] = {}
         self._starts_s = np.full(_PERIODS, -math.inf)
         self._work_s = np.zeros((_PERIODS, ROWS * COLUMNS), np.float32)
+        self._urgent_queued = np.zeros_like(self._work_s)
         self._jobs, self._latencies_s = np.zeros((2, _PERIODS))
 
     def add(self, job: str, demand: Demand) -> None:
@@ -45,7 +46,10 @@ class DemandMap:
         if start_s > self._starts_s[period]:
             self._starts_s[period] = start_s
             self._work_s[period] = self._jobs[period] = self._latencies_s[period] = 0
+            self._urgent_queued[period] = 0
         add_around(self._work_s[period], demand.lat, demand.lon, self.swath_deg, demand.work_s)
+        if demand.is_urgent_and_queued:
+            add_around(self._urgent_queued[period], demand.lat, demand.lon, self.swath_deg, 1)
         self._jobs[period] += 1
         self._latencies_s[period] += demand.latency_s
 
@@ -61,6 +65,10 @@ class DemandMap:
         return float(
             ((weights * self._latencies_s).sum() + 5 * at_first_s) / ((weights * self._jobs).sum() + 5)
         )
+
+    def has_urgent_queue(self, now_s: float, lat: float, lon: float) -> bool:
+        """Return whether an urgent job near this place has had to wait long for cameras, in about the last hour."""
+        return bool(self._urgent_queued[self._starts_s > now_s - 3 * _PERIOD_S, cell_of(lat, lon)].any())
 
     def _weights(self, now_s: float) -> NDArray[np.float64]:
         return np.asarray(np.exp2(np.minimum(self._starts_s + _PERIOD_S - now_s, 0) / self._half_life_s))

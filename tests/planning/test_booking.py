@@ -7,11 +7,11 @@ from tests.planning.bench import Bench, tiled
 from tests.swarm.fleets import contacts_of, fleet_of
 
 
-def crowded(**transfers: int) -> Bench:
+def crowded(booking: float = 20) -> Bench:
     """A bench on which every job's latency counts alike, so that none is slower in order to save link time."""
     fleet = fleet_of("crowded-slow")
-    costs = replace(fleet.policy.costs, latency=(1.0, 1.01))
-    policy = replace(fleet.policy, costs=costs, transfers=replace(fleet.policy.transfers, **transfers))
+    costs = replace(fleet.policy.costs, latency=(1.0, 1.01), booking=booking)
+    policy = replace(fleet.policy, costs=costs)
     return Bench(replace(fleet, policy=policy), contacts_of("crowded-slow"))
 
 
@@ -20,7 +20,7 @@ def admit_many(bench: Bench) -> list[Plan]:
 
 
 def test_booked_passes_share_the_antennas_and_radios_and_deliver_sooner() -> None:
-    bench, standing_only = crowded(), crowded(booking_cost_s=1_000_000)
+    bench, standing_only = crowded(), crowded(booking=1_000_000)
     plans, others = admit_many(bench), admit_many(standing_only)
     bench.validator.check_shares()
     assert sum(bool(plan.booked_passes()) for plan in plans) > 10

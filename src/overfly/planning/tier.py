@@ -73,4 +73,8 @@ class Tier:
         """How many seconds of this job's latency one unit of cost is worth."""
         self.effort = self._number + 1 if self.is_thorough else min(max(rate**0.5, 0.5), 2) * self.breadth
         """A multiplier on how many options are tried. A job whose latency matters more gets more."""
-        self.net = self.net._replace(hop_cost_s=int(objective.hop / rate), airtime_cost=objective.link / rate)
+        self.net = self.net._replace(
+            booking_cost_s=int(self.problem.policy.costs.booking / rate),
+            hop_cost_s=int(objective.hop / rate),
+            airtime_cost=objective.link / rate,
+        )

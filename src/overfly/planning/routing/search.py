@@ -42,7 +42,7 @@ SLOWEST is that of its longest hop.
 
 
 class BookingRules(NamedTuple):
-    """The times and costs of booking a pass."""
+    """The times that a booked pass must allow for."""
 
     commanded_s: Ints
     """For each satellite, when it can have the plan's command."""
@@ -50,7 +50,6 @@ class BookingRules(NamedTuple):
     pointing_s: int
     slack_s: int
     repoint_s: int
-    cost_s: int
 
 
 class Network(NamedTuple):
@@ -70,9 +69,10 @@ class Network(NamedTuple):
     """The time until which storage is reserved at a relay, or for a backup."""
     mb_per_mbit: float
     """The MB of job data that a link carries per megabit of capacity, after the share set aside for control traffic."""
+    booking_cost_s: int
     hop_cost_s: int
     airtime_cost: float
-    """The costs of a hop and of a second of link time, both in seconds of this job's latency."""
+    """The costs of a booked pass, of a hop and of a second of link time, all in seconds of this job's latency."""
     booking: BookingRules
     max_nodes: int
     """A search stops after this many nodes unless its goal is the ground, so that a large fleet is no slower."""
@@ -98,6 +98,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         stall_s=policy.transfers.stall_s,
         hold_until_s=problem.hold_until_s,
         mb_per_mbit=(1 - settings.control_share) / 8,
+        booking_cost_s=0,
         hop_cost_s=0,
         airtime_cost=0.0,
         booking=BookingRules(
@@ -106,7 +107,6 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
             pointing_s=math.ceil(problem.fleet.pointing_s),
             slack_s=max(policy.transfers.booking_slack_s, math.ceil(settings.close_guard_s)),
             repoint_s=max(1, math.ceil(problem.fleet.ground_link.repoint_s)),
-            cost_s=policy.transfers.booking_cost_s,
         ),
         max_nodes=NEVER,
         tree=np.full((problem.ground + 1, SLOWEST + 1), NEVER),
@@ -220,7 +220,7 @@ def search(
         openings = len(usable) + node
         if goal == ground and first[openings] < first[openings + 1]:
             air_s = airtime_s(size_mb, mbps[first[openings]], net.mb_per_mbit)
-            cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking.cost_s
+            cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking_cost_s
             word_s = tree[node, ARRIVAL] if is_relay else net.booking.commanded_s[node]
             c, start_s = first_booking(
                 net, timelines, node, word_s, free_s, air_s, min(limit_s, bound - cost_s)

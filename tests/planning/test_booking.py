@@ -40,9 +40,11 @@ def test_a_repair_frees_the_antenna_of_a_pass_that_it_gives_up_and_keeps_the_oth
     freed = 0
     for job, plan in zip(jobs, admit_many(bench), strict=True):
         if old := [booked for booked in plan.booked_passes() if booked.start_s > 1500]:
-            mended = bench.mend(job, plan, {old[0].station}, 800)
+            mended = bench.mend(job, plan, {old[0].satellite}, 800)
             held = [r for r in bench.ledger.describe(mended.reservations) if r.purpose == "pass"]
-            freed += not any(r.resource.startswith(old[0].station) for r in held)
+            at_its_start = {r.resource.split("/")[0] for r in held if r.start_s == old[0].start_s}
+            assert old[0].satellite in at_its_start, "a node that seems down may not hear, and still point"
+            freed += old[0].station not in at_its_start
             for booked in mended.booked_passes():
                 ends = {r.resource.split("/")[0] for r in held if r.start_s <= booked.start_s < r.end_s}
                 assert booked.end_s < 800 or {booked.satellite, booked.station} <= ends

@@ -234,11 +234,10 @@ class ResidualPlan:
     def _is_pass_kept(self, row: Row, node: int) -> bool:
         """Return whether a transfer that goes ahead uses a booked pass, or `node` points for it before it hears."""
         problem, fleet, name = self._problem, self._fleet, self._fleet.names[node]
-        told_s = (
-            problem.now_s + fleet.settings.command_guard_s
-            if fleet.is_station(name)
-            else problem.commanded_s[node]
-        )
+        if not problem.usable[node]:
+            return True
+        is_station = fleet.is_station(name)
+        told_s = problem.now_s + fleet.settings.command_guard_s if is_station else problem.commanded_s[node]
         return row.start_s - fleet.pointing_s < told_s or any(
             name in (booked.satellite, booked.station) and row.start_s <= booked.start_s < row.end_s
             for booked in filter(None, (transfer.booked_pass for transfer in self._going_ahead))

@@ -15,7 +15,7 @@ JOBS = 24
 def booking(folder: Path, suits: Callable[[Transfer], bool] = lambda _: True) -> tuple[Stage, Transfer]:
     """Admit some jobs, and return the first transfer over a booked pass that suits and is not about to begin."""
     jobs = (chain(f"j{i}", lon=15 * i - 175, size_mb=1500, not_before_s=1500 + 100 * i) for i in range(JOBS))
-    stage = Stage(folder, *jobs, shape="crowded")
+    stage = Stage(folder, *jobs, shape="crowded", policy="costs.booking = 0")
     stage.run(SUBMITTED_S + 60)
     firsts: dict[BookedPass, Transfer] = {}
     for controller in stage.ground_control.jobs.controllers.values():

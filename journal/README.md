@@ -17,6 +17,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [true refusals](true-refusals.md) | telling capacity that has run out from capacity that is kept |
 | [contact plan](contact-plan.md) | which windows become contacts |
 | [slots](slots.md) | a dense fleet's crosslinks, matched by the news that they pass on |
+| [booked passes](booked-passes.md) | station antennas on demand, and how word of a pass travels |
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |
 | [one search](one-search.md) | overflights, processors and aggregator by one objective; what was tuned, and where the rest of the latency lies |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |

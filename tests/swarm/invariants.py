@@ -164,10 +164,11 @@ def excess_repairs(events: Iterable[Mapping[str, Any]], faults: Sequence[Fault])
     """Yield each job that has had more new plans than the faults so far can explain, since repairs cause no repairs.
 
     One fault may take several: to get round it, as word of it comes in, and to gain from the node's return.
+    A move for an urgent job is no repair, and is not counted.
     """
     plans: Counter[str] = Counter()
     flagged = set()
-    for event in (event for event in events if event["event"] == "replanned"):
+    for event in (event for event in events if event["event"] == "replanned" and event["cause"] != "moved"):
         job, begun = event["job"], sum(fault.at <= event["t"] for fault in faults)
         plans[job] += 1
         if plans[job] > PLANS_PER_FAULT * (begun + 1) and job not in flagged:

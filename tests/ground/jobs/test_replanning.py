@@ -235,3 +235,27 @@ def test_a_job_that_an_overcommitted_fleet_cannot_finish_fails_at_once() -> None
         job.write.history.record.reason
         == f"{OVERCOMMITTED}, and it would be 5 hours late; set back by {RELAY}"
     )
+
+
+def test_what_comes_to_light_while_a_repair_waits_for_a_planner_is_logged_too() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    asked = job.actions[-1]
+    job.at(160)
+    job.loses(CAMERA)
+    job.controller.plan_request(asked, from_s=165)
+    assert job.planned(recapture(2, delay_s=1800)) == [
+        "failure plan_broken: camera, relay",
+        "save revision 2",
+    ]
+
+
+def test_a_lone_piece_gets_a_spare_once_short_repairs_have_added_up_to_hours() -> None:
+    job = repaired()
+    job.at(7000)
+    job.timer_fires()
+    job.planned(recapture(3, delay_s=7300))
+    job.saved()
+    job.at(7500)
+    assert "spare to other" in job.hears(OTHER, revision=3, holds=(Holding(Output("a", "cap", 3), (0, 1)),))

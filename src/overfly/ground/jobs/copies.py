@@ -38,6 +38,8 @@ class Copies:
         self._policy = state.fleet.policy.repair
         self._spares_asked_s: dict[str, float] = {}
         self._released_s: dict[str, float] = {}
+        self._repaired_s = math.inf
+        """When a satellite first reported under a repaired plan."""
 
     def replan(self, old: Plan, new: Plan) -> None:
         """Note that the `new` plan may send pieces back to satellites that were told to delete them."""
@@ -56,11 +58,14 @@ class Copies:
     def spare_order(self, node: str, plan: Plan, *, is_stalled: bool) -> Telecommand | None:
         """Return an order for `node` to copy the pieces that it alone has reported, and that no plan will copy soon.
 
-        A plan never looks after the attempts that it has replaced. While no repair can be found, or the repair is
-        hours from its end, it cannot be relied on for the others either.
+        A plan never looks after the attempts that it has replaced. While no repair can be found, or the job will
+        end only hours from now or from its first repair, it cannot be relied on for the others either.
         """
         now_s, held = self._state.now_s, self._telemetry.satellites[node].held
-        is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
+        if plan.is_repaired:
+            self._repaired_s = min(self._repaired_s, now_s)
+        soon_s = min(now_s + self._policy.far_off_s, self._repaired_s + self._policy.long_setback_s)
+        is_far_off = plan.is_repaired and plan.delivery_s > soon_s
         unplanned = (
             held.keys() - self._unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
         )

@@ -79,6 +79,8 @@ class Replanner:
         self._returned: set[str] = set()
         """The nodes that have come back since the last review."""
         self._stall = _Stall()
+        self._planned_around: set[str] = set()
+        """The nodes that had broken the plan by the time that a planner took the latest request."""
         self.blamed: list[str] = []
         """The nodes that are blamed for the latest setback."""
         self.check_outages(first)
@@ -210,7 +212,12 @@ class Replanner:
         It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
         """
         leaving = self._state.outages.crossing(asked.basis, self._state.now_s)
-        progress = self._progress(live, asked.basis, leaving)
+        estimate = JobEstimate(self._state, asked.basis, self._telemetry, leaving)
+        is_broken = asked.cause == "plan_broken" and estimate.is_delayed
+        self._planned_around = (
+            self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
+        )
+        progress = self._progress(live, estimate)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
@@ -225,7 +232,7 @@ class Replanner:
 
     def move_request(self, record: JobRecord, live: LiveJob, from_s: float) -> PlanRequest | None:
         """Build the planner's input for moving the job. Return None if any of its steps or holders is in doubt."""
-        progress, avoid = self._progress(live, live.plan), self._state.to_avoid()
+        progress, avoid = self._progress(live), self._state.to_avoid()
         if len(progress.sound) < len(live.plan.tasks) or any(copy.node in avoid for copy in progress.copies):
             return None
         return PlanRequest(live.job, from_s, record.start_s, self.moved_by_s(record, live), avoid, progress)
@@ -236,7 +243,9 @@ class Replanner:
 
     def planned(self, asked: RequestPlan, live: LiveJob) -> None:
         """Note that the request `asked` has produced a new plan, and set the earliest time for the next review."""
-        self.blamed = asked.about
+        self.blamed = sorted(self._planned_around.union(asked.about))
+        if len(self.blamed) > len(asked.about):  # Once the plan is repaired, no review could find these.
+            self._setbacks.log(asked.cause, self.blamed, live)
         if asked.cause == "outage":
             self._wait(self._policy.min_gap_s)
         elif asked.cause != "improved":
@@ -272,15 +281,15 @@ class Replanner:
 
         Return None if the last extension covers all of that data.
         """
-        progress = self._progress(live, live.plan)
+        progress = self._progress(live)
         copies = frozenset((copy.output, copy.node) for copy in (*progress.copies, *progress.leftovers))
         if copies <= self._stall.extended:
             return None
         self._stall.extended = copies
         return ExtendStorage(progress, record.due_s + EXPIRY_S)
 
-    def _progress(self, live: LiveJob, basis: Plan, leaving: dict[str, float] | None = None) -> Progress:
-        progress = JobEstimate(self._state, basis, self._telemetry, leaving).progress()
+    def _progress(self, live: LiveJob, estimate: JobEstimate | None = None) -> Progress:
+        progress = (estimate or JobEstimate(self._state, live.plan, self._telemetry)).progress()
         return replace(progress, stored_mb=self._state.stores.taken_mb(live))
 
     def _wait(self, seconds: float, *, then_review: bool = False) -> None:

@@ -1,6 +1,8 @@
 """Simulates and checks Kestrel at 1, 3 and 10 times its satellites, stations and jobs, and plots the figures.
 
 python -m benchmarks scale run FOLDER --times 1 3 10
+python -m benchmarks scale run FOLDER --times 10 --hours 24 --part 11 16     only those hours' jobs of a whole day
+python -m benchmarks scale waits FOLDER/x10/record                           by hour, even while it runs
 python -m benchmarks scale plot FOLDER docs/images/scale.png
 
 Every size gets the same map of demand, so at ten times a hot place has ten times the jobs. Churn goes on for an
@@ -9,36 +11,91 @@ hour after the last arrival.
 
 import argparse
 import json
+import math
 import subprocess
 import sys
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from benchmarks.harness import EXAMPLES, add_hours, add_seed
+from benchmarks.harness import EXAMPLES, add_hours, add_seed, minutes, print_table
 from overfly.model.fleet_file import load_fleet
+from overfly.simulation.run import simulate
+from overfly.traffic.events import read_events
 from overfly.traffic.faults import write_faults
 from overfly.traffic.generate import make_churn, make_workload
-from overfly.traffic.workload import write_workload
+from overfly.traffic.record import EVENTS_FOLDER, WORKLOAD
+from overfly.traffic.scenario import RunStatus, Scenario
+from overfly.traffic.workload import read_workload, write_workload
 
-OVERFLY = Path(sys.executable).with_name("overfly")
 KESTREL_JOBS_AN_HOUR = 9000 / 24
 
 
-def measure(folder: Path, times: int, hours: float, seed: int) -> bool:
-    """Simulate one size, save its figures, and return whether every promise held."""
+def measure(
+    folder: Path, times: int, hours: float, part: tuple[float, float], seed: int, cores: int | None
+) -> bool:
+    """Simulate one size, save its figures, and return whether every promise held.
+
+    Only the jobs that arrive between the two hours of `part` are played.
+    """
     fleet_path = EXAMPLES / ("kestrel.toml" if times == 1 else f"kestrel-x{times}.toml")
     fleet, here = load_fleet(fleet_path), folder / f"x{times}"
     jobs, faults, record = here / "jobs.jsonl", here / "churn.jsonl", here / "record"
     here.mkdir(parents=True, exist_ok=True)
-    write_workload(jobs, make_workload(seed, round(KESTREL_JOBS_AN_HOUR * hours * times), hours))
-    write_faults(faults, make_churn(fleet, seed, hours + 1))
-    inputs = ("--fleet", fleet_path, "--workload", jobs, "--faults", faults)
-    subprocess.run([OVERFLY, "simulate", *inputs, "--out", record], check=True)
-    figures = json.loads((record / "summary.json").read_text())
-    figures["satellites"] = len(fleet.satellites)
-    figures["promises_held"] = subprocess.run([OVERFLY, "check", record], check=False).returncode == 0
+    write_workload(
+        jobs,
+        [
+            submission
+            for submission in make_workload(seed, round(KESTREL_JOBS_AN_HOUR * hours * times), hours)
+            if part[0] <= submission.at_s / 3600 < part[1]
+        ],
+    )
+    write_faults(faults, make_churn(fleet, seed, min(hours, part[1]) + 1))
+    with ProcessPoolExecutor(1) as apart:  # So that its memory is free again for the check.
+        figures = apart.submit(simulate_aloud, Scenario(fleet_path, jobs, faults, record), cores).result()
+    print(figures, flush=True)
+    checked = subprocess.run([sys.executable, "-m", "overfly", "check", record], check=False)
+    figures |= {"satellites": len(fleet.satellites), "promises_held": checked.returncode == 0}
     (here / "figures.json").write_text(json.dumps(figures, indent=2))
-    return figures["promises_held"]
+    return checked.returncode == 0
+
+
+def simulate_aloud(scenario: Scenario, cores: int | None) -> dict[str, object]:
+    """Simulate, print the clients' tally after each mission hour, and return the summary."""
+    began_s = time.monotonic()
+
+    def tell(status: RunStatus) -> None:
+        if status.now_s % 3600 == 0:
+            print(
+                f"hour {status.now_s / 3600:.0f}, {time.monotonic() - began_s:.0f} s:",
+                status.tally,
+                flush=True,
+            )
+
+    return simulate(scenario, 0, tell, cores).to_json()
+
+
+def waits_by_hour(record: Path) -> dict[int, list[float]]:
+    """Return the waits in seconds of the jobs that arrived in each hour. One not delivered so far waits for ever."""
+    delivered_s: dict[object, float] = {}
+    for event in read_events(record / EVENTS_FOLDER, ("delivered",)):
+        delivered_s[event["job"]] = min(event["t"], delivered_s.get(event["job"], math.inf))
+    waits_s = defaultdict(list)
+    for line in read_workload(record / WORKLOAD):
+        waits_s[int(line.at_s // 3600)].append(delivered_s.get(line.job["key"], math.inf) - line.at_s)
+    return waits_s
+
+
+def print_waits(record: Path) -> None:
+    print_table(
+        ("hour of arrival", "jobs", "not delivered", "p50, min", "p95", "p99"),
+        (
+            (hour, len(waits_s), waits_s.count(math.inf), *minutes(waits_s))
+            for hour, waits_s in waits_by_hour(record).items()
+        ),
+    )
 
 
 def plot(folder: Path, image: Path) -> None:
@@ -74,11 +131,14 @@ def plot(folder: Path, image: Path) -> None:
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     commands = parser.add_subparsers(dest="command", required=True)
-    running, plotting = commands.add_parser("run"), commands.add_parser("plot")
+    running, waiting, plotting = map(commands.add_parser, ("run", "waits", "plot"))
     running.add_argument("folder", type=Path)
     running.add_argument("--times", type=int, nargs="+", default=[1, 3, 10], choices=(1, 3, 10))
     add_hours(running, 3)
+    running.add_argument("--part", type=float, nargs=2, default=(0, math.inf), metavar=("FROM", "TO"))
+    running.add_argument("--cores", type=int, help="default: all")
     add_seed(running, 0)
+    waiting.add_argument("record", type=Path)
     plotting.add_argument("folder", type=Path)
     plotting.add_argument("image", type=Path)
 
@@ -87,5 +147,8 @@ def run(args: argparse.Namespace) -> bool:
     if args.command == "plot":
         plot(args.folder, args.image)
         return True
-    held = [measure(args.folder, times, args.hours, args.seed) for times in args.times]
+    if args.command == "waits":
+        print_waits(args.record)
+        return True
+    held = [measure(args.folder, times, args.hours, args.part, args.seed, args.cores) for times in args.times]
     return all(held)

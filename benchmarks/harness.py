@@ -26,6 +26,17 @@ def add_hours(parser: ArgumentParser, default: float, from_hour: float | None = 
         parser.add_argument("--from-hour", type=float, default=from_hour, help=f"default: {from_hour:g}")
 
 
+def add_part(parser: ArgumentParser) -> None:
+    parser.add_argument(
+        "--part",
+        type=float,
+        nargs=2,
+        default=(0, math.inf),
+        metavar=("FROM", "TO"),
+        help="play only the jobs that arrive between these hours; default: all",
+    )
+
+
 def minutes(waits_s: Iterable[float], ranks: Sequence[int] = (50, 95, 99)) -> list[float]:
     """Return percentiles in minutes, by nearest rank. A job that was not delivered counts as infinite."""
     ranked_s = percentiles("{}", waits_s, ranks).values()

@@ -16,7 +16,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from benchmarks.harness import add_fleet, add_hours, add_seed, print_table
+from benchmarks.harness import add_fleet, add_hours, add_part, add_seed, print_table
+from benchmarks.main_job import slice_faults, slice_workload
 from overfly.model.fleet_file import load_fleet
 from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.cluster.bundles import HostBundle
@@ -27,10 +28,14 @@ from overfly.traffic.generate import make_churn, make_workload
 from overfly.traffic.workload import write_workload
 
 
-def inputs(fleet: Path, out: Path, jobs: int, hours: float, seed: int) -> None:
-    """Write jobs like the reference day's, and 5% churn for as long as they arrive."""
-    write_workload(out / "workload.jsonl.gz", make_workload(seed, jobs, hours))
-    write_faults(out / "churn.jsonl", make_churn(load_fleet(fleet), seed, hours, 0.05))
+def inputs(fleet: Path, out: Path, jobs: int, hours: float, part: tuple[float, float], seed: int) -> None:
+    """Write jobs like the reference day's, and 5% churn for as long as they arrive.
+
+    Only what falls between the two hours of `part` is kept, and it is moved to the start of the mission.
+    """
+    span_s = part[0] * 3600, part[1] * 3600
+    write_workload(out / "workload.jsonl.gz", slice_workload(make_workload(seed, jobs, hours), *span_s))
+    write_faults(out / "churn.jsonl", slice_faults(make_churn(load_fleet(fleet), seed, hours, 0.05), *span_s))
 
 
 def warm(fleet: Path, data: Path, hours: float) -> None:
@@ -74,6 +79,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         add_fleet(command)
         add_hours(command, hours)
     writing.add_argument("--jobs", type=int, default=2250)
+    add_part(writing)
     add_seed(writing, 0)
     reporting.add_argument("bundles", type=Path)
     reporting.add_argument("record", type=Path)
@@ -81,7 +87,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> bool:
     if args.command == "inputs":
-        inputs(args.fleet, args.folder, args.jobs, args.hours, args.seed)
+        inputs(args.fleet, args.folder, args.jobs, args.hours, args.part, args.seed)
     elif args.command == "warm":
         warm(args.fleet, args.folder, args.hours)
     else:

@@ -20,7 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from benchmarks.harness import EXAMPLES, add_hours, add_seed, minutes, print_table
+from benchmarks.harness import EXAMPLES, add_hours, add_part, add_seed, minutes, print_table
 from overfly.model.fleet_file import load_fleet
 from overfly.simulation.run import simulate
 from overfly.traffic.events import read_events
@@ -135,7 +135,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     running.add_argument("folder", type=Path)
     running.add_argument("--times", type=int, nargs="+", default=[1, 3, 10], choices=(1, 3, 10))
     add_hours(running, 3)
-    running.add_argument("--part", type=float, nargs=2, default=(0, math.inf), metavar=("FROM", "TO"))
+    add_part(running)
     running.add_argument("--cores", type=int, help="default: all")
     add_seed(running, 0)
     waiting.add_argument("record", type=Path)

@@ -21,9 +21,11 @@ from overfly.simulation.replicas import Change, Replicas
 PLANNING_S = 4.2
 """The minimum modelled duration of planning one job, in mission seconds. The leader always allows this long."""
 PLANNING_PER_CAPTURE_S = 2.5
-"""The modelled planning time for each capture in a job, on a fleet of the reference size or larger.
+"""The modelled planning time for each capture in a job, on a fleet of the reference size.
 
-It is about twice what a slow plan takes in a real run at the nominal speed.
+It is about twice what a slow plan takes in a real run at the nominal speed. A smaller fleet's plans are quicker, so it
+shrinks with the fleet. It also shrinks as the fleet grows beyond that size: virtual time then passes more slowly and
+jobs come more often, so plans of this length would be under way by the dozen, and most would conflict.
 """
 WORKERS_FACTOR = 3
 """A fleet of the reference size gets this many times its real number of planner workers.
@@ -35,8 +37,10 @@ This makes up for modelled planning times that are longer than real ones.
 class SimulatedPlanners:
     def __init__(self, machine: Machine, fleet: Fleet, replicas: Replicas, plan_ms: list[float]) -> None:
         self._machine = machine
-        self._fleet_share = min(1, len(fleet.satellites) / fleet.policy.search.reference_satellites)
-        self.workers = round(workers_wanted(fleet) * max(1, WORKERS_FACTOR * self._fleet_share))
+        size = len(fleet.satellites) / fleet.policy.search.reference_satellites
+        self._share = min(size, 1 / size)
+        """It is 1 for a fleet of the reference size, and less for any other."""
+        self.workers = round(workers_wanted(fleet) * max(1, WORKERS_FACTOR * self._share))
         self._under_way = 0
         self._replicas = replicas
         self._plan_ms = plan_ms
@@ -63,14 +67,14 @@ class SimulatedPlanners:
         return future
 
     def duration_s(self, request: PlanRequest) -> float:
-        """Return the modelled mission time for planning `request`, which grows with its captures and the fleet's size.
+        """Return the modelled mission time for planning `request`, which depends on its captures and the fleet's size.
 
         The time falls towards `PLANNING_S` as more workers become busy, so that the deliberately long estimate does not
         make jobs queue for a worker.
         """
         captures = sum(step.op == CAPTURE for step in request.job.steps) * (1.5 if request.in_the_way else 1)
         idle_share = 1 - (self._under_way / max(1, self.workers - 1)) ** 2
-        return max(PLANNING_S, PLANNING_PER_CAPTURE_S * captures * self._fleet_share * idle_share)
+        return max(PLANNING_S, PLANNING_PER_CAPTURE_S * captures * self._share * idle_share)
 
     def pace(self) -> float:
         """Return a factor of at most 1 that shortens the modelled planning time when the planning backlog is long.

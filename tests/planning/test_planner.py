@@ -1,4 +1,6 @@
 import random
+import subprocess
+import sys
 
 import pytest
 from hypothesis import given, settings
@@ -196,8 +198,14 @@ def test_the_breakdown_accounts_for_the_whole_wait() -> None:
     assert min(parts) >= 0 and sum(parts) == pytest.approx(plan.delivery_s - 100)
 
 
-def test_warming_up_plans_a_job() -> None:
-    planner.warm_up()
+def test_warming_up_leaves_no_search_to_be_compiled_for_the_first_job() -> None:
+    script = """
+from overfly.planning import planner
+from overfly.planning.candidates.opportunities import find_offloads, find_on_board
+planner.warm_up()
+assert find_on_board.signatures and find_offloads.signatures
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
 
 
 def test_a_step_guard_keeps_the_steps_of_one_processor_apart() -> None:

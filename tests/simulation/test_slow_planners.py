@@ -7,11 +7,14 @@ import pytest
 
 from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import Unavailable
+from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
+from overfly.model.plan import PlanRequest
 from overfly.model.policy import QueuePolicy
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.traffic.workload import Submission
+from tests.planning.bench import tiled
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.swarm.fleets import contacts_of, fleet_of
 from tests.swarm.trial import Trial
@@ -108,3 +111,16 @@ def test_a_leader_that_sends_commands_later_than_their_guard_allows_logs_an_over
     booked = stage.until("booked")
     (overrun,) = stage.all("failure", kind="overrun")
     assert (overrun["t"], overrun["about"], overrun["jobs"]) == (booked["t"], [booked["node"]], ["a"])
+
+
+def test_ten_times_the_fleet_and_its_jobs_keep_few_more_plans_under_way(tmp_path: Path) -> None:
+    """Plans that are under way together may conflict, and each is then made again."""
+    world = Stage(tmp_path, chain()).world
+    machine = world.machines[world.fleet.sites[0]]
+    request = PlanRequest(tiled("a", 12), 0, 0, 9000)
+
+    def duration_s(name: str) -> float:
+        fleet = load_fleet(Path(__file__).parents[2] / "examples" / name)
+        return SimulatedPlanners(machine, fleet, world.replicas, []).duration_s(request)
+
+    assert 10 * duration_s("kestrel-x10.toml") < 2 * duration_s("kestrel.toml")

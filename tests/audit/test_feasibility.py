@@ -94,6 +94,14 @@ def test_a_fresh_fault_at_a_holder_is_no_excuse_once_the_product_is_down(draft: 
     draft.breaks(Rule.LATE, "was logged only once the job was late")
 
 
+def test_a_site_that_the_job_did_not_wait_for_does_not_reopen_the_list_of_faults(draft: Draft) -> None:
+    make_late(draft)
+    draft.fault(20, "blackout", CAMERA, 20)
+    draft.fault(280, "pause", "gamma", 10)
+    blame(draft, 324, CAMERA)
+    draft.breaks(Rule.LATE, "was logged only once the job was late")
+
+
 def keep_in_orbit(draft: Draft) -> None:
     """The product comes down only at 490 s."""
     make_late(draft)

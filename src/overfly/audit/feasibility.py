@@ -157,7 +157,9 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     # Ground control cannot name a job of which it has not heard yet.
     known_s = max([due_s, *(booked.t for booked in log.all(Booked)[:1])])
     in_time_s = max(known_s + SKEW_S, min(due_s + audit.tolerance.act_s, dependencies.left_orbit_s))
-    if failure.t > in_time_s and not _ground_was_recovering(audit, failure.t, outages):
+    # Once the product is down, only a station can still be holding the job up.
+    may_hold_up = failure.t < dependencies.left_orbit_s or any(o.nodes[0] in audit.stations for o in outages)
+    if failure.t > in_time_s and not (may_hold_up and _ground_was_recovering(audit, failure.t, outages)):
         return _TOO_LATE
     return None
 

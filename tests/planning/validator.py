@@ -4,12 +4,15 @@ import math
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
+import numpy as np
+
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.model.plan import BookedPass, Output, Plan, PlanRequest, Route, Task, Transfer
 from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.sky import Sky
+from tests.orbits.test_contacts import elevation_deg
 
 EPSILON = 1e-6
 Resting = dict[tuple[Output, int], dict[str, float]]
@@ -154,7 +157,11 @@ class Validator:
             ready_s = hop.end_s
 
     def _check_pass(self, plan: Plan, booked: BookedPass) -> None:
-        """The satellite has word of the pass in time, and its radio is clear of standing passes."""
+        """The satellite is in sight, has word of the pass in time, and its radio is clear of standing passes."""
+        (station,) = (station for station in self.fleet.stations if station.name == booked.station)
+        times_s = np.linspace(booked.start_s, booked.end_s, 8)
+        km = np.array([self.sky.position_km(booked.satellite, time_s) for time_s in times_s])
+        assert elevation_deg(km, station).min() >= self.fleet.ground_link.min_elevation_deg
         routes = [s.route for s in plan.transfers if s.booked_pass == booked]
         words = (
             route[-2] if len(route) > 1 else plan.command_routes[booked.satellite].route[-1]

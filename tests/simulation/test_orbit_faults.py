@@ -161,7 +161,7 @@ def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(
 
 
 @pytest.mark.parametrize(
-    ("lon", "revision"), [(20, 1), (-140, 2)], ids=["as-reported", "as-a-repair-counted-on-it"]
+    ("lon", "revision"), [(-150, 1), (-140, 2)], ids=["as-reported", "as-a-repair-counted-on-it"]
 )
 def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     tmp_path: Path, lon: float, revision: int
@@ -175,6 +175,7 @@ def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
         stage.run(5)
     stage.run(60)
     assert stage.plan("a").revision == revision
+    assert any(detour.about[-1] == holder and detour.leaves_s > stage.now_s for detour in detours.values())
     stage.inject(Fault(stage.now_s, "rollback", holder, for_s=10, age_s=1))
     assert holder in stage.until("replanned")["about"]
     assert all(copy.ready_s <= stage.now_s for copy in stage.plan("a").copies)

@@ -91,6 +91,11 @@ which a replaced attempt and a job without a repair need. And a satellite still 
 Each repair used to add a backup of every tile that had one holder, though the first plan had judged that not worth it. Owing
 one only to what the old plan protected took the main job from 105.4 to 102.3 TB, over four seeds.
 
+**Spares starve on full links.** Some overloaded seeds of the swarm leave a piece on one holder for over three hours, among them
+1800202 and 1800226 at `3d6fa2c`. Ground control asks for spares, but only 12 and 15% of those offered to a radio were taken.
+Sending spares ahead of detours changed nothing, so it is reserved traffic that fills the links. The likely cure is a revision
+of the plan that reserves only a backup, for a job that waits for its repair. It has not been built.
+
 ## The trail
 
 When a route breaks, the other copy was at the origin, furthest from where the piece was going. A relay now keeps what it has

@@ -52,7 +52,7 @@ contacts, byte for byte, before and after this change: 138 jobs and 27,929 event
 
 ## What the swarm found
 
-Of about 600 varied seeds, most of them without any other fault, two failed.
+Of about 950 varied seeds, over half of them without any other fault, two failed.
 
 - Seed 11000002 showed a mistake in the check. A relay passed on a piece of a job that had been cancelled, and the event that named the job
   was taken for a setback.

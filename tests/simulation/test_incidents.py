@@ -122,3 +122,15 @@ def test_a_new_leader_adds_to_the_evidence_that_the_last_one_had(tmp_path: Path)
     stage.until("elected")
     stage.run(1)
     assert "s-003" in stage.ground_control.state.detector.suspected
+
+
+def test_a_leader_s_outage_is_one_incident_even_if_its_successor_takes_over_late(tmp_path: Path) -> None:
+    """The successor first finds the site silent, and then hears of passes that were missed before its own term."""
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("delivered")
+    leader = stage.leader()
+    stage.strike("reboot", leader, for_s=2400)
+    stage.strike("pause", *(site for site in stage.world.fleet.sites if site != leader), for_s=600)
+    stage.run(3000)
+    (incident,) = (i for i in stage.incidents() if i.about == (leader,))
+    assert incident.state == "restarted" and incident.since_s < stage.all("elected")[-1]["t"] - 60

@@ -137,8 +137,9 @@ class IncidentLog:
         case = next((case for case in reversed(self._of.get(node, ())) if case.kind == OUTAGE), None)
         outage, is_station = state.detector.latest_outage(node), state.fleet.is_station(node)
         if (since_s := state.down().get(node)) is not None:
-            if case is None or not case.spans(since_s, since_s):
+            if case is None or not case.spans(since_s, math.inf):
                 case = self._open_outage(node, since_s, heard_s)
+            case.since_s = min(case.since_s, since_s)
             self._set(case, "open", math.inf)
         elif outage and (case is None or outage.until_s >= case.since_s):
             if case is None or not case.spans(*outage):

@@ -7,7 +7,7 @@ from overfly.ground.jobs.events import CancelRequested, Moved, Started, TimerFir
 from overfly.model.messages import Holding
 from overfly.model.plan import CommandRoute, Hop
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
-from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, SITE, uplink
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, uplink
 
 LATER = replace(
     PLAN,
@@ -68,3 +68,18 @@ def test_if_a_moved_step_misses_its_slot_those_that_carried_word_of_the_move_are
         a for a in job.hears(MERGER, on_plan=False, holds=(Holding(CAPTURE, (0, 1)),)) if "failure" in a
     )
     assert "other" in failure and "site" in failure
+
+
+def test_a_move_counts_on_no_copy_that_a_relay_may_delete() -> None:
+    job = Transcript().start()
+    job.at(250)
+    job.hears(RELAY, holds=(Holding(CAPTURE, (0, 1)),))
+    progress = job.controller.move_request(260).progress
+    assert {copy.node for copy in progress.copies if copy.output == CAPTURE} == {CAMERA, MERGER}
+    assert progress.trail == ()
+
+
+def test_a_job_accepts_no_move_whose_timetable_would_not_deliver() -> None:
+    job = Transcript().start()
+    assert job.controller.accepts_move(LATER)
+    assert not job.controller.accepts_move(replace(LATER, transfers=LATER.transfers[1:]))

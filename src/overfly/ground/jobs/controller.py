@@ -14,6 +14,7 @@ from enum import Enum, auto
 from msgspec.structs import replace
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
@@ -150,6 +151,10 @@ class JobController:
     def move_request(self, from_s: float) -> PlanRequest | None:
         """Build the request for planning the job around an urgent one, or return None if its plan is in doubt."""
         return self._replanner.move_request(self.record, self.live, from_s)
+
+    def accepts_move(self, plan: Plan) -> bool:
+        """Return whether the job is free to move, and `plan` would deliver by all that has been reported so far."""
+        return self.may_move and not JobEstimate(self._fleet_state, plan, self.telemetry).is_delayed
 
     def handle(self, event: events.Event) -> list[act.Action]:
         """Take one event, and return the actions to carry out, in order."""

@@ -24,7 +24,7 @@ class MovableJobs:
 
     def accept(self, plans: Sequence[Plan]) -> bool:
         """Return whether the jobs of `plans` can take them now, and be saved in one write with the urgent job."""
-        jobs = [job for plan in plans if (job := self._may_move(plan.job))]
+        jobs = [job for plan in plans if (job := self._may_move(plan.job)) and job.accepts_move(plan)]
         return len(jobs) == len(plans) and len(encode((plans, [job.live for job in jobs]))) <= MAX_MOVED_BYTES
 
     def _may_move(self, key: str) -> JobController | None:

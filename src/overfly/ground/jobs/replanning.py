@@ -235,6 +235,12 @@ class Replanner:
         progress, avoid = self._progress(live), self._state.to_avoid()
         if len(progress.sound) < len(live.plan.tasks) or any(copy.node in avoid for copy in progress.copies):
             return None
+        # A job that has had no setback must not come to depend on a relay's copy, which has no reservation.
+        plan, address = live.plan, self._state.fleet.address
+        places = {(task.output, task.node) for task in plan.tasks} | {(c.output, c.node) for c in plan.copies}
+        places.update((transfer.output, address(transfer.destination)) for transfer in plan.transfers)
+        copies = tuple(copy for copy in progress.copies if (copy.output, copy.node) in places)
+        progress = replace(progress, copies=copies, trail=())
         return PlanRequest(live.job, from_s, record.start_s, self.moved_by_s(record, live), avoid, progress)
 
     def moved(self, plan: Plan) -> None:

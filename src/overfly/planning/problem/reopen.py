@@ -4,6 +4,8 @@ Planning them again can find a better schedule than was possible when the plan w
 back into service, or rerouted data may have arrived early.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from overfly.model.plan import Copy, Output, Progress, Transfer
@@ -17,7 +19,7 @@ def reopen(problem: Problem, progress: Progress) -> Progress:
         index = problem.fleet.index[node]
         return bool(problem.usable[index] and problem.commanded_s[index] <= start_s)
 
-    def deliveries(transfers: list[Transfer]) -> set[tuple[Output, str, int]]:
+    def deliveries(transfers: Iterable[Transfer]) -> set[tuple[Output, str, int]]:
         return {(t.output, problem.fleet.address(t.destination), p) for t in transfers for p in t.pieces}
 
     recalled: set[Output] = set()
@@ -25,11 +27,22 @@ def reopen(problem: Problem, progress: Progress) -> Progress:
         can_wait = is_in_time(task.node, task.start_s) or not recalled.isdisjoint(task.inputs)
         if can_wait and task.output.step not in progress.begun:
             recalled.add(task.output)
-    kept: list[Transfer] = []
-    dropped: list[Transfer] = []
-    for transfer in progress.transfers:
-        can_wait = transfer.output in recalled or is_in_time(transfer.source, transfer.route[0].start_s)
-        (dropped if can_wait else kept).append(transfer)
+    dropped: set[Transfer] = set()
+    # A step or a transfer that can no longer be stopped still needs the transfers that supply it.
+    going_ahead = (
+        task
+        for task in progress.plan.tasks
+        if task.output.step in progress.sound and task.output not in recalled
+    )
+    awaited = {(source, task.node) for task in going_ahead for source in task.inputs}
+    for transfer in sorted(progress.transfers, key=lambda transfer: -transfer.route[0].start_s):
+        is_awaited = (transfer.output, transfer.destination) in awaited
+        can_wait = not is_awaited and is_in_time(transfer.source, transfer.route[0].start_s)
+        if transfer.output in recalled or can_wait:
+            dropped.add(transfer)
+        else:
+            awaited.add((transfer.output, transfer.source))
+    kept = [transfer for transfer in progress.transfers if transfer not in dropped]
     unsent = deliveries(dropped) - deliveries(kept)
     copies = []
     for copy in progress.copies:

@@ -30,18 +30,18 @@ import psutil
 
 from benchmarks.fault_verdict import ENDINGS, Exchange, judge
 from benchmarks.harness import add_seed
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
+from overfly.runs.events import EventLog, read_event_file
+from overfly.runs.record import Record
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import deploy_locally, renew_credentials
 from overfly.runtime.layout import Folders
 from overfly.runtime.stats import Stat
-from overfly.traffic.events import EventLog, read_event_file
-from overfly.traffic.faults import Fault, write_faults
-from overfly.traffic.generate import make_churn, make_workload
-from overfly.traffic.record import Record
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.faults import Fault, write_faults
+from overfly.workloads.generate import make_churn, make_workload
+from overfly.workloads.workload import Submission, write_workload
 
 SMALL = Path(__file__).parents[1] / "examples" / "small.toml"
 SPEED, HOURS, JOBS, POLLERS = 120, 7, 800, 6

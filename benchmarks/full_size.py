@@ -22,8 +22,8 @@ from sgp4.propagation import gstime
 
 from overfly.audit.check import check
 from overfly.audit.verdict import render
-from overfly.traffic.faults import Fault, write_faults
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.faults import Fault, write_faults
+from overfly.workloads.workload import Submission, write_workload
 
 CAMERA = "1"
 SATELLITES_DEG = {CAMERA: 0, "2": 5, "3": 10}

@@ -24,9 +24,9 @@ from overfly.audit.record import read_record
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE
-from overfly.traffic.faults import STRIKES, Fault, read_faults, read_variation, write_faults
-from overfly.traffic.generate import make_churn, make_workload
-from overfly.traffic.workload import Submission, read_workload, write_workload
+from overfly.workloads.faults import STRIKES, Fault, read_faults, read_variation, write_faults
+from overfly.workloads.generate import make_churn, make_workload
+from overfly.workloads.workload import Submission, read_workload, write_workload
 
 HOUR_S = 3600
 TAIL_S = 1.5 * HOUR_S

@@ -18,14 +18,14 @@ from typing import Any
 
 from benchmarks.harness import add_fleet, add_hours, add_part, add_seed, print_table
 from benchmarks.main_job import slice_faults, slice_workload
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
-from overfly.runtime.cluster.bundles import HostBundle
+from overfly.runs.events import read_events
+from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.host import kernels
-from overfly.traffic.events import read_events
-from overfly.traffic.faults import write_faults
-from overfly.traffic.generate import make_churn, make_workload
-from overfly.traffic.workload import write_workload
+from overfly.workloads.faults import write_faults
+from overfly.workloads.generate import make_churn, make_workload
+from overfly.workloads.workload import write_workload
 
 
 def inputs(fleet: Path, out: Path, jobs: int, hours: float, part: tuple[float, float], seed: int) -> None:

@@ -41,9 +41,9 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.studies.study import Study
 from overfly.studies.variants import make_variants
-from overfly.traffic.faults import Fault, read_faults, read_variation, write_faults
-from overfly.traffic.generate import make_churn
-from overfly.traffic.scenario import Scenario
+from overfly.workloads.faults import Fault, read_faults, read_variation, write_faults
+from overfly.workloads.generate import make_churn
+from overfly.workloads.scenario import Scenario
 
 CHURN_TAIL_H = 3
 """Churn goes on for this long after the last submission."""

@@ -12,15 +12,15 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.harness import add_fleet, add_hours, minutes, print_table
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE, Job
 from overfly.model.plan import Plan, Refusal
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
 from overfly.planning.refusals import Breakdown, breakdown
 from overfly.studies.paper import Outcome, plan_workload
-from overfly.traffic.workload import read_workload
+from overfly.workloads.workload import read_workload
 
 
 def captures(outcome: Outcome) -> int:

@@ -22,13 +22,13 @@ from typing import Any
 
 from benchmarks.harness import EXAMPLES, add_hours, add_part, add_seed, minutes, print_table
 from overfly.model.fleet_file import load_fleet
+from overfly.runs.events import read_events
+from overfly.runs.record import EVENTS_FOLDER, WORKLOAD
 from overfly.simulation.run import simulate
-from overfly.traffic.events import read_events
-from overfly.traffic.faults import write_faults
-from overfly.traffic.generate import make_churn, make_workload
-from overfly.traffic.record import EVENTS_FOLDER, WORKLOAD
-from overfly.traffic.scenario import RunStatus, Scenario
-from overfly.traffic.workload import read_workload, write_workload
+from overfly.workloads.faults import write_faults
+from overfly.workloads.generate import make_churn, make_workload
+from overfly.workloads.scenario import RunStatus, Scenario
+from overfly.workloads.workload import read_workload, write_workload
 
 KESTREL_JOBS_AN_HOUR = 9000 / 24
 

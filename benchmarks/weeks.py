@@ -17,20 +17,20 @@ import numpy as np
 
 from benchmarks.harness import add_fleet, add_seed, print_table
 from overfly.audit.check import check
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.ports import PIECES, PRODUCTS
-from overfly.orbits.contacts import ContactPlan
+from overfly.runs.analysts import Analysts
+from overfly.runs.calls import Caller
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.run import Simulation, infrequent_gc
 from overfly.simulation.world import World
-from overfly.traffic.analysts import Analysts
-from overfly.traffic.calls import Caller
-from overfly.traffic.faults import write_faults
-from overfly.traffic.generate import make_churn, make_workload
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import write_workload
+from overfly.workloads.faults import write_faults
+from overfly.workloads.generate import make_churn, make_workload
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import write_workload
 
 HOUR_S = 3600
 ARCHIVE, PRODUCT = "disk: archive, kB a site", "disk: products, kB"

@@ -37,4 +37,6 @@ echo "Installing Overfly and its dependencies into .venv (a minute or so, the fi
     --requirement requirements.lock --editable .
 
 echo "Compiling the numeric kernels (under a minute, the first time)"
+# Numba does not notice that a kernel's callee has changed or moved, so what it compiled from older code goes first.
+find src -name '*.nb[ic]' -delete
 .venv/bin/python -m overfly.runtime.host.kernels

@@ -3,9 +3,9 @@
 from functools import cache
 from pathlib import Path
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 KESTREL = EXAMPLES / "kestrel.toml"

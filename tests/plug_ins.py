@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from overfly.traffic.workload import Submission
+from overfly.workloads.workload import Submission
 
 SOURCE = """
 import ctypes, os, signal, subprocess, sys, threading, time

@@ -19,12 +19,12 @@ from benchmarks.harness import add_fleet, minutes, print_table
 from overfly.audit.events import Stored
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
+from overfly.contacts.plan import ContactPlan
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job_format import parse_job
-from overfly.orbits.contacts import ContactPlan
-from overfly.traffic.workload import Submission, read_workload
+from overfly.workloads.workload import Submission, read_workload
 
 DESIGNS = ("cgr", "cgr-planned", "raw", "raw-refusing")
 CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "overfly" / "alternatives"

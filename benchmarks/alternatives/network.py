@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
-from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.kernel import Floats, Ints
 
 MAX_LATENCY_S = 24 * 3600

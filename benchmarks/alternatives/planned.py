@@ -9,9 +9,9 @@ import heapq
 
 from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest, Refusal, Reservations
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import Planner
 
 HOP_COST_S = 180

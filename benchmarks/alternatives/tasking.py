@@ -8,11 +8,11 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job, Step
-from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.kernel import Floats, Ints
-from overfly.orbits.routes import Router
 from overfly.orbits.sky import Sky
 
 Calendar = NDArray[np.bool_]

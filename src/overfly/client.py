@@ -36,7 +36,7 @@ from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.principal import Principal, QuotaChange
-from overfly.products.recipes import DEFAULT_TERMS, Terms, write_job
+from overfly.orders.recipes import DEFAULT_TERMS, Terms, write_job
 
 T = TypeVar("T")
 _ALL = Query()

@@ -18,11 +18,11 @@ from overfly.api.replies import BODY_BYTES
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
 from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.runs.calls import Call
 from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
-from overfly.traffic.calls import Call
 from tests.runtime.memory_records import MemoryRecords
 
 RECORD = JobRecord("k", "delivered", "f", "routine", 0, 10800, 3000)

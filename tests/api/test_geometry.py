@@ -11,7 +11,7 @@ import uvloop
 
 from overfly.api.stapi.geometry import LIMITS, GeometryWorker, Limits
 from overfly.model.errors import InputError, Unavailable
-from overfly.products.areas import footprint, tiles_of
+from overfly.orders.areas import footprint, tiles_of
 
 POINT = {"type": "Point", "coordinates": [4.14, 51.95]}
 

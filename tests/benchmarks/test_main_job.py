@@ -1,6 +1,6 @@
 from benchmarks.main_job import slice_faults, slice_workload
-from overfly.traffic.faults import Fault
-from overfly.traffic.workload import Submission
+from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission
 
 
 def test_a_slice_of_jobs_is_moved_to_the_start():

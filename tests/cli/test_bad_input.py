@@ -22,14 +22,14 @@ from overfly.client import Client
 from overfly.model.errors import OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import parse_job
-from overfly.products.recipes import DEFAULT_TERMS, write_job
+from overfly.orders.recipes import DEFAULT_TERMS, write_job
 from overfly.runtime.cluster.file import check_cluster, read_cluster
 from overfly.simulation.run import simulate
 from overfly.studies.study import read_study
 from overfly.studies.variants import make_variants
-from overfly.traffic.faults import read_faults
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import read_workload, write_workload
+from overfly.workloads.faults import read_faults
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import read_workload, write_workload
 from tests.fleets import EXAMPLES, SMALL
 
 FLEET = load_fleet(SMALL)

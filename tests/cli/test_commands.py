@@ -11,9 +11,9 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.cli.display import progress
-from overfly.traffic.generate import make_workload
-from overfly.traffic.scenario import RunStatus, Tally
-from overfly.traffic.workload import read_workload
+from overfly.workloads.generate import make_workload
+from overfly.workloads.scenario import RunStatus, Tally
+from overfly.workloads.workload import read_workload
 from tests.fleets import KESTREL, SMALL
 from tests.simulation.stage import job
 
@@ -106,7 +106,7 @@ def test_ctrl_c_is_no_traceback(tmp_path, monkeypatch):
     def interrupt(*_, **__):
         raise KeyboardInterrupt
 
-    monkeypatch.setattr("overfly.traffic.generate.make_workload", interrupt)
+    monkeypatch.setattr("overfly.workloads.generate.make_workload", interrupt)
     result = overfly("generate", "workload", "--out", tmp_path / "day.jsonl")
     assert (result.exit_code, result.stderr) == (130, "overfly: interrupted\n")
 

@@ -25,7 +25,7 @@ from overfly.model.job import JobRecord
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
 from overfly.model.principal import Principal
-from overfly.traffic.generate import make_workload
+from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
     events,

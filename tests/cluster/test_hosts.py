@@ -13,10 +13,10 @@ from overfly.audit.verdict import render
 from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.variation import EXACT, Variation
-from overfly.runtime.cluster.bundles import HostBundle
-from overfly.traffic.faults import Fault, write_faults
-from overfly.traffic.generate import make_workload
-from overfly.traffic.workload import Submission, write_workload
+from overfly.runtime.cluster.credentials import HostBundle
+from overfly.workloads.faults import Fault, write_faults
+from overfly.workloads.generate import make_workload
+from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly
 from tests.cluster.hosts import NAMES, Hosts, command, hosts_in
 from tests.fleets import EXAMPLES

@@ -9,8 +9,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from overfly.model.errors import Refused
-from overfly.runtime.cluster.bundles import HostBundle
-from overfly.traffic.generate import make_workload
+from overfly.runtime.cluster.credentials import HostBundle
+from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import events, eventually
 from tests.cluster.hosts import NAMES, Hosts, hosts_in
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.traffic.workload import write_workload
+from overfly.workloads.workload import write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, overfly, three_site_fleet
 from tests.plug_ins import FAILURES, install, jobs_with, with_ops
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import httpx
 
-from overfly.traffic.generate import make_workload
+from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import eventually, overfly, three_site_fleet
 from tests.fleets import EXAMPLES
 

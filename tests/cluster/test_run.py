@@ -11,9 +11,9 @@ from overfly.audit.check import check
 from overfly.audit.record import read_record
 from overfly.audit.verdict import render
 from overfly.model.variation import EXACT, Variation
-from overfly.traffic.faults import Fault, write_faults
-from overfly.traffic.generate import make_workload
-from overfly.traffic.workload import write_workload
+from overfly.workloads.faults import Fault, write_faults
+from overfly.workloads.generate import make_workload
+from overfly.workloads.workload import write_workload
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
     events,

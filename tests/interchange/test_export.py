@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
 from overfly.interchange import hdtn, ion
 from overfly.interchange.arrival import earliest_route
 from overfly.interchange.files import read_schedule
 from overfly.interchange.standing import fleet_schedule
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
-from overfly.orbits.routes import Router
 from tests.fleets import SMALL
 
 

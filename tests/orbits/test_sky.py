@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from skyfield.api import load, wgs84
 from skyfield.nutationlib import iau2000b_radians
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.job import CAPTURE, Step
-from overfly.orbits.contacts import ContactPlan
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Propagator
 from overfly.orbits.sky import Sky

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Proposal
-from overfly.planning.admission import Admission
+from overfly.planning.headroom import Admission
 from overfly.planning.moves import Proposer
 from overfly.resources import timelines as tl
 from tests.fleets import small, small_contacts

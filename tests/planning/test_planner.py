@@ -7,9 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning import planner, refusals
 from overfly.resources.timelines import BIN_S, BINS
 from tests.fleets import small, small_contacts

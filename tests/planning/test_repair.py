@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from overfly.model.job import Job
 from overfly.model.plan import Copy, Plan, PlanRequest, Refusal, Task
 from overfly.model.policy import CostPolicy, Policy
-from overfly.resources.catalog import COMMAND_QUEUE
+from overfly.resources.kinds import COMMAND_QUEUE
 from tests.fleets import small
 from tests.planning.bench import HOUR_S, Bench, small_with, tiled
 

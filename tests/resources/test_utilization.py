@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from overfly.orbits.contacts import ContactPlan
+from overfly.contacts.plan import ContactPlan
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, TRANSMIT
 from overfly.resources.utilization import load_of

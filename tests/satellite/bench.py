@@ -12,6 +12,8 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from overfly.contacts.plan import SearchTable
+from overfly.contacts.table import tabulate
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
@@ -19,8 +21,6 @@ from overfly.model.fleet import GROUND, OpCost
 from overfly.model.messages import Report, Telecommand, decode_telemetry, encode
 from overfly.model.plan import Output
 from overfly.model.variation import EXACT
-from overfly.orbits.contacts import SearchTable
-from overfly.orbits.table import tabulate
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn import samples

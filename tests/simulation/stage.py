@@ -9,9 +9,9 @@ from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
 from overfly.model.messages import Telemetry
 from overfly.model.variation import EXACT, Variation
-from overfly.traffic.calls import Call
-from overfly.traffic.faults import Fault, Kind
-from overfly.traffic.workload import Submission
+from overfly.runs.calls import Call
+from overfly.workloads.faults import Fault, Kind
+from overfly.workloads.workload import Submission
 from tests.swarm.jobs import Json
 from tests.swarm.trial import Event, Outcome, Trial
 

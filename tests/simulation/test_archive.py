@@ -15,7 +15,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 from tests.simulation.stage import STEP_S, Stage, chain
 
 ADA = Principal("ada", "analyst")

@@ -15,7 +15,7 @@ from overfly.model.policy import RepairPolicy
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning.planner import Planner
 from overfly.simulation.planners import SimulatedPlanners
-from overfly.traffic.workload import Submission
+from overfly.workloads.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain, slow_join
 from tests.swarm.trial import Trial
 

@@ -16,9 +16,9 @@ from overfly.processes import parallel
 from overfly.simulation import partitions
 from overfly.simulation.replicas import InlineReplicas
 from overfly.simulation.run import STRIDE_S, Processes, Simulation
-from overfly.traffic.faults import STRIKES, Fault, write_faults
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.faults import STRIKES, Fault, write_faults
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, write_workload
 from tests.fleets import kestrel, small
 from tests.simulation.stage import chain, diamond
 from tests.swarm.fleets import ALL_SHAPES, contacts_of, fleet_of

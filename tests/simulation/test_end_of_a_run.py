@@ -3,11 +3,11 @@
 from pathlib import Path
 
 from overfly.audit.check import check
+from overfly.runs.record import FAULTS
 from overfly.simulation.run import STRIDE_S, Simulation
-from overfly.traffic.faults import Fault, write_faults
-from overfly.traffic.record import FAULTS
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.faults import Fault, write_faults
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, write_workload
 from tests.simulation.stage import SUBMITTED_S, chain
 from tests.swarm.fleets import SHAPES, contacts_of
 

@@ -13,8 +13,8 @@ from overfly.ground.station import FORWARD_AGAIN_S
 from overfly.model.future import spawn
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.noise import Noise
-from overfly.traffic.faults import Fault, Kind
-from overfly.traffic.workload import Submission
+from overfly.workloads.faults import Fault, Kind
+from overfly.workloads.workload import Submission
 from tests.simulation.stage import SUBMITTED_S, Stage, chain, job
 from tests.swarm.trial import Trial
 

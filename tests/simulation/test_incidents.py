@@ -6,7 +6,7 @@ import pytest
 
 from overfly.reports.measures import measure
 from overfly.reports.report import page
-from overfly.traffic.faults import Kind
+from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain
 
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.traffic.faults import Fault, Kind
+from overfly.workloads.faults import Fault, Kind
 from tests.simulation.stage import Stage, chain
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from overfly.model.policy import RepairPolicy
 from overfly.satellite.payload import Camera
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 from tests.simulation.stage import Stage, chain, diamond, job, slow_join
 
 

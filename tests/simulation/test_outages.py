@@ -11,7 +11,7 @@ from overfly.model.future import Future
 from overfly.model.incident import Incidents
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 
 T = TypeVar("T")

@@ -14,7 +14,7 @@ from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import PlugInCall
 from overfly.model.variation import Variation
-from overfly.traffic.faults import Kind
+from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, job
 
 

@@ -9,7 +9,7 @@ import pytest
 from overfly.model.future import Future
 from overfly.model.job import Answer, Quote
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
-from overfly.traffic.generate import make_workload
+from overfly.workloads.generate import make_workload
 from tests.simulation.stage import STEP_S, Stage, chain, job
 from tests.swarm.jobs import Json
 

@@ -6,7 +6,7 @@ import pytest
 
 from overfly.model.future import spawn
 from overfly.model.ports import PRODUCTS
-from overfly.traffic.faults import Kind
+from overfly.workloads.faults import Kind
 from tests.simulation.stage import PATIENCE_S, Stage, chain
 from tests.simulation.test_ground_faults import holders_of
 

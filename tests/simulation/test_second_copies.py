@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.contacts.routes import Router
 from overfly.dtn.store import cut
 from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
@@ -12,7 +13,6 @@ from overfly.model.fleet import GROUND
 from overfly.model.future import Future
 from overfly.model.messages import Holding, Telecommand, decode_telecommand, encode
 from overfly.model.plan import Hop, Proposal, Refusal
-from overfly.orbits.routes import Router
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.planners import SimulatedPlanners
 from tests.simulation.stage import Stage, chain, job, slow_join

@@ -13,7 +13,7 @@ from overfly.model.plan import PlanRequest
 from overfly.model.policy import QueuePolicy
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
-from overfly.traffic.workload import Submission
+from overfly.workloads.workload import Submission
 from tests.planning.bench import tiled
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.swarm.fleets import contacts_of, fleet_of

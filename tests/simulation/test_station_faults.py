@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 from tests.simulation.stage import Stage, chain, job
 
 

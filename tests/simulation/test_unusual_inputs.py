@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.audit.check import check
+from overfly.contacts.plan import ContactPlan
 from overfly.model.plan import Refusal
-from overfly.orbits.contacts import ContactPlan
 from overfly.simulation.run import simulate
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, write_workload
 from tests.fleets import kestrel, small
 from tests.planning.bench import Bench, tiled
 from tests.simulation.stage import Stage, chain, job

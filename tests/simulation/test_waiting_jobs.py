@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from overfly.traffic.faults import Fault
-from overfly.traffic.workload import Submission
+from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import Trial
 

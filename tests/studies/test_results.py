@@ -15,7 +15,7 @@ from overfly.studies.runner import Run, Series
 from overfly.studies.study import read_study
 from overfly.studies.table import as_text
 from overfly.studies.variants import make_variants
-from overfly.traffic.workload import read_workload
+from overfly.workloads.workload import read_workload
 from tests.fleets import SMALL
 
 

@@ -10,15 +10,15 @@ import pytest
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
 from overfly.studies import run_study
 from overfly.studies.paper import plan_on_paper, plan_workload
 from overfly.studies.study import read_study
 from overfly.studies.variants import make_variants
-from overfly.traffic.generate import make_workload
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.generate import make_workload
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, write_workload
 from tests.fleets import SMALL
 
 SHORT = ("--fleet", SMALL, "--jobs-per-day", 240, "--hours", 1)

@@ -15,9 +15,9 @@ from overfly.studies.store import RunStore
 from overfly.studies.study import read_study
 from overfly.studies.variants import make_variants
 from overfly.studies.version import code_version
-from overfly.traffic.faults import read_faults, read_variation
-from overfly.traffic.generate import make_workload
-from overfly.traffic.workload import read_workload, write_workload
+from overfly.workloads.faults import read_faults, read_variation
+from overfly.workloads.generate import make_workload
+from overfly.workloads.workload import read_workload, write_workload
 from tests.fleets import EXAMPLES, SMALL
 
 KIRUNA = '{ name = "kiruna", lat = 67.86, lon = 20.96, antennas = 2 }'

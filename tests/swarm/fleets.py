@@ -4,9 +4,9 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import parse_fleet
-from overfly.orbits.contacts import ContactPlan
 
 _PLACES = (
     ("svalbard", 78.23, 15.41),

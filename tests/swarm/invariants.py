@@ -29,7 +29,7 @@ from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 from tests.swarm.copies import CopyBound
 
 CHECKS_TO_CATCH_UP = 4

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from random import Random
 from typing import Any
 
-from overfly.traffic.workload import Submission
+from overfly.workloads.workload import Submission
 
 Json = dict[str, Any]
 Place = tuple[float, float]

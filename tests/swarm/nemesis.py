@@ -13,8 +13,8 @@ from random import Random
 
 from overfly.ground.records.schema import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
-from overfly.traffic.faults import STRIKES, Fault, Kind
-from overfly.traffic.generate import make_churn
+from overfly.workloads.faults import STRIKES, Fault, Kind
+from overfly.workloads.generate import make_churn
 from tests.swarm.invariants import has_intact_segments
 from tests.swarm.trial import Event, Trial, is_move
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 from random import Random
 
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 from tests.simulation.stage import Stage, chain
 from tests.swarm.nemesis import Nemesis
 

@@ -16,12 +16,12 @@ from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.job import JobRecord
 from overfly.model.plan import Plan
 from overfly.model.variation import EXACT, Variation
+from overfly.runs.record import FAULTS
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import STRIDE_S, Simulation
-from overfly.traffic.faults import STRIKES, Fault, write_faults
-from overfly.traffic.record import FAULTS
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import Submission, write_workload
+from overfly.workloads.faults import STRIKES, Fault, write_faults
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, write_workload
 from tests.swarm.fleets import ALL_SHAPES, contacts_of
 from tests.swarm.invariants import Invariants, excess_repairs, leftovers
 

@@ -11,8 +11,8 @@ from starlette.exceptions import HTTPException
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_json, respond
+from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
-from overfly.orbits.contacts import ContactPlan, ContactTable
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 
 INTERVAL_S = 600

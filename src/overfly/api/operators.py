@@ -8,8 +8,8 @@ from overfly.api.incidents import incident_routes
 from overfly.api.metrics import Metrics
 from overfly.api.monitoring import monitoring_routes
 from overfly.api.outages import outage_routes
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import SiteCore
-from overfly.orbits.contacts import ContactPlan
 
 
 def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> list[APIRouter]:

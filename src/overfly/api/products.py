@@ -36,7 +36,7 @@ def product_routes(service: JobService) -> APIRouter:
 
     # Import GEOS only when it is needed, because satellites are forked from the process that loads this module.
     def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
-        from overfly.products.stac import stac_item
+        from overfly.orders.stac import stac_item
 
         return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook")
 

@@ -13,7 +13,7 @@ from overfly.audit.tolerance import Tolerance
 from overfly.audit.verdict import Rule, Verdict
 from overfly.model.job import Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.traffic.workload import run_limit_s
+from overfly.workloads.workload import run_limit_s
 
 
 class Notice(NamedTuple):

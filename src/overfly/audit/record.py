@@ -31,8 +31,8 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.variation import EXACT, Variation
-from overfly.traffic import faults
-from overfly.traffic.workload import Submission, read_workload
+from overfly.workloads import faults
+from overfly.workloads.workload import Submission, read_workload
 
 
 class Contact(NamedTuple):

@@ -41,7 +41,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Job, JobRecord
-from overfly.runtime.cluster import bundles
+from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.launch.up import prepare_restored
@@ -85,7 +85,7 @@ def restore_cluster(
 
     The host bundles in `bundles_folder` are reissued with new keys and a new token.
     """
-    bundle = bundles.HostBundle.open(bundles_folder)
+    bundle = credentials.HostBundle.open(bundles_folder)
     if not (bundles_folder / ENDPOINTS).exists():
         raise InputError(
             f"--bundles: {bundles_folder} is a host's bundle; name the folder that `overfly cluster init` wrote"
@@ -94,8 +94,9 @@ def restore_cluster(
     now_s = bundle.cluster.mission_s(time.time())
     if now_s < backup.manifest.mission_s:
         raise InputError(
-            f"{bundles_folder / bundles.CLUSTER}: mission time would go back from {backup.manifest.mission_s:.0f} s to "
-            f"{now_s:.0f} s; check this machine's clock, and give `speed` and `starts` their earlier values"
+            f"{bundles_folder / credentials.CLUSTER}: mission time would go back from "
+            f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; "
+            "check this machine's clock, and give `speed` and `starts` their earlier values"
         )
     hosts = {
         node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites
@@ -103,7 +104,7 @@ def restore_cluster(
     with new_private_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
         restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, later)
-        renewed = bundles.renew_for_restore(bundles_folder)
+        renewed = credentials.renew_for_restore(bundles_folder)
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))

@@ -11,7 +11,7 @@ from overfly.cli.options import AsJson, FleetFile, Speed, positive
 from overfly.cli.output import print_json, show
 
 if TYPE_CHECKING:
-    from overfly.runtime.cluster.bundles import HostBundle
+    from overfly.runtime.cluster.credentials import HostBundle
     from overfly.runtime.cluster.file import Host
 
 ClusterFolder = Annotated[Path, typer.Argument(help="The folder that `overfly cluster init` wrote.")]
@@ -40,7 +40,7 @@ def init(
     """Place a fleet's nodes on hosts, and write each host's bundle: the cluster file, keys and certificates."""
     from overfly.model.errors import InputError
     from overfly.model.fleet_file import load_fleet
-    from overfly.runtime.cluster import bundles
+    from overfly.runtime.cluster import credentials
     from overfly.runtime.cluster.file import Cluster
     from overfly.runtime.cluster.placement import place
 
@@ -49,7 +49,7 @@ def init(
     loaded = load_fleet(fleet)
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
-    _announce(bundles.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)
+    _announce(credentials.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)
 
 
 def update(
@@ -58,9 +58,9 @@ def update(
     as_json: AsJson = False,
 ) -> None:
     """Issue every bundle again, with new keys, after a change to the fleet or the cluster file."""
-    from overfly.runtime.cluster import bundles
+    from overfly.runtime.cluster import credentials
 
-    _announce(bundles.update(folder, fleet), as_json)
+    _announce(credentials.update(folder, fleet), as_json)
 
 
 def host(

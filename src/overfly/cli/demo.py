@@ -54,10 +54,10 @@ def demo(
 def _fly(out: Path, small: bool | None, seed: int) -> Path:
     from overfly.model.fleet_file import load_fleet
     from overfly.runtime.launch.run import run
-    from overfly.traffic.faults import write_faults
-    from overfly.traffic.generate import make_churn, make_workload
-    from overfly.traffic.scenario import Scenario
-    from overfly.traffic.workload import write_workload
+    from overfly.workloads.faults import write_faults
+    from overfly.workloads.generate import make_churn, make_workload
+    from overfly.workloads.scenario import Scenario
+    from overfly.workloads.workload import write_workload
 
     preset = SMALL if (_machine_is_small() if small is None else small) else KESTREL
     fleet_path = EXAMPLES / preset.fleet_file

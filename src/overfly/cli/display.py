@@ -11,8 +11,8 @@ from rich.text import Text
 
 from overfly.model.job import JobRecord, Quote
 from overfly.reports.units import minutes
-from overfly.traffic.scenario import RunStatus, Tally
-from overfly.traffic.summary import Summary
+from overfly.runs.summary import Summary
+from overfly.workloads.scenario import RunStatus, Tally
 
 REDRAW_WALL_S = 0.2
 LOG_LINE_WALL_S = 10

@@ -12,8 +12,8 @@ from overfly.cli.options import AsJson, FleetFile, Seed, Speed
 from overfly.cli.output import print_json, show
 
 if TYPE_CHECKING:
-    from overfly.traffic.scenario import RunStatus
-    from overfly.traffic.summary import Summary
+    from overfly.runs.summary import Summary
+    from overfly.workloads.scenario import RunStatus
 
 DEFAULT_SPEED = 120.0
 
@@ -36,7 +36,7 @@ def run(
 ) -> None:
     """Play a workload on real processes, sockets and disks."""
     from overfly.runtime.launch.run import run as drive
-    from overfly.traffic.scenario import Scenario
+    from overfly.workloads.scenario import Scenario
 
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)
@@ -59,7 +59,7 @@ def simulate(
 ) -> None:
     """Play a workload in a simulator, which runs the real node code on virtual time."""
     from overfly.simulation.run import simulate as drive
-    from overfly.traffic.scenario import Scenario
+    from overfly.workloads.scenario import Scenario
 
     _warn_of_stand_ins(fleet)
     scenario = Scenario(fleet, workload, faults, out, products)

@@ -37,8 +37,8 @@ def workload(
 
     Each seed has its own map.
     """
-    from overfly.traffic.generate import make_workload
-    from overfly.traffic.workload import write_workload
+    from overfly.workloads.generate import make_workload
+    from overfly.workloads.workload import write_workload
 
     lines = make_workload(seed, jobs, hours, max_tiles=max_tiles, max_lat_deg=max_lat, deadline_s=deadline)
     write_workload(out, lines)
@@ -63,8 +63,8 @@ def churn(
     from overfly.model.fields import convert
     from overfly.model.fleet_file import load_fleet
     from overfly.model.variation import EXACT, Variation
-    from overfly.traffic.faults import write_faults
-    from overfly.traffic.generate import make_churn
+    from overfly.workloads.faults import write_faults
+    from overfly.workloads.generate import make_churn
 
     ranges = given_ranges(step_time, output_size, link_rate)
     variation = convert({"seed": seed, **ranges}, Variation, "the variation") if ranges else EXACT

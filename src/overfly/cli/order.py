@@ -11,7 +11,7 @@ from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_js
 from overfly.cli.options import AsJson, positive
 from overfly.model.errors import InputError
 from overfly.model.job_format import job_to_json
-from overfly.products.recipes import DEFAULT_TERMS, RECIPES, Terms, write_job
+from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, Terms, write_job
 
 RecipeName = StrEnum("RecipeName", list(RECIPES))  # type: ignore[misc]
 _RECIPES_HELP = " ".join(f"{name}: {recipe.description}" for name, recipe in RECIPES.items())

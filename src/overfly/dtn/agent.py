@@ -4,6 +4,8 @@ import math
 from abc import abstractmethod
 from collections.abc import Sequence
 
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody, CustodyOwner
 from overfly.dtn.forwarding import Forwarder
@@ -14,8 +16,6 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.messages import MissedContact
 from overfly.model.ports import DAMAGE, Host
-from overfly.orbits.contacts import ContactPlan
-from overfly.orbits.routes import Router
 
 
 class Agent(CustodyOwner):

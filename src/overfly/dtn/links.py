@@ -3,11 +3,11 @@
 import math
 from collections.abc import Collection
 
+from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
 from overfly.model.contact import Contact
 from overfly.model.plan import Hop, Route
 from overfly.model.ports import Host
-from overfly.orbits.routes import Router
 
 SUSPECT_S = 900
 """Detours avoid a peer for this long after a contact with it has failed."""

@@ -4,6 +4,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.election import Election
 from overfly.ground.leader.leader import Leader
 from overfly.ground.network import messages as msg
@@ -22,7 +23,6 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.ports import SiteHost
-from overfly.orbits.contacts import ContactPlan
 
 
 class SiteCore(StationCore):

@@ -8,6 +8,7 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.store import Held, is_intact
 from overfly.ground.network import messages as msg
@@ -21,7 +22,6 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
-from overfly.orbits.contacts import ContactPlan
 
 REPEAT_REPORT_WALL_S = 2.0
 FORWARD_AGAIN_S = 3600

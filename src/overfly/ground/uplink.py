@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from overfly.contacts.routes import Router
 from overfly.dtn.forwarding import address
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
@@ -10,7 +11,6 @@ from overfly.ground.network.messages import Message, Uplink
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Telecommand
 from overfly.model.plan import CommandRoute
-from overfly.orbits.routes import Router
 
 
 class Awaited(NamedTuple):

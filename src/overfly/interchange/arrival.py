@@ -1,7 +1,7 @@
 """Finds the earliest arrival of one bundle on a contact plan, by Dijkstra's search.
 
 A bundle is sent whole within one contact, arrives a light time after its last byte left, and may wait at any node.
-The links are assumed to carry no other traffic. The planner's own search (`orbits/search.py`) ignores light time,
+The links are assumed to carry no other traffic. The planner's own search (`contacts/search.py`) ignores light time,
 because including it would slow every plan. A test checks that the two searches agree.
 """
 

@@ -4,9 +4,9 @@ ION and HDTN identify nodes by number. A fleet's nodes are numbered from 1, sate
 list the names, in comments or fields that those programs ignore.
 """
 
+from overfly.contacts.plan import ContactPlan
 from overfly.interchange.schedule import OneWay, Schedule
 from overfly.model.fleet import Fleet
-from overfly.orbits.contacts import ContactPlan
 
 
 def fleet_schedule(fleet: Fleet, start_s: float, end_s: float) -> Schedule:

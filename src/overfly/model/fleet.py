@@ -53,7 +53,7 @@ class Station(Table, frozen=True):
     bookable: Annotated[int, Meta(ge=0, le=99)] | None = None
     """How many of the antennas are left out of the standing contact plan, to be booked on demand for products.
 
-    If the file leaves it out, it is chosen to suit the fleet: see `orbits/blocks.py`.
+    If the file leaves it out, it is chosen to suit the fleet: see `contacts/blocks.py`.
     """
 
     def __post_init__(self) -> None:

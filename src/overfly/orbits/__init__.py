@@ -1,1 +1,1 @@
-"""Orbit propagation, access windows, the fleet's contact plan, and earliest-arrival routes over its contacts."""
+"""Where the satellites are, and when they can see a target or a station."""

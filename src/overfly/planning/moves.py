@@ -20,10 +20,10 @@ from contextlib import ExitStack
 import numpy as np
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
-from overfly.orbits.contacts import ContactPlan
-from overfly.orbits.routes import Router
 from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
 from overfly.resources import timelines as tl

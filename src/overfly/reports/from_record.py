@@ -13,7 +13,7 @@ from overfly.audit.tolerance import SKEW_S
 from overfly.model.errors import NotFound
 from overfly.model.job import UNDER_WAY
 from overfly.reports.explanation import Execution, Explanation, Route, Setback, merged
-from overfly.traffic.workload import Submission
+from overfly.workloads.workload import Submission
 
 _PLANNING_S = 60
 """A new plan that comes this soon after a failure is described in one sentence with it."""

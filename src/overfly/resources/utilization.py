@@ -3,10 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.overview import LinkLoad, Load, StoreLoad
-from overfly.orbits.contacts import ContactPlan
-from overfly.resources.catalog import STORE, TRANSMITTER
+from overfly.resources.kinds import STORE, TRANSMITTER
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, BINS, FULL, Ints
 

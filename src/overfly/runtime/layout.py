@@ -11,10 +11,10 @@ from msgspec import Struct
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.variation import EXACT, Variation
+from overfly.runs.events import EventLog
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.security.identity import Address
 from overfly.security.trust import AUTHORITY
-from overfly.traffic.events import EventLog
 
 LOOPBACK = "127.0.0.1"
 ARCHIVE = "archive"

@@ -10,6 +10,7 @@ on its way elsewhere, if that is on a detour or its origin is in doubt, since th
 
 from collections.abc import Container
 
+from overfly.contacts.plan import ContactPlan
 from overfly.dtn.custody import MAX_DETOURS, Custody
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store
@@ -18,7 +19,6 @@ from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Holding, Release
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
-from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
 
 SPARE_WITHIN_S = 3 * 3600

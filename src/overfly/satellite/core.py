@@ -11,6 +11,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.signatures import Signer
@@ -32,7 +33,6 @@ from overfly.model.messages import (
 )
 from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import SatelliteHost
-from overfly.orbits.contacts import ContactPlan
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.eviction import evictable

@@ -9,7 +9,7 @@ from functools import partial
 
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.world import World
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 
 CORRUPT_RETRY_S = 30
 

@@ -10,11 +10,11 @@ from functools import partial
 
 from overfly.model.fleet import Fleet
 from overfly.processes.worker import Worker
+from overfly.runs.record import Record
 from overfly.simulation.exchange import SharedExchange
 from overfly.simulation.injector import Injector
 from overfly.simulation.radios import ContactKey
 from overfly.simulation.world import World
-from overfly.traffic.record import Record
 
 SATELLITES_PER_SHARD = 20
 MAX_SHARDS = 48

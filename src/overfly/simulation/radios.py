@@ -13,13 +13,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 
+from overfly.contacts.plan import ContactPlan
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import overhead_bytes
 from overfly.model.bundles import Bundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.variation import Variation
-from overfly.orbits.contacts import ContactPlan
 from overfly.simulation.exchange import Exchange, Frame
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness

@@ -12,9 +12,9 @@ from typing import Protocol
 
 from msgspec import Struct, msgpack
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest, Proposal, Reservations
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.moves import Proposer
 from overfly.processes.worker import Worker
 

@@ -15,26 +15,26 @@ from typing import NamedTuple
 
 import psutil
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.planner_queue import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.planner import warm_up
 from overfly.processes.parallel import usable_cores
 from overfly.processes.worker import Worker
+from overfly.runs.analysts import Analysts
+from overfly.runs.record import Record
+from overfly.runs.summary import Summary
 from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
 from overfly.simulation.world import World
-from overfly.traffic.analysts import Analysts
-from overfly.traffic.faults import read_faults, read_variation
-from overfly.traffic.record import Record
-from overfly.traffic.scenario import RunStatus, Scenario
-from overfly.traffic.summary import Summary
-from overfly.traffic.workload import MAX_TAIL_S, read_workload, run_limit_s
+from overfly.workloads.faults import read_faults, read_variation
+from overfly.workloads.scenario import RunStatus, Scenario
+from overfly.workloads.workload import MAX_TAIL_S, read_workload, run_limit_s
 
 STRIDE_S = 120
 CONTACTS_AHEAD_S = 4 * 3600

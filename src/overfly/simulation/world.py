@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
@@ -12,7 +13,7 @@ from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.variation import EXACT, Variation
-from overfly.orbits.contacts import ContactPlan
+from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Events, Machine
@@ -24,7 +25,6 @@ from overfly.simulation.records import Cluster, SiteRecords
 from overfly.simulation.replicas import InlineReplicas, Replicas
 from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 from overfly.simulation.timeline import Timeline
-from overfly.traffic.calls import Call
 
 CLIENT_TIMEOUT_S = 600
 

@@ -17,10 +17,10 @@ from overfly.model.job import Job
 from overfly.model.job_format import parse_job
 from overfly.model.variation import Variation
 from overfly.studies.study import Generator
-from overfly.traffic.faults import read_faults, write_faults
-from overfly.traffic.generate import make_paired_churn, make_workload
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.workload import Submission, read_workload, write_workload
+from overfly.workloads.faults import read_faults, write_faults
+from overfly.workloads.generate import make_paired_churn, make_workload
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, read_workload, write_workload
 
 FLEET, WORKLOAD, FAULTS = "fleet.toml", "workload.jsonl", "faults.jsonl"
 _COPY_SPREAD_S = 1800

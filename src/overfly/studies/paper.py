@@ -9,17 +9,17 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
 from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.moves import Proposer
+from overfly.runs.summary import nearest_rank
 from overfly.studies.figures import Figures
 from overfly.studies.inputs import valid_jobs
-from overfly.traffic.scenario import Scenario
-from overfly.traffic.summary import nearest_rank
-from overfly.traffic.workload import Submission, read_workload
+from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, read_workload
 
 
 @dataclass

@@ -2,7 +2,7 @@
 
 from overfly.simulation.run import simulate
 from overfly.studies.figures import Figures
-from overfly.traffic.scenario import Scenario
+from overfly.workloads.scenario import Scenario
 
 
 def simulate_on_one_core(scenario: Scenario, seed: int) -> Figures:

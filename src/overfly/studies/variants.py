@@ -20,9 +20,9 @@ from overfly.model.variation import EXACT, Variation
 from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
 from overfly.studies.inputs import FAULTS, FLEET, WORKLOAD, Inputs, first_hours, valid_jobs
 from overfly.studies.study import Generator, Study
-from overfly.traffic.faults import read_faults, read_variation
-from overfly.traffic.generate import make_workload
-from overfly.traffic.workload import read_workload
+from overfly.workloads.faults import read_faults, read_variation
+from overfly.workloads.generate import make_workload
+from overfly.workloads.workload import read_workload
 
 BASELINE = "baseline"
 _REFERENCE_JOBS_PER_DAY = 9000

@@ -10,8 +10,8 @@ import pytest
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.cluster import bundles
-from overfly.runtime.cluster.bundles import HostBundle
+from overfly.runtime.cluster import credentials
+from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster, Host
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.cluster.placement import place
@@ -25,7 +25,7 @@ ORBIT = [Host(f"o{i}", f"192.0.2.{i + 1}") for i in range(2)]
 @pytest.fixture
 def bundle(tmp_path: Path) -> HostBundle:
     cluster = Cluster(30, datetime.fromtimestamp(1000, UTC), place(FLEET, ORBIT, GROUND))
-    return bundles.create(tmp_path / "bundles", SMALL, cluster)
+    return credentials.create(tmp_path / "bundles", SMALL, cluster)
 
 
 def test_no_two_control_sites_share_a_host() -> None:
@@ -49,14 +49,14 @@ def test_an_update_moves_no_node_and_renews_every_key(bundle: HostBundle, tmp_pa
     token, authority = bundle.token, (bundle.credentials / "ca.pem").read_bytes()
     grown = tmp_path / "grown.toml"
     grown.write_text(SMALL.read_text().replace("satellites = 20, planes = 4", "satellites = 24, planes = 4"))
-    updated = bundles.update(bundle.folder, grown)
+    updated = credentials.update(bundle.folder, grown)
     assert bundle.cluster.addresses.items() < updated.cluster.addresses.items()
     assert [len(host.nodes) for host in updated.cluster.hosts[5:]] == [22, 22]
     assert updated.token == token and (bundle.credentials / "ca.pem").read_bytes() != authority
 
     grown.write_text(SMALL.read_text().replace('"oregon"', '"ohio"'))
     with pytest.raises(InputError, match="control sites cannot change"):
-        bundles.update(bundle.folder, grown)
+        credentials.update(bundle.folder, grown)
 
 
 @pytest.mark.parametrize(

@@ -2,10 +2,10 @@ import json
 import random
 from pathlib import Path
 
+from overfly.runs.events import ROLL_BYTES
 from overfly.runtime.host.rotation import files_of, rotate
 from overfly.runtime.layout import Folders
-from overfly.traffic.events import ROLL_BYTES
-from overfly.traffic.lines import read_plain
+from overfly.workloads.lines import read_plain
 
 
 def write_events(record: Path, count: int) -> None:

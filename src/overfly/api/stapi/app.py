@@ -22,7 +22,7 @@ from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
 from overfly.api.stapi.requests import FILTER, Constraints, Parameters
 from overfly.ground.service.jobs import JobService
-from overfly.products.recipes import RECIPES
+from overfly.orders.recipes import RECIPES
 
 MAX_POSITIONS = 2000
 """The most positions in a request's geometry. The library checks and re-encodes them on the site's event loop."""

@@ -20,8 +20,8 @@ import psutil
 
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model.errors import InputError, Unavailable
+from overfly.orders.areas import Tile, footprint, tiles_of
 from overfly.processes.spawn import spawn
-from overfly.products.areas import Tile, footprint, tiles_of
 
 
 class Limits(NamedTuple):

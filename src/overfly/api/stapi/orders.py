@@ -20,9 +20,9 @@ from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Query, place_of
-from overfly.products.areas import Tile
-from overfly.products.recipes import recipe_of
-from overfly.products.stac import COG_TYPE
+from overfly.orders.areas import Tile
+from overfly.orders.recipes import recipe_of
+from overfly.orders.stac import COG_TYPE
 
 MAX_PER_PAGE = 50
 _PAGE_STEPS = 1000

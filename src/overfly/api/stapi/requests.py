@@ -13,7 +13,7 @@ from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer, Job
 from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S
-from overfly.products.recipes import Terms, job_over
+from overfly.orders.recipes import Terms, job_over
 
 SUN = "view:sun_elevation"
 FILTER = "stapi filter"

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from overfly.ground.admission.fair_share import FairShare
 from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
 from overfly.ground.admission.submissions import Submissions
-from overfly.ground.answers import answer_repeat
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.repeats import answer_repeat
 from overfly.model.errors import Unavailable
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
@@ -27,7 +27,7 @@ from overfly.model.job_format import fingerprint
 from overfly.model.plan import PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
-from overfly.planning.admission import Admission
+from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
 
 

@@ -20,7 +20,7 @@ from overfly.model.plan import Reservations
 from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import TRANSMITTER
+from overfly.resources.kinds import TRANSMITTER
 from overfly.resources.ledger import Ledger
 
 FRACTION_OF_FREE = 0.25

@@ -16,7 +16,7 @@ Most such searches gain nothing, so they are spaced out, and are put off while t
 
 Repairs that break one after another show that ground control does not yet know who is down. So each doubles the wait
 for the next. A job is *stalled* while it has no repair, and *parked* if that is because the fleet is overcommitted: see
-`planning/admission.py`. Only a job whose plan a fault has broken is ever parked or given up.
+`planning/headroom.py`. Only a job whose plan a fault has broken is ever parked or given up.
 """
 
 import math

@@ -4,6 +4,7 @@ import math
 
 from msgspec import json, msgpack
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
@@ -15,7 +16,6 @@ from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.model.ports import Host
-from overfly.orbits.contacts import ContactPlan
 from overfly.resources.ledger import Ledger
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 

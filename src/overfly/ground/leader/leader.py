@@ -4,9 +4,10 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
 from overfly.dtn.signatures import Signer
 from overfly.ground.admission.admissions import Admissions
-from overfly.ground.answers import answer_cancel
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
@@ -21,6 +22,7 @@ from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LIVE, decode_live, encode, read_all
 from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model.errors import Unavailable
@@ -29,8 +31,6 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.messages import MissedContact, Telecommand, Telemetry
 from overfly.model.ports import SiteHost, next_turn, sleep
-from overfly.orbits.contacts import ContactPlan
-from overfly.orbits.routes import Router
 
 JOBS_PER_READ = 250
 """How many live jobs a new leader loads in one read of the records.

@@ -13,14 +13,14 @@ from dataclasses import dataclass
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from overfly.ground.answers import answer_cancel, answer_repeat
 from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
-from overfly.ground.service.answered import answered
+from overfly.ground.repeats import answer_cancel, answer_repeat
+from overfly.ground.service.entry_points import answered
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Answer, JobRecord, Quote

@@ -11,7 +11,7 @@ from overfly.ground.estimation.outages import read_outages
 from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, Withdraw
-from overfly.ground.service.answered import answered
+from overfly.ground.service.entry_points import answered
 from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet

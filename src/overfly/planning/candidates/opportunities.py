@@ -17,7 +17,7 @@ from overfly.planning.problem.prices import Prices, priced_s
 from overfly.planning.routing.search import AIRTIME, ARRIVAL, CONTACT, EVERYWHERE, SLOWEST, Network, search
 from overfly.planning.routing.transfers import BEGINS, ENDS, route_batches
 from overfly.planning.tier import CAMERAS, PROCESSORS, STORAGE
-from overfly.resources.catalog import CAMERA, PROCESSOR, STORE, parts_of
+from overfly.resources.kinds import CAMERA, PROCESSOR, STORE, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room, undo
 
 WHERE, READY, COST = range(3)

@@ -17,7 +17,7 @@ from overfly.planning.candidates.opportunities import READY, Load, find_offloads
 from overfly.planning.candidates.overflights import Overflights, Scene
 from overfly.planning.problem.job_graph import Branch, TilePipeline, Work
 from overfly.planning.tier import CAMERAS, DOWNLINK_S, Tier
-from overfly.resources.catalog import CAMERA
+from overfly.resources.kinds import CAMERA
 from overfly.resources.timelines import FULL, NEVER, first_gap
 
 ON_BOARD = NEVER

@@ -6,16 +6,16 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Reach
 from overfly.model.artifact import Holders
 from overfly.model.fleet import Fleet
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import PlanRequest
-from overfly.orbits.contacts import ContactPlan
-from overfly.orbits.routes import Reach
 from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.problem.prices import Prices, congestion, link_price
-from overfly.resources.catalog import parts_of
+from overfly.resources.kinds import parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints
 

@@ -26,7 +26,7 @@ from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.storage import HeldStorage
 from overfly.planning.problem.trail import Trail
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import STORE
+from overfly.resources.kinds import STORE
 from overfly.resources.timelines import NEVER, SUNK, UNTIL_JOB_ENDS, Row, Rows
 
 _Use = tuple[int, int, int, int]

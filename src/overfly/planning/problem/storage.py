@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.plan import Copy, Plan, Progress
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import STORE, parts_of
+from overfly.resources.kinds import STORE, parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import SUNK, UNTIL_JOB_ENDS, Row, Rows
 

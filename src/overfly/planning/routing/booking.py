@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING
 
 from numba import njit
 
-from overfly.orbits.table import first_row_from
+from overfly.contacts.table import first_row_from
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import TRANSMITTER
+from overfly.resources.kinds import TRANSMITTER
 from overfly.resources.timelines import NEVER, Timelines, first_gap, try_reserve
 
 if TYPE_CHECKING:

@@ -19,12 +19,12 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.orbits.contacts import ContactTable
-from overfly.orbits.frontier import Frontier, new_frontier, offer, take
-from overfly.orbits.table import first_row_from
+from overfly.contacts.frontier import Frontier, new_frontier, offer, take
+from overfly.contacts.plan import ContactTable
+from overfly.contacts.table import first_row_from
 from overfly.planning.problem.problem import Problem
 from overfly.planning.routing.booking import first_booking
-from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
+from overfly.resources.kinds import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room
 
 ANY_NEIGHBOUR = -1

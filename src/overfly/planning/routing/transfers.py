@@ -22,7 +22,7 @@ from overfly.planning.routing.search import (
     search,
 )
 from overfly.resources import timelines as tl
-from overfly.resources.catalog import STORE, TRANSMITTER, parts_of
+from overfly.resources.kinds import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, try_reserve, undo
 
 _COLUMNS = 8

@@ -23,8 +23,9 @@ from msgspec.structs import replace
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
+from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.cluster.bundles import HostBundle
+from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.data_format import check_format, mark_format
 from overfly.runtime.durable import mend_from_spare, write_with_spare
@@ -37,8 +38,7 @@ from overfly.runtime.launch.local import claim, planner_workers, prepare_machine
 from overfly.runtime.layout import Deployment, Folders
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
-from overfly.traffic.events import EventLog
-from overfly.traffic.faults import read_faults, read_variation
+from overfly.workloads.faults import read_faults, read_variation
 
 STATUS = "status.json"
 RECORD = "record"

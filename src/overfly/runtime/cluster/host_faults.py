@@ -21,9 +21,9 @@ from msgspec import Meta, field
 
 from overfly.model.errors import InputError
 from overfly.model.fields import LARGEST, Table, convert, shown, suggestion
-from overfly.runtime.cluster.bundles import HostBundle
-from overfly.traffic.faults import Fault
-from overfly.traffic.lines import read_json_lines
+from overfly.runtime.cluster.credentials import HostBundle
+from overfly.workloads.faults import Fault
+from overfly.workloads.lines import read_json_lines
 
 _JUST_BEFORE_S = 0.001
 _UnixTime = Annotated[float, Meta(ge=-LARGEST, le=LARGEST, description="a Unix time in seconds")]

@@ -14,17 +14,17 @@ from pathlib import Path
 
 import msgspec
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.errors import InputError
 from overfly.model.variation import EXACT
-from overfly.orbits.contacts import ContactPlan
-from overfly.runtime.cluster.bundles import FLEET, HostBundle
+from overfly.runs.events import read_events
+from overfly.runs.history import HistoryEntry
+from overfly.runs.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, WORKLOAD, Record
+from overfly.runs.summary import Summary
+from overfly.runtime.cluster.credentials import FLEET, HostBundle
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.host.rotation import files_of, read_meters, whole_lines
-from overfly.traffic.events import read_events
-from overfly.traffic.faults import Fault, read_variation, write_faults
-from overfly.traffic.history import HistoryEntry
-from overfly.traffic.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, WORKLOAD, Record
-from overfly.traffic.summary import Summary
+from overfly.workloads.faults import Fault, read_variation, write_faults
 
 
 def merge(

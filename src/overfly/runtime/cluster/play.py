@@ -10,15 +10,15 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from overfly.runs.record import EVENTS_FOLDER, Record
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.cluster.bundles import FLEET, HostBundle
+from overfly.runtime.cluster.credentials import FLEET, HostBundle
 from overfly.runtime.cluster.host import follow_wall_clock
 from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import raise_file_limit, until_signalled
 from overfly.runtime.layout import Deployment, Folders
-from overfly.traffic.record import EVENTS_FOLDER, Record
-from overfly.traffic.scenario import RunStatus, Tally
-from overfly.traffic.workload import read_workload, run_limit_s
+from overfly.workloads.scenario import RunStatus, Tally
+from overfly.workloads.workload import read_workload, run_limit_s
 
 _PULSE_WALL_S = 0.25
 

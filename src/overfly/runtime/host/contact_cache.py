@@ -3,7 +3,7 @@
 import os
 import time
 
-from overfly.orbits.contacts import ContactPlan
+from overfly.contacts.plan import ContactPlan
 from overfly.runtime.clock import MissionClock
 
 AHEAD_S = 6 * 3600

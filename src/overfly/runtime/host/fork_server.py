@@ -18,16 +18,16 @@ from functools import partial
 from msgspec.structs import replace
 
 from overfly.aio.rpc import BlockingChannel
-from overfly.orbits.contacts import ContactPlan
+from overfly.contacts.plan import ContactPlan
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.forks import CONTACT_CACHE, Exited, Start, Started, signal_group
 from overfly.runtime.host import kernels
 from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.process import NodeProcess
 from overfly.runtime.overrun import guarded_for
+from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
 
 
 class ForkServer:

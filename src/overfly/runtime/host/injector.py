@@ -23,10 +23,10 @@ import psutil
 
 from overfly.aio.bridge import awaited
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
+from overfly.runs.events import EventLog, read_event_file
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.node.disk import copy_synced, corrupt, damage, holds
-from overfly.traffic.events import EventLog, read_event_file
-from overfly.traffic.faults import Fault
+from overfly.workloads.faults import Fault
 
 _STRIKE_POLL_WALL_S = 0.01
 

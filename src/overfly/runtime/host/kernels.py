@@ -3,8 +3,8 @@
 import multiprocessing
 from collections.abc import Callable
 
+from overfly.contacts import routes
 from overfly.imaging import imager
-from overfly.orbits import routes
 from overfly.planning import planner
 
 _WARM_UPS = (planner.warm_up, imager.warm_up, routes.warm_up)

@@ -19,9 +19,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from overfly.runs.events import ROLL_BYTES
 from overfly.runtime.layout import ARCHIVE, Folders
-from overfly.traffic.events import ROLL_BYTES
-from overfly.traffic.lines import read_plain
+from overfly.workloads.lines import read_plain
 
 KEEP_MB = 2000.0
 _ROUND_WALL_S = 60.0

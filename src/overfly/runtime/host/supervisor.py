@@ -19,12 +19,12 @@ from collections.abc import AsyncIterator, Sequence
 from overfly.aio.rpc import Channel
 from overfly.model.errors import OverflyError
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
-from overfly.runtime.forks import CONTACT_CACHE, Exited, Start, Started, signal_group
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.stats import NodeStats, Stat
+from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
 
 READY_WALL_S = 180
 FIRST_RESTART_WALL_S = 0.05

@@ -19,13 +19,13 @@ from yarl import URL
 
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
+from overfly.runs.analysts import Analysts
+from overfly.runs.calls import Call
+from overfly.runs.record import Record
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
-from overfly.traffic.analysts import Analysts
-from overfly.traffic.calls import Call
-from overfly.traffic.record import Record
-from overfly.traffic.scenario import Tally
-from overfly.traffic.workload import Submission
+from overfly.workloads.scenario import Tally
+from overfly.workloads.workload import Submission
 
 TIMEOUT_WALL_S = 2.0
 """A client that gets no answer for this long tries another site, since the one that it asked may be frozen."""

@@ -14,10 +14,12 @@ from contextlib import ExitStack
 from msgspec.structs import replace
 
 from overfly.aio.rpc import decoder, encode
+from overfly.contacts.plan import ContactPlan
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.orbits.contacts import ContactPlan
+from overfly.runs.record import EVENTS_FOLDER, Record
+from overfly.runs.summary import Summary
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import read_meters
 from overfly.runtime.host.supervisor import Supervisor
@@ -26,11 +28,9 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import write_endpoints
 from overfly.runtime.layout import Folders
-from overfly.traffic.faults import read_faults, read_variation
-from overfly.traffic.record import EVENTS_FOLDER, Record
-from overfly.traffic.scenario import RunStatus, Scenario
-from overfly.traffic.summary import Summary
-from overfly.traffic.workload import read_workload, run_limit_s
+from overfly.workloads.faults import read_faults, read_variation
+from overfly.workloads.scenario import RunStatus, Scenario
+from overfly.workloads.workload import read_workload, run_limit_s
 
 _PULSE_WALL_S = 0.25
 

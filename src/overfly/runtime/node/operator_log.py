@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-from overfly.traffic.events import encode_event
+from overfly.runs.events import encode_event
 
 OPERATOR_LOG = "overfly.log"
 MAX_BYTES = 64_000_000

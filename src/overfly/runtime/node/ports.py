@@ -7,11 +7,11 @@ import traceback
 from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
+from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import Clock, Planners, Records
-from overfly.orbits.contacts import ContactPlan
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk

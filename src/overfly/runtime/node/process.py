@@ -18,16 +18,15 @@ from overfly.api import answer_relayed, make_api
 from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
-from overfly.orbits.contacts import ContactPlan
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.links import make_socket_folder
-from overfly.runtime.forks import raise_priority
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
@@ -41,6 +40,7 @@ from overfly.runtime.node.ports import (
 from overfly.runtime.node.records_proxy import RecordsProxy
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
+from overfly.runtime.supervision import raise_priority
 from overfly.satellite.core import SatelliteCore
 from overfly.security.tokens import Tokens
 

@@ -1,0 +1,1 @@
+"""The fleet's contact plan, and the earliest-arrival routes over its contacts."""

@@ -1,0 +1,169 @@
+"""The contact plan: the schedule of all crosslinks and passes, computed for any time from the fleet file alone.
+
+Every process computes the same plan, in blocks of time. Given a cache folder, the first process that needs a block or
+a table writes it there, and all of them map that one file into memory.
+"""
+
+import fcntl
+import hashlib
+from collections.abc import Iterator
+from functools import lru_cache
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from overfly.contacts.blocks import BlockPlanner
+from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, write_table
+from overfly.contacts.tuning import Tuning
+from overfly.model.contact import Contact
+from overfly.model.fleet import Fleet
+from overfly.model.policy import Policy
+from overfly.orbits.lru import LruCache
+
+__all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
+
+MAX_LOOKAHEAD_S = 86400
+"""A route search looks at most this far ahead."""
+
+_Span = tuple[int, int]
+"""A range of the contact plan's time blocks, as the numbers of the first and the last."""
+
+
+class SearchTable(NamedTuple):
+    """A table of the contacts up to `until_s`, for route searches that start between `from_s` and `renew_s`."""
+
+    contacts: ContactTable
+    from_s: float
+    renew_s: float
+    until_s: float
+
+
+class ContactPlan:
+    def __init__(self, fleet: Fleet, cache: Path | None = None, tuning: Tuning | None = None) -> None:
+        tuning = tuning or Tuning()
+        self._fleet = fleet
+        self._planner = BlockPlanner(fleet, tuning)
+        self._block_s = self._planner.block_s
+        self.bookable_antennas = self._planner.bookable_antennas
+        """For each station, how many antennas the standing plan leaves free to be booked on demand."""
+        self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
+        self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
+        self._tables: LruCache[_Span, ContactTable] = LruCache(12)
+
+    def prepare(self, start_s: float, end_s: float) -> None:
+        """Precompute the contact tables for lookups and route searches that start between `start_s` and `end_s`.
+
+        The tables extend a day beyond `end_s`, because a route search may look that far ahead.
+        """
+        for block in range(int(start_s // self._block_s), int(end_s // self._block_s) + 1):
+            self.near(block * self._block_s)
+            self.far(block * self._block_s)
+
+    def forget(self, before_s: float) -> None:
+        """Drop the contacts that end before `before_s` from memory and disk. They are recomputed if needed."""
+        kept = self._span(before_s, before_s)[0]
+        self._blocks.drop(lambda span: span[1] < kept)
+        self._tables.drop(lambda span: span[1] < kept)
+        if self._folder is not None:
+            for path in self._folder.glob("*_*"):
+                if int(path.stem.partition("_")[2]) < kept:
+                    path.unlink(missing_ok=True)
+
+    def discard_damaged(self) -> None:
+        """Delete the cached contact tables that fail their checksums. Call this before any is mapped into memory."""
+        for path in self._folder.glob("*.table") if self._folder else ():
+            if not is_intact(path):
+                path.unlink()
+
+    def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
+        """Return the node's contacts that overlap the span, sorted by start."""
+        names, index = self._fleet.names, self._fleet.index[node]
+        first, last = self._span(start_s, end_s)
+        contacts = []
+        for block in range(first, last + 1):
+            table = self._block(block)
+            own = slice(table.first[index], table.first[index + 1])
+            for peer, opens_s, closes_s, mbps in zip(*(c[own].tolist() for c in table[1:5]), strict=True):
+                if opens_s >= end_s:
+                    break
+                if closes_s > start_s:
+                    contacts.append(Contact(names[peer], opens_s, closes_s, mbps))
+        return contacts
+
+    def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
+        """Yield (node, peer, start_s, end_s, mbps) once for each contact that starts in the span, in order of start.
+
+        In a pass, the first node is the satellite.
+        """
+        names = self._fleet.names
+        for block in range(int(start_s // self._block_s), self._span(start_s, end_s)[1] + 1):
+            table = self._block(block)
+            sender = senders(table)
+            rows = np.flatnonzero(
+                (sender < table.peer) & (table.start_s >= start_s) & (table.start_s < end_s)
+            )
+            rows = rows[np.argsort(table.start_s[rows], kind="stable")]
+            columns = (column[rows].tolist() for column in (sender, *table[1:5]))
+            for a, b, opens_s, closes_s, mbps in zip(*columns, strict=True):
+                yield names[a], names[b], opens_s, closes_s, mbps
+
+    def table(self, start_s: float, end_s: float) -> ContactTable:
+        """Return a table with every contact that overlaps the span, and some before and after it."""
+        return self._tables.get(self._span(start_s, end_s), self._load)
+
+    def near(self, at_s: float) -> SearchTable:
+        """Return a table of the contacts from `at_s` to at least two hours later, which suffices for most routes."""
+        return self._search_table(at_s, self._block_s, self._block_s)
+
+    def far(self, at_s: float) -> SearchTable:
+        """Return a table of the contacts from `at_s` to at least `MAX_LOOKAHEAD_S` later."""
+        return self._search_table(at_s, 2 * self._block_s, MAX_LOOKAHEAD_S)
+
+    def _search_table(self, at_s: float, period_s: float, ahead_s: float) -> SearchTable:
+        from_s = float(at_s // period_s * period_s)
+        until_s = from_s + period_s + ahead_s
+        return SearchTable(self.table(from_s, until_s), from_s, from_s + period_s, until_s)
+
+    def _span(self, start_s: float, end_s: float) -> _Span:
+        first = max(0, int((start_s - self._planner.longest_s) // self._block_s))
+        return first, max(first, -int(-end_s // self._block_s) - 1)
+
+    def _block(self, block: int) -> ContactTable:
+        return self._blocks.get((block, block), self._load)
+
+    def _load(self, span: _Span) -> ContactTable:
+        if self._folder is None:
+            return self._make(span)
+        path = self._folder / f"{span[0]}_{span[1]}.table"
+        while True:
+            try:
+                return map_table(path)
+            except FileNotFoundError:
+                self._folder.mkdir(parents=True, exist_ok=True)
+                # The lock only saves work: whoever writes the file writes the same bytes.
+                with path.with_suffix(".lock").open("w") as lock:
+                    fcntl.flock(lock, fcntl.LOCK_EX)
+                    if not path.exists():
+                        write_table(self._make(span), path)
+
+    def _make(self, span: _Span) -> ContactTable:
+        first, last = span
+        if first == last:
+            return self._planner.plan(first)
+        return join([self._block(block) for block in range(first, last + 1)])
+
+
+def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:
+    """Return a hash of everything that the contact plan depends on, including this package's source code."""
+    inputs = msgspec.msgpack.encode((replace(fleet, policy=Policy()), tuning))
+    return hashlib.sha256(_code_digest() + inputs).hexdigest()[:16]
+
+
+@lru_cache(maxsize=1)
+def _code_digest() -> bytes:
+    package = Path(__file__).parents[1]
+    files = sorted([*package.glob("orbits/*.py"), *package.glob("contacts/*.py")])
+    return hashlib.sha256(b"".join(path.read_bytes() for path in files)).digest()

@@ -1,0 +1,86 @@
+"""Builds a job from an area and a recipe, such as "mosaic". The command line, the client and STAPI all use it.
+
+Every recipe captures each tile, masks its clouds and rectifies it, and then joins the tiles with its own steps.
+"""
+
+import secrets
+from collections.abc import Iterable
+from typing import Literal
+
+from msgspec import Struct
+
+from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
+from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
+from overfly.model.job_format import DEFAULT_DEADLINE_S
+
+TILE_MB = 3000.0
+_FOR_EACH_TILE = {"mask": "cloud_mask", "ortho": "orthorectify"}
+
+
+class Recipe(Struct, frozen=True):
+    description: str
+    joining: tuple[str, ...]
+    """The operations that combine the processed tiles, in order. The recipe is named after the last one."""
+
+    @property
+    def ops(self) -> set[str]:
+        """Return the operations that a fleet must have for this recipe."""
+        return {*_FOR_EACH_TILE.values(), *self.joining}
+
+
+RECIPES = {
+    "mosaic": Recipe("The area in colour and near infrared, with clouds cut out.", ("mosaic",)),
+    "change": Recipe("Where vegetation came (green) or went (red) in the last month.", ("mosaic", "change")),
+}
+
+
+class Terms(Struct, frozen=True, kw_only=True):
+    """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
+
+    key: str | None = None
+    """The key that identifies the job. By default it is random, so that repeating an order creates a new job."""
+    priority: Literal["routine", "urgent"] = "routine"
+    deadline_s: float = DEFAULT_DEADLINE_S
+    not_before_s: float = 0
+    min_sun_elevation_deg: float | None = None
+    tile_mb: float = TILE_MB
+
+
+DEFAULT_TERMS = Terms()
+
+
+def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
+    """Return the job that applies `recipe` to `area`, which is decoded GeoJSON.
+
+    `terms` are not checked here: ground control validates them when the job is submitted.
+    """
+    from overfly.orders.areas import tiles_of  # loads GEOS, which most commands can do without
+
+    if recipe not in RECIPES:
+        raise InputError(f"there is no recipe {recipe!r}; {suggestion(recipe, RECIPES)}")
+    return job_over(tiles_of(area), recipe, terms)
+
+
+def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) -> Job:
+    """Return the job for a recipe and a list of tiles, each of which is a latitude and a longitude."""
+    steps, ends = [], []
+    for number, (lat, lon) in enumerate(tiles):
+        steps.append(Step(f"cap{number}", CAPTURE, (), lat, lon, terms.tile_mb, terms.min_sun_elevation_deg))
+        for name, op in _FOR_EACH_TILE.items():
+            steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
+        ends.append(steps[-1].id)
+    for op in (*RECIPES[recipe].joining, DOWNLINK):
+        steps.append(Step(op, op, tuple(ends)))
+        ends = [op]
+    key = f"{recipe}-{secrets.token_hex(5)}" if terms.key is None else terms.key
+    return Job(key, tuple(steps), terms.priority, terms.deadline_s, terms.not_before_s)
+
+
+def recipe_of(job: Job) -> str | None:
+    """Return the name of the recipe that ends in the same operation as `job`, or None.
+
+    This also classifies jobs that were written by hand.
+    """
+    op = job.step[job.product].op
+    return op if op in RECIPES else None

@@ -1,0 +1,88 @@
+"""Builds the STAC item, the standard catalogue metadata, of a delivered product.
+
+The item depends only on the product and the job's record, so every control site returns the same one. STAC has fields
+for only one satellite and one viewing angle, but each tile of a product has its own. So the standard fields give the
+view furthest off nadir, and `overfly:captures` lists every tile's.
+"""
+
+from datetime import timedelta
+
+from overfly.imaging.cog import Provenance
+from overfly.imaging.product import describe
+from overfly.model.fleet import Fleet
+from overfly.model.job import JobRecord
+from overfly.orders.areas import Tile, footprint
+
+COG_TYPE = "image/tiff; application=geotiff; profile=cloud-optimized"
+EXTENSIONS = {"file": "2.1.0", "projection": "2.0.0", "view": "1.0.0"}
+
+_SHA256_MULTIHASH = "1220"
+
+
+def stac_item(
+    fleet: Fleet, record: JobRecord, head: bytes, product_href: str, quicklook_href: str
+) -> dict[str, object]:
+    """Return the STAC item of a delivered job. `head` is the product, or the first parts of a large one."""
+    assert record.delivery is not None and record.ended_s is not None, "only for a delivered job"
+
+    shown = describe(head)
+    return {
+        "type": "Feature",
+        "stac_version": "1.1.0",
+        "stac_extensions": [
+            f"https://stac-extensions.github.io/{name}/v{version}/schema.json"
+            for name, version in EXTENSIONS.items()
+        ],
+        "id": record.key,
+        "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
+        "geometry": footprint([Tile(shot.lat, shot.lon) for shot in shown.shots]),
+        "properties": _properties(fleet, shown, record.ended_s)
+        | {"overfly:attempts": record.delivery.attempts},
+        "links": [],
+        "assets": {
+            "product": {
+                "href": product_href,
+                "type": COG_TYPE,
+                "roles": ["data"],
+                "bands": [{"name": name} for name in shown.bands],
+                "data_type": "uint8",
+                "nodata": 0,
+                "file:size": record.delivery.parts.size_bytes if record.delivery.parts else len(head),
+                "file:checksum": _SHA256_MULTIHASH + record.delivery.sha256,
+            },
+            "quicklook": {"href": quicklook_href, "type": "image/png", "roles": ["thumbnail", "overview"]},
+        },
+    }
+
+
+def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, object]:
+    def when(time_s: float) -> str:
+        return f"{(fleet.epoch + timedelta(seconds=time_s)).replace(tzinfo=None).isoformat('T', 'seconds')}Z"
+
+    shots = sorted(shown.shots, key=lambda shot: shot.time_s)
+    satellites = sorted({shot.satellite for shot in shots})
+    steepest = max(shots, key=lambda shot: shot.off_nadir_deg)
+    return {
+        "datetime": when(shots[0].time_s),
+        "start_datetime": when(shots[0].time_s),
+        "end_datetime": when(shots[-1].time_s + fleet.satellite.capture_s),
+        "created": when(created_s),
+        "constellation": fleet.name.lower(),
+        **({"platform": satellites[0]} if len(satellites) == 1 else {}),
+        "view:off_nadir": round(steepest.off_nadir_deg, 2),
+        "view:azimuth": round(steepest.azimuth_deg % 360, 2),
+        "proj:code": "EPSG:4326",
+        "proj:shape": [shown.height, shown.width],
+        "overfly:satellites": satellites,
+        "overfly:captures": [
+            {
+                "satellite": shot.satellite,
+                "datetime": when(shot.time_s),
+                "lat": shot.lat,
+                "lon": shot.lon,
+                "off_nadir": round(shot.off_nadir_deg, 2),
+                "azimuth": round(shot.azimuth_deg % 360, 2),
+            }
+            for shot in shots
+        ],
+    }

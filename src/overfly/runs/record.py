@@ -1,0 +1,164 @@
+"""Writes the record of a run: the folder with its event logs, client history, contacts and summary.
+
+No node ever reads the record. It includes a copy of the run's input files, so the run can be checked or repeated from
+this folder alone.
+"""
+
+import heapq
+import json
+import shutil
+import tempfile
+from collections.abc import Iterable, Mapping
+from itertools import chain
+from operator import itemgetter
+from pathlib import Path
+
+import msgspec
+
+from overfly.model.errors import InputError
+from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.runs.events import EventLog, read_events
+from overfly.runs.history import HistoryEntry
+from overfly.runs.summary import EVENTS, Cost, Summary, summarize
+from overfly.workloads.lines import read_plain, write_plain
+from overfly.workloads.workload import read_workload
+
+FLEET = "fleet.toml"
+WORKLOAD = "workload.jsonl.gz"
+FAULTS = "faults.jsonl"
+VARIATION = "variation.jsonl"
+"""The `vary` line of a run whose record has no fault file."""
+HISTORY = "history.jsonl"
+CONTACTS = "contacts.csv"
+SUMMARY = "summary.json"
+EVENTS_FOLDER = "events"
+
+_Row = tuple[str, str, float, float, float]
+"""A contact's two nodes, its start and end times, and its rate in Mbit/s."""
+
+
+class Record:
+    def __init__(self, folder: Path, *, buffered: bool = False) -> None:
+        """Open the existing record in `folder` for writing.
+
+        With `buffered`, writes to the client history are faster, but the last ones are lost if the process is killed.
+        """
+        self.folder = folder
+        self._logs: dict[str, EventLog] = {}
+        self._history = (folder / HISTORY).open("ab", buffering=-1 if buffered else 0)
+
+    @classmethod
+    def create(
+        cls,
+        out: Path,
+        fleet_path: Path,
+        workload_path: Path,
+        faults_path: Path | None,
+        *,
+        buffered: bool = False,
+    ) -> "Record":
+        """Create a record in the folder `out`, copy the run's input files into it, and return it.
+
+        An earlier record in `out` is replaced. A folder that holds other files and no record raises `InputError`.
+        """
+        _refuse_foreign(out)
+        # Copy the input files to a temporary folder first, because they may be inside the record being replaced.
+        with tempfile.TemporaryDirectory() as temporary:
+            inputs = Path(temporary)
+            copy_fleet(fleet_path, inputs)
+            write_plain(inputs / WORKLOAD, read_plain(workload_path))
+            write_plain(inputs / FAULTS, read_plain(faults_path) if faults_path else b"")
+            shutil.rmtree(out / EVENTS_FOLDER, ignore_errors=True)
+            (out / EVENTS_FOLDER).mkdir(parents=True)
+            for name in (HISTORY, CONTACTS, SUMMARY, VARIATION):
+                (out / name).unlink(missing_ok=True)
+                (out / f"{name}.gz").unlink(missing_ok=True)
+            for path in inputs.iterdir():
+                shutil.copyfile(path, out / path.name)
+        return cls(out, buffered=buffered)
+
+    def events_path(self, name: str) -> Path:
+        """Return the path of the event log called `name`, so that another process can open and write it directly."""
+        return self.folder / EVENTS_FOLDER / f"{name}.jsonl"
+
+    def events(self, name: str, *, buffered: bool = False) -> EventLog:
+        if name not in self._logs:
+            self._logs[name] = EventLog(self.events_path(name), buffered=buffered)
+        return self._logs[name]
+
+    def history(self, entry: HistoryEntry) -> None:
+        self._history.write(msgspec.json.encode(entry) + b"\n")
+
+    def write_contacts(
+        self,
+        rows: Iterable[_Row],
+        control_bytes: Mapping[tuple[str, str, float], int],
+    ) -> None:
+        """Write `contacts.csv`: the standing contacts in `rows`, and the booked passes that both ends pointed for.
+
+        Nothing may be logged after this call, which reads the event logs.
+        """
+        self.close()
+        added_s = self._booked_passes()
+        with (self.folder / CONTACTS).open("w", encoding="utf-8") as file:
+            file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
+            for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
+                a, b, start_s, end_s, mbps = row
+                control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
+                file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
+
+    def _booked_passes(self) -> dict[_Row, float]:
+        """Return each booked pass that both ends pointed for, and when ground control decided on it."""
+        events = read_events(self.folder / EVENTS_FOLDER, ("pointed",))
+        pointed = {(e["node"], e["peer"], e["start_s"], e["end_s"]): e for e in events}
+        fleet = load_fleet(self.folder / FLEET)
+        return {
+            (a, b, start_s, end_s, fleet.ground_link.down_mbps): event["added_s"]
+            for (a, b, start_s, end_s), event in pointed.items()
+            if fleet.is_station(b) and (b, a, start_s, end_s) in pointed
+        }
+
+    def close(self) -> None:
+        for log in self._logs.values():
+            log.close()
+        self._history.close()
+
+    def finish(
+        self,
+        *,
+        speed: float,
+        wall_s: float,
+        cpu_s: float,
+        peak_memory_mb: float,
+        plan_ms: Iterable[float] = (),
+        **more: object,
+    ) -> Summary:
+        """Close the record, compute the run's summary, write it to `summary.json` and return it.
+
+        Nothing may be logged after this call. `plan_ms` gives planning times that are not in the event logs: the
+        simulator leaves them out so that a seed always gives identical logs. `more` gives extra fields for the summary.
+        """
+        self.close()
+        summary = summarize(
+            load_fleet(self.folder / FLEET),
+            read_workload(self.folder / WORKLOAD),
+            msgspec.json.Decoder(HistoryEntry).decode_lines((self.folder / HISTORY).read_bytes()),
+            chain(
+                read_events(self.folder / EVENTS_FOLDER, EVENTS),
+                ({"event": "planned", "ms": ms} for ms in plan_ms),
+            ),
+            Cost(speed, wall_s, cpu_s, peak_memory_mb),
+            more,
+        )
+        (self.folder / SUMMARY).write_text(json.dumps(summary.to_json(), indent=2) + "\n")
+        return summary
+
+
+def _refuse_foreign(out: Path) -> None:
+    if not out.exists():
+        return
+    if not out.is_dir():
+        raise InputError(f"{out}: is a file; give --out a new or empty folder")
+    is_record = (out / WORKLOAD).is_file() and (out / EVENTS_FOLDER).is_dir()
+    if not is_record and any(out.iterdir()):
+        raise InputError(f"{out}: holds files that are not a run's record; give --out a new or empty folder")

@@ -1,0 +1,98 @@
+import json
+from contextlib import suppress
+
+import pytest
+import shapely
+from hypothesis import given
+from hypothesis import strategies as st
+from shapely.geometry import mapping, shape
+
+from overfly.model.errors import InputError
+from overfly.orders.areas import Tile, footprint, tiles_of
+from tests.fleets import EXAMPLES
+
+PORT = json.loads((EXAMPLES / "port.geojson").read_text())
+
+
+def box(*edges):
+    return mapping(shapely.box(*edges))
+
+
+def test_every_wrapping_of_an_area_gives_the_same_tiles():
+    nothing = {"type": "Feature", "geometry": None}
+    assert len(tiles_of(PORT)) == 4
+    for wrapping in (
+        PORT["geometry"],
+        {"type": "FeatureCollection", "features": [PORT, nothing, PORT]},
+        {"type": "GeometryCollection", "geometries": [PORT["geometry"]]},
+        {"type": "MultiPolygon", "coordinates": [PORT["geometry"]["coordinates"]]},
+    ):
+        assert tiles_of(wrapping) == tiles_of(PORT)
+
+
+def test_what_fits_in_one_tile_takes_one():
+    assert tiles_of({"type": "Point", "coordinates": [4.14, 51.95, 30]}) == [Tile(51.95, 4.14)]
+    assert tiles_of(box(-0.08, -0.08, 0.08, 0.08)) == [Tile(0, 0)]
+
+
+def test_a_hole_is_not_captured():
+    ring = shapely.box(0, 0, 0.9, 0.9) - shapely.box(0.1, 0.1, 0.8, 0.8)
+    assert len(tiles_of(mapping(ring))) == 25 - 9
+
+
+def test_an_area_across_the_antimeridian_is_one_area():
+    halves = shapely.MultiPolygon(
+        [shapely.box(179.95, -17, 180, -16.9), shapely.box(-180, -17, -179.9, -16.9)]
+    )
+    tiles = tiles_of(mapping(halves))
+    assert tiles == [Tile(-16.95, -179.975)]
+    assert shape(footprint(tiles)).covers(halves)
+
+
+@given(
+    st.floats(-179, 179),
+    st.floats(-89, 89),
+    st.lists(st.tuples(st.floats(-0.5, 0.5), st.floats(-0.5, 0.5)), min_size=1, max_size=6),
+    st.booleans(),
+)
+def test_the_tiles_cover_the_area(lon, lat, offsets, filled):
+    points = shapely.MultiPoint([(round(lon + x, 6), round(lat + y, 6)) for x, y in offsets])
+    area = points.convex_hull if filled else points
+    assert shape(footprint(tiles_of(mapping(area)))).covers(area)
+
+
+@pytest.mark.parametrize(
+    ("area", "said"),
+    [
+        (box(0, 0, 2, 2), "144 tiles"),
+        (box(0, 0, 20, 1), "2,224 km across"),
+        (box(-179.9, 0, 179.9, 0.1), "antimeridian"),
+        ({"type": "Point", "coordinates": [37.9, 123.6]}, "longitude, latitude"),
+        ({"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1], [0, 0]]]}, "Self-intersection"),
+        ({"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1]]]}, "ends where it starts"),
+        ({"type": "Point", "coordinates": ["a", "b"]}, "cannot be read"),
+        ({"type": "Circle", "coordinates": [0, 0]}, "`type` cannot be 'Circle'"),
+        ({"type": "point", "coordinates": [0, 0]}, "did you mean 'Point'"),
+        (
+            box(-180, 89.9, 180, 90),
+            "spans 360 degrees of longitude, and this near a pole an order may span 71",
+        ),
+        ({"type": "FeatureCollection", "features": []}, "is empty"),
+        ([1, 2], "not a GeoJSON"),
+    ],
+)
+def test_a_bad_area_is_explained(area, said):
+    with pytest.raises(InputError, match=said):
+        tiles_of(area)
+
+
+NUMBERS = st.floats() | st.floats(-1, 1) | st.sampled_from([0, 90, -90, 180, -180, 10**30, None])
+
+
+@given(
+    st.sampled_from(["Point", "MultiPoint", "LineString", "MultiLineString", "Polygon", "MultiPolygon"]),
+    st.recursive(st.lists(NUMBERS, min_size=2, max_size=3), lambda inner: st.lists(inner, max_size=5)),
+)
+def test_any_coordinates_give_tiles_or_an_explanation(kind, coordinates):
+    with suppress(InputError):
+        assert shape(footprint(tiles_of({"type": kind, "coordinates": coordinates}))).area > 0

@@ -1,0 +1,55 @@
+import hashlib
+import json
+from importlib.resources import files
+
+import jsonschema
+import pytest
+from pystac.validation import JsonSchemaSTACValidator
+from shapely.geometry import Point, shape
+
+from overfly.imaging.imager import Imager
+from overfly.imaging.product import HEAD_BYTES, describe, quicklook
+from overfly.imaging.raster import Shot
+from overfly.model.job import Delivery, JobRecord
+from overfly.orders.stac import EXTENSIONS, stac_item
+from tests.fleets import small
+
+
+def item_of(*shots):
+    imager = Imager(small())
+    tiles = [imager.capture(shot, 3000, product=False) for shot in shots]
+    product = imager.compute("mosaic", tiles, 2700, product=True)
+    delivery = Delivery("mosaic", {"cap0": 1, "mosaic": 2}, hashlib.sha256(product).hexdigest(), 2700)
+    record = JobRecord("port", "delivered", "f", "routine", 0, 10800, 3000, ended_s=3010, delivery=delivery)
+    return json.loads(json.dumps(stac_item(small(), record, product, "port.tif", "port.png"))), product
+
+
+@pytest.mark.parametrize("lon", [23.6, 179.9])
+def test_an_item_is_valid_and_says_who_captured_when_and_from_where(lon):
+    east = (lon + 0.2 + 180) % 360 - 180
+    item, product = item_of(Shot("b-007", 38, east, 700, 41.5, -20), Shot("a-001", 38, lon, 60, 12, 80))
+
+    # pystac carries the schemas, so nothing is fetched.
+    JsonSchemaSTACValidator().validate_core(item, "Feature", item["stac_version"])
+    for name, version in EXTENSIONS.items():
+        schema = json.loads((files("pystac") / f"extensions/json-schema/{name}/v{version}.json").read_text())
+        jsonschema.validate(item, schema)
+
+    said = item["properties"]
+    assert (said["start_datetime"], said["end_datetime"]) == ("2027-01-04T00:01:00Z", "2027-01-04T00:11:55Z")
+    assert [(c["satellite"], c["off_nadir"]) for c in said["overfly:captures"]] == [
+        ("a-001", 12),
+        ("b-007", 41.5),
+    ]
+    assert (said["view:off_nadir"], said["view:azimuth"]) == (41.5, 340)
+    assert said["overfly:attempts"] == {"cap0": 1, "mosaic": 2}
+    assert item["assets"]["product"]["file:checksum"] == "1220" + hashlib.sha256(product).hexdigest()
+    assert all(shape(item["geometry"]).contains(Point(x, 38)) for x in (lon, east))
+    assert shape(item["geometry"]).area < 0.1
+
+
+def test_the_head_of_a_large_product_tells_as_much_as_the_whole():
+    product = Imager(small()).capture(Shot("a-001", 38, 23.6, 60, 12, 80), 1e6, product=True)
+    assert len(product) > 2 * HEAD_BYTES
+    for read in (describe, quicklook):
+        assert read(product[:HEAD_BYTES]) == read(product)

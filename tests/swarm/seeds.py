@@ -25,6 +25,8 @@ FIRST_SURGE = 4_000_000
 """The seeds from this one on are surges, on any fleet. Their faults also aim at the moves that urgent jobs cause."""
 FIRST_VARIED = 10_000_000
 """The seeds from this one on play the world of the seed that is this much smaller, with steps and links that vary."""
+FIRST_ORDINARY_AGAIN = 20_000_000
+"""The seeds from this one on are like those of the first million, so that an old report's seed plays what it did."""
 STEP_TIMES = ((1, 1), (0.9, 1.3), (0.9, 1.3), (0.5, 1), (0.95, 1.05), (0.5, 3))
 OUTPUT_SIZES = ((1, 1), (0.8, 1.2), (0.8, 1.2), (0.5, 1), (0.95, 1.05), (0.5, 2))
 LINK_RATES = ((1, 1), (1, 1), (0.8, 1), (0.8, 1), (0.97, 1), (0.3, 1))
@@ -47,15 +49,17 @@ def play(seed: int, folder: Path | None = None) -> Result:
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
-    number, seed = seed, seed % FIRST_VARIED
-    variation = _variation(number) if number >= FIRST_VARIED else EXACT
+    number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN
+    variation = _variation(number) if is_varied else EXACT
+    seed -= FIRST_VARIED * is_varied
+    kind = seed if seed < FIRST_ORDINARY_AGAIN else 0
     rng = Random(seed)
-    is_surge = seed >= FIRST_SURGE
-    shapes = list(BOOKING_SHAPES if seed >= FIRST_BOOKING_SEED else SHAPES) + list(SHAPES if is_surge else ())
+    is_surge = kind >= FIRST_SURGE
+    shapes = list(BOOKING_SHAPES if kind >= FIRST_BOOKING_SEED else SHAPES) + list(SHAPES if is_surge else ())
     shape = shapes[seed % len(shapes)]
     conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
     noise = _noise(rng) if "noise" in conditions else None
-    is_overloaded = seed // FIRST_OVERLOADED % 2 == 1 and not is_surge
+    is_overloaded = kind // FIRST_OVERLOADED % 2 == 1 and not is_surge
     loads = OVERLOADS if is_overloaded else LOADS
     workload = random_surge(rng, JOBS_SPAN_S) if is_surge else random_workload(rng, JOBS_SPAN_S, loads)
     trial = Trial(

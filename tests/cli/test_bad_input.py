@@ -85,7 +85,7 @@ def route_with_options(path: Path) -> None:
 READERS: dict[str, tuple[Callable[[Path], object], str]] = {
     "fleet": (
         read_fleet,
-        SMALL.read_text() + "[overfly]\npiece_mb = 9\n[policy.costs]\nweights = [1, 2, 3]\n",
+        SMALL.read_text() + "[overfly]\npiece_mb = 9\n[policy.costs]\nlatency = [1, 2]\n",
     ),
     "omm": (
         read_elements,

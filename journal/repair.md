@@ -164,7 +164,7 @@ Three bugs made repairs cause repairs.
 |---|---|
 | Each repair dated every copy from then. A step or transfer that had already used it then seemed to have lacked it. | A copy keeps its date. |
 | A piece on a detour reached a relay that held it for a repair, and replaced the reserved route with its own. | The detour ends there. |
-| A repair counted on a detour, and went on doing so after word that the detour had failed. | Only the latest word counts. |
+| A repair counted on a detour, and went on doing so after word that the detour had failed. | No repair counts on one. |
 
 That left the question whether to count on a detour to a satellite at all. It gets only idle link time. Whole reference days with 5% churn, seeds 1 to 4,
 before the joint search:
@@ -182,3 +182,10 @@ had a node that was down at the time and would have been back before its turn. G
 **Repairs in a storm.** When half the fleet is lost at once, ground control needs a quarter of an hour to learn who is down. In that time 580 jobs had 2,985 repairs, each through
 nodes that were not yet known to be dead. So from a job's third repair within 20 minutes, each one doubles the wait for the next. That replaces a spacing that began only at the
 30th. The swarm now allows a job three new plans for each fault so far, and three more.
+
+That bound failed in 2 of 9,000 seeds, and each showed a missing rule.
+
+| seed, as it was then | what happened | the rule now |
+|---|---|---|
+| 201736 | After one missed pass, twenty pieces of a product were on detours over slow links. Each repair counted on those that had not failed yet, and broke with the next. | A detour to the ground can spare a job its repair, but no repair counts on it. |
+| 211370 | A frozen satellite had a capture, and no witness had missed it. Seven repairs in a row asked it to send that down. | A satellite that is blamed a third time in a row, and has been silent since the first, is done without. |

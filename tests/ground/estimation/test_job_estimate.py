@@ -19,7 +19,6 @@ from tests.ground.one_job import (
     FLEET,
     JOB,
     MERGER,
-    OTHER,
     PLAN,
     PRODUCT,
     RELAY,
@@ -201,13 +200,9 @@ def test_a_detour_to_a_satellite_counts_only_once_it_has_arrived() -> None:
     assert not ground.estimate().is_delayed
 
 
-def test_a_repair_that_counted_on_a_detour_is_broken_as_soon_as_the_detour_fails() -> None:
+def test_no_repair_counts_on_a_detour() -> None:
     ground = going_down_another_way()
-    ground.repairs(without=PLAN.transfers[1])
-    assert not ground.estimate().is_delayed
-    ground.at(1050)
-    ground.hears(OTHER, detours=(Detour(PRODUCT, 0, GROUND, 0, 1045, None, (STATION, SITE, OTHER)),))
-    assert ground.estimate().is_delayed
+    assert ground.holders("change") == {MERGER}
 
 
 def test_a_repair_does_not_make_a_copy_seem_too_late_for_the_step_that_has_read_it() -> None:

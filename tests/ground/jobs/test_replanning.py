@@ -259,3 +259,14 @@ def test_a_lone_piece_gets_a_spare_once_short_repairs_have_added_up_to_hours() -
     job.saved()
     job.at(7500)
     assert "spare to other" in job.hears(OTHER, revision=3, holds=(Holding(Output("a", "cap", 3), (0, 1)),))
+
+
+def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_first() -> None:
+    job, avoided = Transcript().start(), []
+    for revision in (2, 3, 4):
+        while not isinstance(job.actions[-1], RequestPlan):
+            job.timer_fires()
+        avoided.append(MERGER in job.controller.plan_request(job.actions[-1], job.clock.now_s).avoid)
+        job.planned(replace(PLAN, revision=revision, is_repaired=True))
+        job.saved()
+    assert avoided == [False, False, True]

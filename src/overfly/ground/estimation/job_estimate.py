@@ -30,6 +30,8 @@ class JobEstimate:
         self._product = plan.tasks[-1].output
         self._ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self._counts}
         """The time from which each node holds each piece, by output, node and piece."""
+        self._detours_s: dict[int, float] = {}
+        """When each piece of the product that is on a detour should reach the ground."""
         self._sound: set[str] = set()
         self._waiting: set[str] = set()
         self._transfers: list[Transfer] = []
@@ -43,7 +45,9 @@ class JobEstimate:
     @property
     def delivery_s(self) -> float:
         """When the whole product will be on the ground without a repair. It is infinite if it will not be."""
-        ready_s = self._surviving(self._product).get(GROUND, {})
+        ready_s = self._detours_s.copy()
+        for piece, time_s in self._surviving(self._product).get(GROUND, {}).items():
+            ready_s[piece] = min(time_s, ready_s.get(piece, math.inf))
         return max(ready_s.values()) if len(ready_s) == self._counts[self._product] else math.inf
 
     @property
@@ -116,12 +120,11 @@ class JobEstimate:
 
     def _follow_timetable(self) -> None:
         """Walk through the plan's tasks and transfers, and record which will succeed and where their data will be."""
-        void = self._follow_detours()
+        self._follow_detours()
         for copy in self._plan.copies:
             if copy.output in self._counts:
                 due_s = copy.ready_s + self._fleet.policy.detection.unreported_s
-                pieces = [i for i in copy.pieces if (copy.output, i, copy.node, copy.ready_s) not in void]
-                self._expect(copy.output, pieces, copy.node, copy.ready_s, due_s)
+                self._expect(copy.output, copy.pieces, copy.node, copy.ready_s, due_s)
         transfers: dict[Output, list[Transfer]] = {}
         for transfer in sorted(self._plan.transfers, key=lambda s: s.route[0].start_s):
             transfers.setdefault(transfer.output, []).append(transfer)
@@ -135,28 +138,21 @@ class JobEstimate:
             for transfer in transfers.get(task.output, ()):
                 self._follow_transfer(transfer)
 
-    def _follow_detours(self) -> set[tuple[Output, int, str, float]]:
-        """Expect the pieces that are on detours to the ground. Return the arrivals that will not happen after all.
+    def _follow_detours(self) -> None:
+        """Expect the pieces of the product that are on detours to the ground, and are not yet overdue.
 
-        Each is an output, a piece, a node and a time, on which a repair may have counted. A detour to a satellite
-        counts only once it has arrived. It gets only idle link time, and waiting for it costs more than a repair does.
+        A detour gets only idle link time, and often fails. So these can spare the job a repair, but no repair counts on
+        them. Any other detour counts only once it has arrived, since waiting for it costs more than a repair does.
         """
-        policy, void = self._fleet.policy.detection, list(self._telemetry.cancelled)
+        policy = self._fleet.policy.detection
         for detour in self._telemetry.detours.values():
-            if detour.destination != GROUND or detour.output not in self._counts or detour.arrival_s is None:
-                continue
-            if self._can_leave(detour):
+            is_going_down = (detour.output, detour.destination) == (self._product, GROUND)
+            if is_going_down and detour.arrival_s is not None and self._can_leave(detour):
                 arrival_s = detour.arrival_s + policy.detour_slack_s
-                self._expect(
-                    detour.output, (detour.piece,), GROUND, arrival_s, arrival_s + policy.unreported_s
-                )
-            else:
-                void.append(detour)
-        return {
-            (d.output, d.piece, d.destination, d.arrival_s + policy.detour_slack_s)
-            for d in void
-            if d.arrival_s
-        }
+                if self._now_s <= arrival_s + policy.unreported_s:
+                    self._detours_s[detour.piece] = min(
+                        arrival_s, self._detours_s.get(detour.piece, math.inf)
+                    )
 
     def _follow_task(self, task: Task) -> None:
         output, node = task.output, task.node

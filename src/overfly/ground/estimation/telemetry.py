@@ -40,8 +40,6 @@ class JobTelemetry:
     dropped: set[Output] = field(default_factory=set)
     """The attempts that will never run."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
-    cancelled: list[Detour] = field(default_factory=list)
-    """The detours that have failed on their way, so that later word of the same piece has taken their place."""
     missed: set[str] = field(default_factory=set)
     """The nodes at both ends of every contact that a piece has missed.
 
@@ -79,7 +77,6 @@ class JobTelemetry:
         for detour in report.detours:
             self.missed.update(detour.about)
             if self.is_new(detour):
-                self.cancelled += [self.detours[detour.key]] if detour.key in self.detours else []
                 self.detours[detour.key] = detour
         return True
 

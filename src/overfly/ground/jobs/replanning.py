@@ -221,10 +221,23 @@ class Replanner:
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
-        avoid, due_s = (self._state.to_avoid() - in_use).union(leaving), record.due_s + self._policy.grace_s
+        avoid = (self._state.to_avoid() - in_use).union(leaving, self._silent(live) if is_broken else ())
+        due_s = record.due_s + self._policy.grace_s
         return PlanRequest(
             live.job, from_s, record.start_s, due_s, avoid, progress, afresh=asked.cause == "improved"
         )
+
+    def _silent(self, live: LiveJob) -> set[str]:
+        """Return the satellites that are blamed a third time in a row, and have not been heard from since the first.
+
+        No witness may have missed such a satellite yet. But another repair that relied on it would break as well.
+        """
+        if len(last := live.revisions[-2:]) < 2 or any(revision.cause != "plan_broken" for revision in last):
+            return set()
+        state, blamed = self._state, self._planned_around.intersection(*(revision.about for revision in last))
+        satellites = (node for node in blamed if not state.fleet.is_station(node))
+        used = {task.node for task in live.plan.tasks}
+        return {node for node in satellites if node in used and state.detector.heard_s(node) < last[0].at_s}
 
     def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
         """Return the latest delivery that the job may be moved to, to make way for an urgent one."""

@@ -160,9 +160,7 @@ def test_looks_missed_on_a_slow_host_do_not_use_up_the_budget(
     assert stage.until("delivered")["attempts"]["cap"] >= in_time
 
 
-@pytest.mark.parametrize(
-    ("lon", "revision"), [(-150, 1), (-140, 2)], ids=["as-reported", "as-a-repair-counted-on-it"]
-)
+@pytest.mark.parametrize(("lon", "revision"), [(-60, 1), (40, 2)], ids=["of-a-first-plan", "after-a-repair"])
 def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     tmp_path: Path, lon: float, revision: int
 ) -> None:
@@ -177,7 +175,10 @@ def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     assert stage.plan("a").revision == revision
     assert any(detour.about[-1] == holder and detour.leaves_s > stage.now_s for detour in detours.values())
     stage.inject(Fault(stage.now_s, "rollback", holder, for_s=10, age_s=1))
-    assert holder in stage.until("replanned")["about"]
+    while not stage.ground_control.state.detector.boot_s(holder):
+        stage.run(1)
+    stage.run(10)  # Enough to plan the repair.
+    assert stage.plan("a").revision == revision + 1 and holder in stage.all("replanned")[-1]["about"]
     assert all(copy.ready_s <= stage.now_s for copy in stage.plan("a").copies)
     stage.keeps_every_promise()
     assert len(stage.all("replanned")) == revision

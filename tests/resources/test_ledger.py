@@ -15,6 +15,7 @@ from overfly.resources.timelines import (
     NEVER,
     SUNK,
     TRANSMIT,
+    VACATE,
     first_gap,
 )
 from tests.fleets import small
@@ -141,3 +142,12 @@ def test_camera_time_is_told_apart_by_the_size_of_the_plan_that_has_it() -> None
     assert [ledger.camera_time_s(*windows, n) for n in (1, 3, 4)] == [(60, 0), (60, 15), (60, 60)]
     ledger.apply([Reservations("large")])
     assert ledger.camera_time_s(*windows, 2) == (15, 15)
+
+
+def test_only_its_own_job_may_use_again_the_room_that_is_to_be_vacated() -> None:
+    ledger = Ledger(small())
+    vacating = (ledger.resources.number[STORE], 0, 640, FULL, VACATE, -1, SUNK)
+    holding = (ledger.resources.number[STORE], 0, 640, FULL // 2, HOLD, 0, 0)
+    assert ledger.fits([ledger.pack("a", np.array([vacating, holding], np.int32))])
+    change = [ledger.pack(job, np.array([row], np.int32)) for job, row in (("a", vacating), ("b", holding))]
+    assert not ledger.fits(change)

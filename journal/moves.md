@@ -46,6 +46,44 @@ every movable job and not only those near its first choice (urgent band 47.7 in 
 (47.9), and giving no notice (47.5). So the last two are free, and are used for safety below. Moving only processing steps and
 no captures also gave 47.8, but left the urgent p99 at 70.0 in place of 61.4, and cannot help where cameras are full.
 
+## Under churn
+
+These are whole simulated days of `benchmarks overload main` on the reference day, with two seeds of churn, before passes were booked
+on demand. Every run passed the check, and no job was late or failed.
+
+| | all: p95 | all: p99 | refused | urgent: p95 | jobs moved |
+|---|---|---|---|---|---|
+| no moves | 64.6, 64.4 | 86.3, 87.2 | 12, 9 | 64.7, 63.5 | |
+| **moves for an urgent job that would wait over 38 min** | 64.3, 65.7 | 89.3, 89.2 | 10, 9 | **55.8, 56.8** | 149, 154 |
+| over 30 min | 64.4, 64.5 | 86.2, 89.1 | 11, 8 | 57.8, 55.8 | 167, 183 |
+| over 38 min, and an urgent job's latency costs 8 times a routine one's, not 2 | 65.4, 64.2 | 89.1, 89.0 | 12, 10 | 60.9, 52.5 | 150, 150 |
+
+So moves take 8 min off the urgent p95, and the aim of 50 is missed. Urgent jobs that were never repaired have a p95 of 48, so the
+rest is the cost of repairs. A higher cost of latency makes those unrepaired jobs 3 min quicker on both seeds, but the two p95s of
+all urgent jobs average no better. We had nearly adopted it on the strength of the second seed alone.
+
+Moves are not quite free. They add about 2 min to the p99. On paper, with booked passes, they take the reference day from 51.0 to 51.4
+for all jobs and from 47.7 to 45.3 for urgent ones. On a crowded map that was not used in tuning, the figures are 64.0 to 65.4, with
+97 refused in place of 93, and 64.7 to 50.9.
+
+## A long surge
+
+We added 700 jobs at one place, over 90 min, to two hours of the reference day. That is more than twice what the cameras there can
+take in time, and 47 of the jobs were urgent. Moves alone did not get those admitted. Routine jobs had filled the cameras up to their
+deadlines, so a displaced job had nowhere to go. Routine jobs therefore keep a wider margin, for about an hour, where an urgent job
+has had to queue for cameras. The table is on paper.
+
+| the margin widens if an urgent job has queued for | urgent refused | routine refused | urgent p50 |
+|---|---|---|---|
+| never | 4 | 399 | 163 |
+| 60 min | 0 | 486 | 136 |
+| **40 min** | 0 | 465 | 126 |
+
+The rule changed no figure on the reference day or on the crowded map. In simulation with churn, no urgent job of the surge was
+refused, 468 routine ones were, and two urgent jobs were late after repeated faults. Urgent jobs are admitted in such a surge, but they
+are not quick: that would need moved jobs to move others in turn. Nor does a move free storage, so it cannot help where the few
+satellites that see a place are full.
+
 ## Two questions to a worker
 
 A planner worker has every job's reservations, but no job's plan or telemetry. Sending all of those with each urgent request
@@ -72,3 +110,10 @@ that stays lost for longer is a fault like any other, and the job keeps 20 min b
 
 One case showed only on reading the code. A new leader sent commands only to satellites that have work in the present plan. If the
 old leader died between saving a move and sending it, a satellite that had lost all its work was never told. It is now.
+
+## A moved plan must stand on reservations alone
+
+A moved job is planned by the search that repairs plans, and a repair takes chances that a job without a fault must not. One calm
+day logged `plan_broken` about nobody, in an hour with 19 moves. Reading the code showed two ways to get there. A repair may send from
+a copy that a relay still happens to hold, which has no reservation. And planning afresh could cancel a transfer while it was too late
+to stop the step that reads it. Both are mended, and the leader now checks that a moved plan's timetable delivers before it commits it.

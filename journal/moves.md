@@ -113,7 +113,13 @@ old leader died between saving a move and sending it, a satellite that had lost 
 
 ## A moved plan must stand on reservations alone
 
-A moved job is planned by the search that repairs plans, and a repair takes chances that a job without a fault must not. One calm
-day logged `plan_broken` about nobody, in an hour with 19 moves. Reading the code showed two ways to get there. A repair may send from
-a copy that a relay still happens to hold, which has no reservation. And planning afresh could cancel a transfer while it was too late
-to stop the step that reads it. Both are mended, and the leader now checks that a moved plan's timetable delivers before it commits it.
+A moved job is planned by the search that repairs plans, and a repair takes chances that a job without a fault must not. A calm
+reference day, and a calm seed of the swarm, each logged `plan_broken` about nobody. In the seed, the moved plan sent pieces from the
+copies that relays keep after passing them on, and cancelled the transfers that would have left those copies. The notice had made
+those transfers look too late to cancel. A move now counts only on copies that the plan has reserved, and the leader checks that a moved
+plan's timetable delivers before it commits it. In four calm slices of the reference day with many urgent jobs, three had a setback
+before, and none has now, in 170 moves. Looking for that cause showed another, which we have seen only in a test: planning
+afresh could cancel a transfer while it was too late to stop the step that reads it.
+
+The swarm's overloaded seeds found one more. The ledger lets a job use again the room that it has yet to vacate, and in a change of
+several jobs it let the urgent job use a moved job's room too.

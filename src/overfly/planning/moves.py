@@ -80,7 +80,8 @@ class Proposer:
             answers = self._make_way(plan, others)
             moved = tuple(answer for answer in answers.values() if isinstance(answer, Plan))
             if len(moved) == len(answers):
-                return Proposal(plan, moved=moved)
+                fits = self.ledger.fits([new.reservations for new in (plan, *moved)])
+                return Proposal(plan, moved=moved) if fits else None
             slack_s = {job: others[job].due_s - old.delivery_s for job, old in movable.items()}
             # If one job has found no other slots by its deadline, those with no more slack will hardly do better.
             too_little_s = max(

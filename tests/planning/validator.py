@@ -5,7 +5,7 @@ from collections import defaultdict
 from itertools import accumulate, pairwise
 
 import numpy as np
-from tests.orbits.test_contacts import elevation_deg
+from tests.contacts.test_contacts import elevation_deg
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.contact import Contact

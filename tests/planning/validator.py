@@ -5,7 +5,6 @@ from collections import defaultdict
 from itertools import accumulate, pairwise
 
 import numpy as np
-from tests.contacts.test_contacts import elevation_deg
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.contact import Contact
@@ -13,6 +12,7 @@ from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.model.plan import BookedPass, Output, Plan, PlanRequest, Route, Task, Transfer
 from overfly.orbits.sky import Sky
+from tests.contacts.test_contacts import elevation_deg
 
 EPSILON = 1e-6
 Resting = dict[tuple[Output, int], dict[str, float]]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.store import cut
 from overfly.model.bundles import DataBundle, SourceRoute
+from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Command, Holding, Release
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
@@ -119,6 +120,17 @@ def test_a_repeated_command_is_answered_but_nothing_is_run_or_sent_twice() -> No
         "reported port at revision 2: on plan, ran cap mask, holds cap mask",
     ]
     assert b.until(700) == []
+
+
+def test_a_transfer_that_a_repair_books_again_in_the_same_slot_is_sent_once() -> None:
+    b, contact = Bench(), Contact(C, 500, 700, 100)
+    send = replace(SEND, route=(replace(TO_C, opens_s=contact.start_s), DOWN))
+    b.is_told(command(CAP, MASK, transfers=(send,)))
+    b.until(200)
+    b.is_told(command(CAP, MASK, transfers=(replace(send, issued_s=200),), revision=2))
+    b.until(contact.start_s)
+    b.core.link_up(contact)
+    assert b.until(700).count(f"sent mask to {C}") == 1
 
 
 @pytest.mark.parametrize("is_overtaken", [True, False], ids=["overtaken", "in order"])

@@ -118,9 +118,11 @@ class SatelliteCore(Agent):
         self.custody.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
         assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
-        wanted = {(s.output, i, s.route) for s in command.transfers for i in s.pieces}
+        # A repair may book a piece's old slots again. That is a new transfer, and the slots have room for only one.
+        wanted = {(s.output, i, s.route, s.issued_s) for s in command.transfers for i in s.pieces}
         self.custody.cancel(
-            command.job, lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route) not in wanted
+            command.job,
+            lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route, w.issued_s) not in wanted,
         )
         tasks = assignment.to_run()
         self._camera.assign(command, [task for task in tasks if task.target is not None])

@@ -12,10 +12,12 @@ from tests.simulation.stage import SUBMITTED_S, Stage, chain
 JOBS = 24
 
 
-def booking(folder: Path, suits: Callable[[Transfer], bool] = lambda _: True) -> tuple[Stage, Transfer]:
+def booking(
+    folder: Path, suits: Callable[[Transfer], bool] = lambda _: True, policy: str = ""
+) -> tuple[Stage, Transfer]:
     """Admit some jobs, and return the first transfer over a booked pass that suits and is not about to begin."""
     jobs = (chain(f"j{i}", lon=15 * i - 175, size_mb=1500, not_before_s=1500 + 100 * i) for i in range(JOBS))
-    stage = Stage(folder, *jobs, shape="crowded", policy="costs.booking = 0")
+    stage = Stage(folder, *jobs, shape="crowded", policy=f"costs.booking = 0\n{policy}")
     stage.run(SUBMITTED_S + 60)
     firsts: dict[BookedPass, Transfer] = {}
     for controller in stage.ground_control.jobs.controllers.values():
@@ -40,10 +42,12 @@ def came_down_in_it(stage: Stage, transfer: Transfer) -> bool:
     return any(booked.start_s < event["t"] < booked.end_s for event in stored)
 
 
-def added_contacts(folder: Path) -> set[BookedPass]:
+def added_s(folder: Path, booked: BookedPass) -> float | None:
+    """When the pass was decided on, by the record. It is None if the record lacks the pass."""
     with (folder / "record" / "contacts.csv").open() as file:
         rows = [row for row in csv.DictReader(file) if row["added_s"]]
-    return {BookedPass(r["a"], r["b"], *(float(r[k]) for k in ("start_s", "end_s", "added_s"))) for r in rows}
+    added = {(r["a"], r["b"], float(r["start_s"]), float(r["end_s"])): float(r["added_s"]) for r in rows}
+    return added.get((booked.satellite, booked.station, booked.start_s, booked.end_s))
 
 
 def is_relayed(transfer: Transfer) -> bool:
@@ -58,7 +62,16 @@ def test_a_product_comes_down_in_a_booked_pass_and_the_record_has_it(tmp_path: P
     assert booked in stage.ground_control.passes.between(stage.now_s, booked.end_s)
     stage.keeps_every_promise()
     assert came_down_in_it(stage, transfer)
-    assert booked in added_contacts(tmp_path)
+    committed_s = stage.all("booked", job=transfer.output.job)[0]["t"]
+    assert added_s(tmp_path, booked) == pytest.approx(committed_s, abs=1)
+
+
+def test_the_record_says_when_a_pass_was_booked_even_if_its_plan_was_ready_early(tmp_path: Path) -> None:
+    stage, transfer = booking(tmp_path, policy="queue.lead_wall_s = [0.1, 1]")
+    stage.keeps_every_promise()
+    committed_s = stage.all("booked", job=transfer.output.job)[0]["t"]
+    assert transfer.booked_pass.added_s > committed_s + 2
+    assert added_s(tmp_path, transfer.booked_pass) == pytest.approx(committed_s, abs=1)
 
 
 def test_a_station_that_comes_back_empty_is_told_again(tmp_path: Path) -> None:
@@ -101,7 +114,7 @@ def test_an_end_that_never_got_word_costs_only_that_pass(tmp_path: Path, end: st
     assert {job for event in stage.all("failure") for job in event["jobs"]} <= {transfer.output.job}
     stage.judge()
     assert len(stage.all("delivered")) == JOBS
-    assert booked not in added_contacts(tmp_path)
+    assert added_s(tmp_path, booked) is None
 
 
 def test_nobody_points_for_the_pass_of_a_cancelled_job(tmp_path: Path) -> None:

@@ -25,11 +25,13 @@ class Bookings:
         """`antennas` is how many booked passes the node can have at once."""
         self._host, self._fleet, self._antennas = host, fleet, antennas
         self._expected: dict[BookedPass, list[Callable[[], bool]]] = {}
+        self._heard_s: dict[BookedPass, float] = {}
         self._pointed: list[BookedPass] = []
 
     def expect(self, booked: BookedPass, is_wanted: Callable[[], bool]) -> None:
         """Point for a pass when the time comes, if it `is_wanted` then. Hearing of a pass twice does no harm."""
         self._expected.setdefault(booked, []).append(is_wanted)
+        self._heard_s.setdefault(booked, self._host.now())
         if (decide_s := booked.start_s - self._fleet.pointing_s) > self._host.now():
             self._host.at(decide_s, partial(self._decide, booked))
         else:
@@ -48,6 +50,7 @@ class Bookings:
         if now_s < booked.start_s and self._is_wanted(booked) and self._has_room(booked):
             self._point(booked, now_s)
         self._expected.pop(booked, None)
+        self._heard_s.pop(booked, None)
 
     def _has_room(self, booked: BookedPass) -> bool:
         """Return whether an antenna is free for the pass, after those that are pointed for or were booked later."""
@@ -70,5 +73,5 @@ class Bookings:
         peer, mbps = (booked.satellite, link.up_mbps) if is_station else (booked.station, link.down_mbps)
         self._pointed.append(booked)
         times_s = {"start_s": booked.start_s, "end_s": booked.end_s, "added_s": booked.added_s}
-        self._host.log("pointed", t=now_s, peer=peer, **times_s)
+        self._host.log("pointed", t=now_s, peer=peer, heard_s=self._heard_s[booked], **times_s)
         self._host.point(Contact(peer, booked.start_s, booked.end_s, mbps, is_booked=True))

@@ -108,13 +108,18 @@ class Record:
                 file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
 
     def _booked_passes(self) -> dict[_Row, float]:
-        """Return each booked pass that both ends pointed for, and when ground control decided on it."""
+        """Return each booked pass that both ends pointed for, and when ground control decided on it.
+
+        A plan is dated by when it should be ready. If it was ready early, the first word of it shows when.
+        """
         events = read_events(self.folder / EVENTS_FOLDER, ("pointed",))
-        pointed = {(e["node"], e["peer"], e["start_s"], e["end_s"]): e for e in events}
+        pointed = {
+            (e["node"], e["peer"], e["start_s"], e["end_s"]): min(e["added_s"], e["heard_s"]) for e in events
+        }
         fleet = load_fleet(self.folder / FLEET)
         return {
-            (a, b, start_s, end_s, fleet.ground_link.down_mbps): event["added_s"]
-            for (a, b, start_s, end_s), event in pointed.items()
+            (a, b, start_s, end_s, fleet.ground_link.down_mbps): min(known_s, pointed[b, a, start_s, end_s])
+            for (a, b, start_s, end_s), known_s in pointed.items()
             if fleet.is_station(b) and (b, a, start_s, end_s) in pointed
         }
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 from skyfield.api import load, wgs84
 
@@ -14,6 +15,7 @@ from overfly.contacts.encounters import stretches
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.contacts.tuning import Tuning
+from overfly.model.fleet import Fleet
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 from tests.orbits.reference import earth_fixed_km, earth_satellite
 
@@ -214,6 +216,13 @@ def test_a_prepared_cache_leaves_nothing_to_compute(tmp_path, monkeypatch):
     assert plan.of("a-000", 0, 9000) == expected
     assert Router(small(), plan).route("a-000", "b-000", 9000, size_mb=1e9) is None
     assert set(tmp_path.rglob("*")) == files
+
+
+def test_a_fleet_that_was_sent_to_another_process_finds_the_same_cache(tmp_path, monkeypatch):
+    expected = ContactPlan(small(), tmp_path).of("a-000", 0, 3000)
+    monkeypatch.setattr(BlockPlanner, "plan", None)
+    received = msgpack.decode(msgpack.encode(small()), type=Fleet)
+    assert ContactPlan(received, tmp_path).of("a-000", 0, 3000) == expected
 
 
 def test_plans_that_differ_can_share_a_cache_folder(tmp_path):

@@ -6,6 +6,7 @@ a table writes it there, and all of them map that one file into memory.
 
 import fcntl
 import hashlib
+import json
 from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
@@ -158,8 +159,9 @@ class ContactPlan:
 
 def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:
     """Return a hash of everything that the contact plan depends on, including this package's source code."""
-    inputs = msgspec.msgpack.encode((replace(fleet, policy=Policy()), tuning))
-    return hashlib.sha256(_code_digest() + inputs).hexdigest()[:16]
+    # A default of 250 becomes 250.0 when a fleet is sent to another process, and it is still the same fleet.
+    inputs = json.loads(msgspec.json.encode((replace(fleet, policy=Policy()), tuning)), parse_int=float)
+    return hashlib.sha256(_code_digest() + msgspec.msgpack.encode(inputs)).hexdigest()[:16]
 
 
 @lru_cache(maxsize=1)

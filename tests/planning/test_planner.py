@@ -11,6 +11,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning import planner, refusals
+from overfly.planning.placement.draft import Draft
 from overfly.resources.timelines import BIN_S, BINS
 from tests.fleets import small, small_contacts
 from tests.planning.bench import HOUR_S, Bench, small_with, tiled
@@ -237,3 +238,22 @@ def test_a_job_that_lacks_only_its_margin_is_told_so(priority: str) -> None:
 def test_a_job_that_needs_the_spare_share_of_a_store_is_told_so() -> None:
     reason = refusal(Bench(small_with(storage_mb=6000)).submit(tiled("big", 1))).reason
     assert "600 MB is kept for repairs" in reason
+
+
+def test_a_dense_fleet_routes_far_less_for_a_job_that_needs_a_thorough_search(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    send, thorough = Draft.send, []
+    monkeypatch.setattr(
+        Draft, "send", lambda d, *a, **k: thorough.append(d.tier.is_thorough) or send(d, *a, **k)
+    )
+
+    def routed(density: int) -> int:
+        fleet = small()
+        search = replace(fleet.policy.search, reference_satellites=len(fleet.satellites) // density)
+        bench = Bench(replace(fleet, policy=replace(fleet.policy, search=search)))
+        thorough.clear()
+        assert refusal(bench.submit(tiled("hasty", 9, hours=0.1))).earliest_deadline_s
+        return sum(thorough)
+
+    assert 0 < 3 * routed(10) < routed(1)

@@ -40,7 +40,7 @@ def first_span_s(fleet: Fleet, number: int) -> int:
 class Tier:
     """One round of the search. The first is quick, and is enough for nearly all jobs.
 
-    The later ones are *thorough*: they search the whole fleet, overlook no route, and put latency before other costs.
+    The later ones are *thorough*: they search far more widely, overlook no route, and put latency before other costs.
     """
 
     def __init__(self, problem: Problem, number: int, times: Times, headroom: int) -> None:
@@ -71,7 +71,8 @@ class Tier:
         objective, rate = self.objective, marginal_cost(self.objective, delivery_s)
         self.weight = 1 / rate
         """How many seconds of this job's latency one unit of cost is worth."""
-        self.effort = self._number + 1 if self.is_thorough else min(max(rate**0.5, 0.5), 2) * self.breadth
+        effort = (self._number + 1) * self.breadth if self.is_thorough else min(max(rate**0.5, 0.5), 2)
+        self.effort = effort * self.breadth
         """A multiplier on how many options are tried. A job whose latency matters more gets more."""
         self.net = self.net._replace(
             booking_cost_s=int(self.problem.policy.costs.booking / rate),

@@ -27,9 +27,12 @@ class Estimates:
         self.arrivals = Arrivals(np.full(shape, NEVER, np.int32), np.empty(shape, np.float32))
         self.arrivals.cost[:] = np.array([opportunity.cost for opportunity in self.opportunities])[:, None]
         # The aggregator of one scene's new tiles is near those. Any other may have to be far from each of its inputs.
-        self._is_local = not tier.is_thorough and groups[0].to_capture == len(work.branches)
-        nodes = tier.problem.policy.search.near_nodes if self._is_local else _WIDE_NODES
-        self._net = tier.net._replace(max_nodes=NEVER if tier.is_thorough else nodes)
+        is_one_scene, policy = groups[0].to_capture == len(work.branches), tier.problem.policy.search
+        self._is_local = is_one_scene and not tier.is_thorough
+        near, far = (
+            (policy.reference_satellites, NEVER) if tier.is_thorough else (policy.near_nodes, _WIDE_NODES)
+        )
+        self._net = tier.net._replace(max_nodes=near if is_one_scene else far)
         # An aggregator that these searches find is not much further away when the links are in use.
         tier.net = tier.net._replace(max_nodes=2 * self._net.max_nodes)
         self._goal, row = EVERYWHERE if work.merge else tier.problem.ground, 0

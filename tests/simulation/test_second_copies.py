@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.contacts.routes import Router
+from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import cut
 from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
@@ -62,6 +63,22 @@ def test_a_spare_that_misses_its_neighbour_tries_the_next_without_another_order(
     core.read_control_bundle(encode(Telecommand(spare=core.store.holdings("a"))))
     stage.run(HOUR_S)
     assert len(stage.holders("a", "cap")) == 2
+
+
+def test_a_spare_that_no_neighbour_takes_goes_to_a_station_and_is_not_taken_for_the_product(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, long_wait(size_mb=100), shape="dense")
+    maker = stage.until("saved", step="cap")["node"]
+    stage.run(600)
+    with monkeypatch.context() as patch:
+        let_no_repair_be_found(patch)
+        patch.setattr(SpareStorage, "make_room", lambda *_: False)
+        stage.strike("dropout", *stage.holders("a", "cap") - {maker})
+        stage.run(2 * HOUR_S)
+        assert any(map(stage.world.fleet.is_station, stage.holders("a", "cap")))
+        assert not stage.all("delivered")
+    assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
 def test_of_an_output_that_was_only_half_shipped(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -103,7 +103,7 @@ class Custody:
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
-        self._failed_spares: dict[str, Held] = {}
+        self._failed_spares: dict[Held, Hop] = {}
         self.spare_storage = SpareStorage(host, fleet, store, self.doubts)
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
@@ -199,10 +199,12 @@ class Custody:
         }
         return list(found.values())
 
-    def take_failed_spares(self) -> list[Held]:
-        """Return the stored pieces whose spare copy has been refused, or has missed its contact, since last asked."""
-        failed, self._failed_spares = self._failed_spares.values(), {}
-        return [h for h in failed if self._store.holds(h) and not any(r.spare for r in h.source_routes)]
+    def take_failed_spares(self) -> dict[Held, Hop]:
+        """Return the stored pieces whose spare copy has failed since last asked, each with the hop that it tried."""
+        failed, self._failed_spares = self._failed_spares.items(), {}
+        return {
+            h: hop for h, hop in failed if self._store.holds(h) and not any(r.spare for r in h.source_routes)
+        }
 
     def has_copied(self, output: Output) -> bool:
         """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
@@ -473,7 +475,7 @@ class Custody:
             elif not held.resting:
                 self._rest(held)
             elif old.spare:
-                self._failed_spares[held.key] = held
+                self._failed_spares[held] = old.route[0]
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             journey = held.piece.output, held.piece.index, old.destination, old.issued_s
             self._owner.detoured(Detour(*journey, now_s, arrival_s, (*avoid, self._host.name), leaves_s))

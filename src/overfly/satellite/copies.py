@@ -1,7 +1,9 @@
 """Adds and deletes copies of pieces for ground control, which owns them: see `ground/jobs/copies.py`.
 
 A *spare* copy has no reservation. It goes to whichever neighbour comes next, on idle link time, into the share of a
-store that plans leave free. If that neighbour is down or full, or the link has no idle time, the next one is tried.
+store that plans leave free. If that neighbour is down, the next one is tried. If it is full, or the link has no idle
+time, the same may be true of all for hours, so the spare goes down the next pass instead. No step can read it at a
+station, but it is safe there from the loss of any satellite.
 
 The satellite sends a spare unasked only where no order could come in time. That is so for a piece whose origin has
 fallen silent, if the ground is far or has had an hour to act. It is also so for a piece that must wait here for an hour
@@ -12,7 +14,7 @@ from collections.abc import Container
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.custody import MAX_DETOURS, Custody
-from overfly.dtn.links import Links
+from overfly.dtn.links import SUSPECT_S, Links
 from overfly.dtn.store import Held, Store
 from overfly.model.bundles import SourceRoute
 from overfly.model.fleet import GROUND, Fleet
@@ -23,6 +25,8 @@ from overfly.satellite.assignment import Assignment
 
 SPARE_WITHIN_S = 3 * 3600
 """How far ahead the satellite looks for contacts over which to send a spare copy."""
+CROSSLINK_SHARE = 0.5
+"""The part of a crosslink that is offered to spare copies. Reserved transfers and detours may take the rest."""
 MAX_SINGLE_COPY_S = 3600
 """How long a piece may be the only copy before the satellite sends a spare copy without being commanded to."""
 NEAR_GROUND_S = 600
@@ -73,21 +77,39 @@ class CopyKeeper:
             if down is not None and down[-1].end_s <= now_s + NEAR_GROUND_S:
                 orphans = self._custody.orphaned(now_s - MAX_SINGLE_COPY_S)
         orphans += self._custody.adopt(now_s + MAX_SINGLE_COPY_S)
-        self._send(list(dict.fromkeys(orphans + self._custody.take_failed_spares())))
+        failed = self._custody.take_failed_spares()
+        is_down = self._links.is_still_unreachable
+        crowded_out = dict.fromkeys(held for held, hop in failed.items() if not is_down(hop.to, hop.opens_s))
+        self._send([held for held in dict.fromkeys([*orphans, *failed]) if held not in crowded_out])
+        self._send(list(crowded_out), passes_first=True)
 
     def _resting(self, holding: Holding) -> list[Held]:
         pieces = self._store.pieces(holding.output)
         return [held for i, held in pieces.items() if i in holding.pieces and held.resting]
 
-    def _send(self, waiting: list[Held]) -> None:
-        """Send a spare of each piece in `waiting` over the next crosslinks, using at most half of each contact."""
-        now_s, name = self._host.now(), self._host.name
-        for contact in self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S) if waiting else ():
+    def _send(self, waiting: list[Held], *, passes_first: bool = False) -> None:
+        """Send a spare of each piece in `waiting`, filling one contact after another.
+
+        The next hour's crosslinks come first, or else its passes. All other contacts follow in the order of time.
+        """
+        if not waiting:
+            return
+        now_s, name, is_station = self._host.now(), self._host.name, self._fleet.is_station
+        contacts = self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S)
+        contacts.sort(
+            key=lambda c: c.start_s > now_s + MAX_SINGLE_COPY_S or is_station(c.peer) != passes_first
+        )
+        for contact in contacts:
             peer, opens_s = contact.peer, contact.start_s
-            if self._fleet.is_station(peer) or self._links.is_still_unreachable(peer, now_s - SPARE_WITHIN_S):
+            if self._links.is_still_unreachable(
+                peer, now_s - (SUSPECT_S if is_station(peer) else SPARE_WITHIN_S)
+            ):
                 continue
-            room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) / 2
-            route = (Hop(peer, opens_s, opens_s, contact.end_s),)
-            source_route = SourceRoute(name, peer, route, contact.end_s, now_s, MAX_DETOURS, spare=True)
+            share = 1 if is_station(peer) else CROSSLINK_SHARE
+            room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) * share
+            route, destination = (Hop(peer, opens_s, opens_s, contact.end_s),), self._fleet.address(peer)
+            source_route = SourceRoute(
+                name, destination, route, contact.end_s, now_s, MAX_DETOURS, spare=True
+            )
             while waiting and (room_mb := room_mb - waiting[-1].piece.size_mb) >= 0:
                 self._custody.send([(waiting.pop(), source_route)])

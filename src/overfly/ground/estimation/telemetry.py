@@ -28,7 +28,7 @@ class JobTelemetry:
     satellites: dict[str, SatelliteReport] = field(default_factory=dict)
     """The latest report of each satellite."""
     stations: dict[str, StationReport] = field(default_factory=dict)
-    """The latest report of each station that has received pieces of the product."""
+    """The latest report of each station that has received pieces of the product, or spare copies of others."""
     ends_s: dict[Output, float] = field(default_factory=dict)
     """The actual or expected end time of each step execution that has been reported as started."""
     made: set[Output] = field(default_factory=set)
@@ -112,8 +112,10 @@ class JobTelemetry:
                     pieces.setdefault(arrival.output, set()).update(arrival.pieces)
         return pieces
 
-    def is_product_on_ground(self, state: FleetState) -> bool:
-        """Return whether the product is on the ground: the stations together hold all pieces of one version of it."""
+    def is_product_on_ground(self, state: FleetState, product: str) -> bool:
+        """Return whether the stations together hold all pieces of one attempt of the step `product`."""
         pieces = self.on_ground(state)
-        arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)
+        arrivals = (
+            a for report in self.stations.values() for a in report.arrivals if a.output.step == product
+        )
         return any(len(pieces.get(arrival.output, ())) == arrival.count for arrival in arrivals)

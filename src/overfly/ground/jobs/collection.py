@@ -6,15 +6,16 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
-from overfly.model.job import Delivery
+from overfly.model.job import Delivery, Job
 
 CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
 
 
 class Collection:
-    def __init__(self, key: str, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
-        self._key, self._state, self._reports, self._actions = key, state, telemetry.stations, actions
+    def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
+        self._key, self._product = job.key, job.product
+        self._state, self._reports, self._actions = state, telemetry.stations, actions
         self.resend_s: float | None = None
         """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
         self._confirm_after_s = -math.inf
@@ -43,7 +44,8 @@ class Collection:
         fresh = (
             r for r in self._reports.values() if r.at_s >= max(since_s, state.detector.troubled_s(r.station))
         )
-        confirmed = [arrival.whole for report in fresh for arrival in report.arrivals if arrival.whole]
+        # Stations also hold spare copies of other steps' outputs.
+        confirmed = [a.whole for r in fresh for a in r.arrivals if a.whole and a.output.step == self._product]
         needed = min(2, len(state.fleet.product_sites))
         return next((delivery for delivery in confirmed if confirmed.count(delivery) >= needed), None)
 

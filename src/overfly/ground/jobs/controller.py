@@ -107,7 +107,7 @@ class JobController:
         self._fleet_state, self._is_logged = fleet_state, is_logged
         self._actions: list[act.Action] = []
         self._commands = Commands(fleet_state, router, self._actions)
-        self._collection = Collection(record.key, fleet_state, self.telemetry, self._actions)
+        self._collection = Collection(live.job, fleet_state, self.telemetry, self._actions)
         self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
         self._attempts = Attempts(fleet_state, self.telemetry)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
@@ -245,7 +245,8 @@ class JobController:
         self._has_unreviewed_change, self._timer = False, self._timer + 1
         if not state.term.is_open:
             return self._enter(State.RESIGNED)
-        is_on_ground, grace_s = self.telemetry.is_product_on_ground(state), state.fleet.policy.repair.grace_s
+        is_on_ground = self.telemetry.is_product_on_ground(state, self.live.job.product)
+        grace_s = state.fleet.policy.repair.grace_s
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
         if delivery := self._collection.delivery():

@@ -93,8 +93,18 @@ one only to what the old plan protected took the main job from 105.4 to 102.3 TB
 
 **Spares starve on full links.** Some overloaded seeds of the swarm leave a piece on one holder for over three hours, among them
 1800202 and 1800226 at `3d6fa2c`. Ground control asks for spares, but only 12 and 15% of those offered to a radio were taken.
-Sending spares ahead of detours changed nothing, so it is reserved traffic that fills the links. The likely cure is a revision
-of the plan that reserves only a backup, for a job that waits for its repair. It has not been built.
+Sending spares ahead of detours changed nothing, so it is reserved traffic that fills the links. We first meant to reserve a backup by a
+revision of the plan, but a reservation on those links would be hours away too. Giving spares priority would set back jobs that
+relied on no faulty node. The record showed another way: while its crosslinks were full, the holder had three passes that were
+nine tenths empty, and a station is a holder too. So a spare that was crowded out or refused now goes down the next pass. One that
+missed a neighbour which is down still tries the next neighbour, because only a copy in orbit can serve a repair.
+
+That needed one more rule on the ground, which had taken any whole output at two sites for the product. Without it the new test
+delivers a raw capture.
+
+Of twelve overloaded seeds that broke the rule, six pass with this. We traced two of the others. In both, on a sparse fleet with half its
+satellites down, the holder could not reach the ground for two and for three and a half hours, and nobody knew that the other copy was
+gone. No order could have come sooner, and only a third copy, made in advance, would help.
 
 ## The trail
 

@@ -1,4 +1,4 @@
-"""A ground station's logic: it relays control bundles, points for booked passes, and holds downlinked products."""
+"""A ground station's logic: it relays control bundles, points for booked passes, and holds what is downlinked."""
 
 import hashlib
 import math

@@ -103,8 +103,8 @@ That needed one more rule on the ground, which had taken any whole output at two
 delivers a raw capture.
 
 Of twelve overloaded seeds that broke the rule, six pass with this. We traced two of the others. In both, on a sparse fleet with half its
-satellites down, the holder could not reach the ground for two and for three and a half hours, and nobody knew that the other copy was
-gone. No order could have come sooner, and only a third copy, made in advance, would help.
+satellites down, the holder could not reach the ground for two and for three and a half hours, and it cannot know by itself that the
+other copy is gone. A third copy, made in advance by a holder that foresees so long a silence, is the next thing to try.
 
 ## The trail
 

@@ -36,6 +36,15 @@ it is 48.7, so without faults booking has three quarters of the ceiling's gain. 
 was 2 to 4. Half as many standing passes make commands slower: in four hours on a generated map, the tail's commands took
 1.8 min and not 1.2, while its downlinks took 3.8 and not 4.7, and its repairs 7.9 and not 9.2.
 
+Whole days, with a fifth seed of churn and one run each, agree. All four passed the check, with no job late or failed.
+
+| day | booking | p50 / p95 / p99, min | urgent p95 | largest jobs' p95 | refused | TB moved |
+|---|---|---|---|---|---|---|
+| reference | no | 37.3 / 63.2 / 87.2 | 54.6 | 71.1 | 12 | 104.4 |
+| reference | yes | 37.1 / 62.2 / 84.8 | 54.5 | 70.3 | 12 | 96.4 |
+| `--map 7`, not used in tuning | no | 41.9 / 74.7 / 108.9 | 64.4 | 89.5 | 44 | 112.0 |
+| `--map 7` | yes | 41.4 / 73.8 / 111.7 | 62.4 | 88.1 | 43 | 105.2 |
+
 Sparse fleets, stations with one antenna, and stations with more antennas than half the satellites in sight keep every antenna in
 the standing plan, which is then as it was.
 

@@ -108,6 +108,11 @@ job itself is protected by *notice*: none of its work changes until 480 s after 
 no answer is sent again, and that copy arrives 191 s after the first at the median, and within 449 s in 99 cases of 100. A command
 that stays lost for longer is a fault like any other, and the job keeps 20 min before its deadline for the repair.
 
+Links turned out to need the same rule. In overloaded seeds of the swarm, jobs that had never relied on a faulty node were late, because
+two pieces had come for one slot and the queue behind them ran past the end of the contact. There were two causes. A repair that booked
+a piece's old slot again left both transfers queued at the satellite, which now cancels the older. And a piece that has left its source
+cannot be recalled, although repairs may give up its later slots. Such a piece now gets only idle time if a later booking has its slot.
+
 One case showed only on reading the code. A new leader sent commands only to satellites that have work in the present plan. If the
 old leader died between saving a move and sending it, a satellite that had lost all its work was never told. It is now.
 

@@ -1,8 +1,10 @@
 import math
+from itertools import permutations
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from overfly.dtn.pacing import Pacer
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle
@@ -148,3 +150,21 @@ def test_every_data_bundle_leaves_once_or_is_unsent_and_none_share_airtime(
         assert isinstance(bundle, DataBundle)
         assert max(free_s, offered_s[bundle.sequence]) + bundle.piece.size_mb / 9.8 - 1e-5 <= at_s <= 120
         free_s = at_s
+
+
+def booked(sequence: int, slot: tuple[float, float], at_s: float) -> DataBundle:
+    bundle = data_bundle(sequence, slot=slot)
+    return replace(bundle, source_route=replace(bundle.source_route, issued_s=at_s))
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+@pytest.mark.parametrize("frozen_s", [0, 1])
+def test_of_two_data_bundles_in_one_slot_the_one_booked_later_has_it(
+    order: tuple[int, ...], frozen_s: float
+) -> None:
+    link = pacer()
+    bundles = booked(1, (100, 110), at_s=5), booked(2, (101, 111), at_s=50), booked(3, (111, 121), at_s=1)
+    for number in order:
+        link.offer_data_bundle(bundles[number], 101)
+    link.delay(frozen_s, 101 + frozen_s)
+    assert command(link) == [(111 + frozen_s, 2), (121 + frozen_s, 3), (131 + frozen_s, 1)]

@@ -7,6 +7,8 @@ has had its airtime.
 - Data bundles go in the order of their reserved slots, and go early if the link is idle.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
+- Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
+  has withdrawn the earlier booking, and that piece was already on its way.
 - Time for which the sender was frozen does not count as airtime: see `delay`.
 """
 
@@ -46,6 +48,8 @@ class Pacer:
         self._control_free_s = -math.inf
         self._waiting: list[_Queued] = []
         self._too_long: list[DataBundle] = []
+        self._withdrawn: set[int] = set()
+        """The sequence numbers of the data bundles whose slots have gone to later bookings."""
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
 
@@ -67,6 +71,8 @@ class Pacer:
         if now_s + self._airtime_s(data_bundle) > self._closes_s:
             self._give_up(data_bundle)
             return
+        if self._slot_s(data_bundle, now_s + self._airtime_s(data_bundle)) < math.inf:
+            self._withdraw_earlier_bookings(data_bundle)
         slot_s = self._slot_s(data_bundle, now_s + self._airtime_s(data_bundle))
         heapq.heappush(self._waiting, (slot_s, data_bundle.sequence, now_s, data_bundle))
         if self._on_air is None:
@@ -118,19 +124,35 @@ class Pacer:
         return done
 
     def unsent(self) -> list[ControlBundle | DataBundle]:
-        queued = [*self._waiting, self._on_air] if self._on_air else self._waiting
         control_bundles = [bundle for _, bundle in self._control if isinstance(bundle, ControlBundle)]
-        return [*control_bundles, *(data_bundle for *_, data_bundle in queued), *self._too_long]
+        return [*control_bundles, *(data_bundle for *_, data_bundle in self._queued()), *self._too_long]
 
     def _slot_s(self, data_bundle: DataBundle, ends_s: float) -> float:
         """Return the start of the bundle's reserved slot, which is its priority in the queue.
 
-        Return infinity, the lowest priority, if the bundle is on a detour, or if finishing at `ends_s` would miss its
-        slot.
+        Return infinity, the lowest priority, if the bundle is on a detour, if its slot has gone to a later booking, or
+        if finishing at `ends_s` would miss its slot.
         """
         slot = data_bundle.source_route.route[0]
-        reserved = not data_bundle.source_route.detours and ends_s <= slot.end_s + SLOT_GRACE_S
-        return slot.start_s if reserved else math.inf
+        is_booked = not data_bundle.source_route.detours and data_bundle.sequence not in self._withdrawn
+        return slot.start_s if is_booked and ends_s <= slot.end_s + SLOT_GRACE_S else math.inf
+
+    def _withdraw_earlier_bookings(self, new: DataBundle) -> None:
+        """Wherever the slot of `new` overlaps that of a queued bundle, take it from the one that was booked earlier."""
+        slot, issued_s = new.source_route.route[0], new.source_route.issued_s
+        withdrawn = set()
+        for start_s, sequence, _, other in self._queued():
+            route = other.source_route
+            if start_s < slot.end_s and slot.start_s < route.route[0].end_s and route.issued_s != issued_s:
+                withdrawn.add(sequence if route.issued_s < issued_s else new.sequence)
+        if withdrawn:
+            self._withdrawn |= withdrawn
+            self._waiting = sorted((math.inf, *q[1:]) if q[1] in withdrawn else q for q in self._waiting)
+            if self._on_air is not None and self._on_air[1] in withdrawn:
+                self._on_air = math.inf, *self._on_air[1:]
+
+    def _queued(self) -> list[_Queued]:
+        return [*self._waiting, self._on_air] if self._on_air else self._waiting
 
     def _preempt(self, slot_s: float, now_s: float) -> None:
         """Requeue the data bundle being sent if it would delay a waiting bundle whose slot starts at `slot_s`."""

@@ -64,3 +64,20 @@ def test_a_second_copy_counts_within_the_skew_though_its_site_is_blamed_just_aft
         draft.passes()
     else:
         draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")
+
+
+@pytest.mark.parametrize(
+    ("decided_s", "blamed_s", "is_fair"), [(324.5, 324.9, True), (324.5, 324.4, False), (300, 322.5, False)]
+)
+def test_a_lost_copy_counts_only_if_its_site_is_blamed_while_the_delivery_is_being_written(
+    draft: Draft, decided_s: float, blamed_s: float, is_fair: bool
+) -> None:
+    draft.event("stored", node="beta")["t"] = 321
+    draft.fault(322, "dropout", "beta", 10)
+    draft.event("delivered")["wait_s"] = decided_s - draft.history[0]["sent"]
+    draft.log(blamed_s, "alpha", "failure", kind="late", about=["beta"], jobs=[])
+    draft.stored(340, "beta", "mask", "alpha")
+    if is_fair:
+        draft.passes()
+    else:
+        draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")

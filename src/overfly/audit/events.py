@@ -103,6 +103,8 @@ class Replanned(JobEvent):
 class Delivered(JobEvent):
     attempts: dict[str, int]
     sha256: str
+    wait_s: float | None = None
+    """The time from the job's start until ground control began to write the delivery to its records."""
 
 
 class Failed(JobEvent):

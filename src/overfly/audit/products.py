@@ -77,7 +77,11 @@ class Products:
             Part(part.offset_mb, part.size_mb, [h for h in part.holdings if h.node in audit.stations])
             for part in product.parts
         ]
-        if wrong := self._wrong_copies(on_ground, log.endings["delivered"], accepted.node):
+        delivered_s = log.endings["delivered"]
+        # A delivery is logged once it is in the records. What ground control learns during that write cannot stop it.
+        decided_s = delivered_s if accepted.wait_s is None else log.start_s + accepted.wait_s
+        decided_s = min(max(decided_s, delivered_s - SKEW_S), delivered_s)
+        if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node):
             audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
         survives = all(part.holders(audit.record.end_s) for part in on_ground)
         if not fetches and survives and not audit.ends_without_control:
@@ -94,11 +98,13 @@ class Products:
                     f"job {recipe.job.key}: delivered {recipe.sha256}, but its captures give {sha256}",
                 )
 
-    def _wrong_copies(self, parts: list[Part], delivered_s: float, acceptor: str) -> str | None:
+    def _wrong_copies(
+        self, parts: list[Part], decided_s: float, delivered_s: float, acceptor: str
+    ) -> str | None:
         audit, wanted = self._audit, min(2, len(self._audit.stations))
         remade_s: dict[tuple[str, float], float] = {}
         for part in parts:
-            sites = assumed_holders(audit, part, delivered_s, acceptor) | part.holders(delivered_s - SKEW_S)
+            sites = assumed_holders(audit, part, decided_s, acceptor) | part.holders(delivered_s - SKEW_S)
             # A second copy may come and be erased again within the skew, before any node can know of that.
             lately_s = (h.from_s for h in part.holdings if delivered_s - SKEW_S < h.from_s <= delivered_s)
             if max(map(len, (sites, *map(part.holders, lately_s)))) < wanted:

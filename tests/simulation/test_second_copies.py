@@ -78,6 +78,7 @@ def test_a_spare_that_no_neighbour_takes_goes_to_a_station_and_is_not_taken_for_
         stage.run(2 * HOUR_S)
         assert any(map(stage.world.fleet.is_station, stage.holders("a", "cap")))
         assert not stage.all("delivered")
+        assert stage.ask(stage.leader(), "status", "a").record.status == "capturing"
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 

@@ -369,7 +369,8 @@ class JobController:
 
     def _reported_status(self) -> Status:
         telemetry, tasks = self.telemetry, self.live.plan.tasks
-        if telemetry.stations or any(output.step == self.live.job.product for output in telemetry.made):
+        arrived = (arrival.output for report in telemetry.stations.values() for arrival in report.arrivals)
+        if any(output.step == self.live.job.product for output in (*telemetry.made, *arrived)):
             return "downlinking"
         if all(task.output in telemetry.made for task in tasks if task.target):
             return "processing"

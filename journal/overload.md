@@ -161,10 +161,37 @@ At 18,000 jobs a day the same loss needed no parking: the backlog reached 3,100 
 
 **Both runs broke promise 2.** Pieces that had lost a holder stayed alone for over three hours: 69 times in the first, and 16 in the second. A spare copy was sent
 to one neighbour, on idle link time, and only a new order made its holder try again. With half the neighbours dead and the links full, most tries failed, and so did
-many orders. Now the holder tries the next neighbour by itself.
+many orders. Now the holder tries the next neighbour by itself. We took that for the cure, and it is not: a like run at `59753f9` had 49 such
+pieces, and 24 before the change. Spares get only idle link time, and an overcommitted fleet has next to none. The swarm's overloaded seeds show the same in
+sparse and slow fleets that lose half their satellites.
+
+## Recovery
+
+Seven hours at 40,000 jobs a day with 10% churn, before the joint search, with nothing refused for the backlog in the first three. The backlog reached 1,890 s, and
+deliveries fell from 793 an hour to 614. An hour after the test was turned on the backlog was near 1,000 s, and the next hours delivered 990, 1,024 and 1,081. No job
+failed. But the price and the headroom in storage were on all along, so that was no full jam. `policy.admission.starts_s` now turns off all three.
 
 ## What it costs to plan
 
 With 20% churn there were as many searches for a faster plan as repairs, since any node that came back was good news to every job that had ever used it. Of 926
 searches that came within a minute of the last, 41 gained anything; of 397 first ones, 72 did. Now only a node that the job has blamed counts, and a job's searches are
 five minutes apart.
+
+At the peak of the double day with churn, the planners then took about 115 s of processor time for each mission hour, which at speed 120 is 3.8 workers. The simulator's process for
+all stations and the leader took 32 s, in a flat profile. Both were measured at `59753f9` on a busy machine, and not on real processes.
+
+## Whole days
+
+Simulated to their end at `53ff74e`, and checked, with `python -m benchmarks overload`. The days with 20% churn are the reference day. The others are the double day, resampled to their load.
+
+| jobs | churn | seed | p50 / p95 / p99, min | urgent p95 | largest p95 | delivered | refused | failed | late | re-plans | TB | check |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4,500 | 5% | 1 | 31.7 / 49.6 / 67.5 | 50.8 | 55.7 | 4,500 | 0 | 0 | 0 | 1,001 | 42.1 | held |
+| 9,000 | 5% | 1 | 37.1 / 63.8 / 93.8 | 58.3 | 77.7 | 8,977 | 23 | 0 | 0 | 2,995 | 97.6 | held |
+| 18,000 | 5% | `churn.jsonl` | 55.6 / 117.5 / inf | 81.0 | 168.7 | 17,668 | 332 | 0 | 14 | 9,528 | 197.8 | held |
+| 18,000 | 5% | 1 | 56.5 / 120.6 / inf | 83.5 | 187.3 | 17,659 | 341 | 0 | 21 | 10,313 | 203.0 | held |
+| 18,000 | 5% | 2 | 56.8 / 120.9 / inf | 85.9 | 179.3 | 17,662 | 338 | 0 | 17 | 9,746 | 200.1 | held |
+| 27,000 | 5% | 3 | 85.4 / inf / inf | 108.6 | inf | 23,464 | 3,536 | 0 | 236 | 17,542 | 257.3 | held |
+| 9,000 | 20% | 1 | 52.0 / 126.3 / 194.2 | 110.1 | 164.4 | 8,961 | 39 | 0 | 74 | 22,289 | 163.9 | held |
+
+Not yet played to their end: 36,000 jobs, two more seeds of 27,000, two more of 20% churn with seed 4 among them, the recovery from a full jam, and the double day on real processes.

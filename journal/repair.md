@@ -155,7 +155,7 @@ matched anew all came within 0.5 min of zero, and even free resources for repair
 | a relay keeps a piece for 30 min after passing it on | 0.75 | `planning/problem/trail.py` |
 | no attempt is superseded for 25 min, and any that a live node reports whole is taken up again | 0.4 | `ground/jobs/revival.py` |
 | a repair that delays a slow job is also tried afresh, and with its last tiles captured again | 0.2 to 0.5 | the planner's search |
-| a repair owes a backup only to what the old plan protected | 6 TB | `planning/placement/backups.py` |
+| a repair owes a backup only to what the old plan protected | 6 TB | `planning/placement/second_copies.py` |
 | the three bugs below | 0.3 | |
 
 Three bugs made repairs cause repairs.

@@ -148,6 +148,48 @@ and a core on each host from time to time after it. The 73 overruns made no job 
 The record was merged and checked on an Intel processor, which worked out the contact plan again, and every crossing
 fitted it. Nothing yet makes sure that two kinds of processor always round to the same plan.
 
+## 4,800 satellites at their peak
+
+The aim was the two or three peak hours of a day of 90,000 jobs, with the joint search. **That was not shown:** 36 minutes
+were played, and their record could not be checked. The code is `413666e` with the changes of `0f86872` and `839200a`, and in the second run
+`f09d84a`. There were 16 machines: five of 6 cores with a control site each, two of 4 with the other stations, and nine of 4
+with 533 satellites each. The jobs and the 5% churn were those from 12:30 on, moved to the start of the mission:
+
+```
+python -m benchmarks many_machines inputs DIR --fleet examples/kestrel-x10.toml --jobs 90000 --hours 24 --part 12.5 15.5
+```
+
+**At speed 15 it collapsed.** Eight of the nine machines of satellites logged thousands of overruns, of up to 2 s of wall
+time, with hundreds of processes waiting to run at once. The leader's process filled a core, three sites led in turn, and the clients'
+count of answers stood at 1,237 when 4,000 jobs had come. We stopped it there. We did not find out which came first, or whether it would have recovered. The earlier run had a
+third more cores for its satellites.
+
+**At speed 8 it kept up**, with the first 36 minutes of those jobs. At about minute 44 one machine of 533 satellites was lost for good, which we had
+not planned, and its event logs went with it. So the record could not be merged, and **`overfly check` was not run**. These figures are from the
+clients' history and the other machines' logs:
+
+| | |
+|---|---|
+| jobs, admitted, delivered | 3,043 of each; none was late |
+| products that the clients fetched, with the hash that was logged at delivery | 3,043 |
+| wait p50 / p95 / p99 / longest, with the lost machine | 27.1 / 61.3 / 74.7 / 92.0 min |
+| a first plan, p50 / p99 / longest, in wall time | 23.6 / 202 / 3,188 ms |
+| until the ground had found nearly all of the 533 to be down | about 6 mission min |
+| repairs; overruns; crashes | 3,709; 854, all but two in orbit; 0 |
+| a machine of satellites, while jobs arrived | 0.6 to 1.5 cores, 10 GB |
+| a control site's machine | 0.5 to 1.1 cores, up to 3.5 GB |
+
+The leader changed at minute 66, and back 32 s of wall time later. No fault on the ground was scheduled, and we do not know the cause.
+
+Kestrel played the three hours with a tenth of the jobs, by `overfly run` at speed 15 on one machine of 4 cores. Its jobs of the same
+36 minutes waited 42.0 / 88.5 / 111.8 min. Those of all three hours had a p95 of 101.3, with 36 of 1,498 refused and none late. That machine was too
+small, so its planning times (45 ms at the median in those 36 minutes) are no fair measure. **Its check failed** on `record.faults`, though the five promises held:
+cutting the churn off at the third hour brings 21 satellites back in one instant. They started one after another, and the last five took
+63 to 77 mission seconds, where 62 are allowed.
+
+Two faults were found on the way, and mended. A planner compiled the search for offloads during its first job. And hosts did not find the contact
+plan that `many_machines warm` had made, because a default of 250 becomes 250.0 on its way to another process, and so changed the cache's name.
+
 ## The systemd unit
 
 It has never run under systemd. `systemd-analyze verify` (252) finds no fault in it, and the rest was done by hand on

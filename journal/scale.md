@@ -1,18 +1,74 @@
 # Ten times Kestrel
 
 The targets, at 4,800 satellites, 140 stations and ten times the jobs: a p95 wait no worse than Kestrel's, a median
-plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. **The first and last are met. The median
-plan takes 1.5 to 2.4 times Kestrel's** in two runs of the latest code, down from five times. The plot and the table are of earlier
-code, with which it took 1.7 times, and its p99 3.7 times.
+plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. **In the peak hour, the p95 is 58 min against
+Kestrel's 88, and a median plan takes 1.4 times as long. A whole day has not been played to its end.** Those figures are
+[of the joint search](#with-the-joint-search). The plot and the other sections are of the staged planner before it.
 
 ![Waits and planning time at one, three and ten times Kestrel](../docs/images/scale.png)
 
 ```
-python -m benchmarks.scale run out/scale && python -m benchmarks.scale plot out/scale docs/images/scale.png
+python -m benchmarks scale run out/scale && python -m benchmarks scale plot out/scale docs/images/scale.png
 python -m benchmarks.contact_plan examples/kestrel-x10.toml
 ```
 
-## The figures
+## With the joint search
+
+The day is that of seed 0, with 90,000 jobs at ten times and 9,000 on Kestrel, on one map and with 5% churn from hour 0.
+Each pair of rows ran side by side on one virtual machine of 8 cores, once. Planning times are processor time, for first plans.
+The code is `413666e` with the change of `0f86872`. The first pair also has that of `f09d84a`.
+
+```
+python -m benchmarks scale run out/peak --times 1 10 --hours 24 --part 13 14
+python -m benchmarks scale run out/day --times 1 10 --hours 24
+python -m benchmarks scale waits out/day/x10/record
+```
+
+| arrivals | fleet | jobs | wait p50 / p95 / p99, min | refused, late, failed | plan p50 / p99, ms | check |
+|---|---|---|---|---|---|---|
+| 13:00 to 14:00 alone | Kestrel | 519 | 44.5 / 88.4 / 118.0 | 4, 0, 0 | 38.9 / 1,346 | held |
+| | x10 | 5,089 | 28.5 / 57.6 / 88.9 | 20, 0, 0 | 56.0 / 813 | held |
+| the first 6 h of the day | Kestrel | 1,533 | 37.8 / 75.9 / 128.5 | 9 refused | | as below |
+| | x10 | 14,726 | 22.1 / 36.5 / 49.1 | none refused | | not checked |
+| the whole day | Kestrel | 9,000 | 44.8 / 98.3 / refused | 174, 1, 0 | 25.8 / 642 | held |
+| | x10 | 90,000 | stopped in its eighth hour | | | |
+
+**Not shown:** the whole day, and a peak that follows hours of load. The single hour begins on an empty fleet, which
+flatters both sizes: within its whole day, Kestrel's p95 for that hour is 121 min. The hottest place gets 8% of the jobs and
+fills up within the hour, so over a longer peak the p95 at ten times will be the wait there.
+
+The day was stopped for want of time. Its first seven hours took 1,531 s, at 15 jobs a second at first and 9 in the end,
+so all of it needs about three hours. The machine had 11 GB in use, and the record was 0.6 GB, after 20,000 jobs. We do not know
+whether the check of a whole day fits in 32 GB.
+
+### Two things that made it crawl
+
+**Simulated plans conflicted.** At first a job cost about a second of planning. We blamed the search, wrongly: on paper the
+same jobs took 46 ms. The simulator gave a plan 2.5 s for each capture, which at 1.4 jobs a second keeps dozens under
+way, and most of those over a popular place conflicted. The modelled time now shrinks as a fleet grows beyond Kestrel, to 4.2 s at ten
+times. That also takes some seconds off each wait there. In the first ten minutes of a peak:
+
+| modelled time | routine jobs | plans for them | most for one job | their CPU, s |
+|---|---|---|---|---|
+| 2.5 s a capture | 791 | 1,712 | 29 | 129 |
+| **4.2 s** | 797 | 951 | 7 | 57 |
+
+**A thorough search covered the whole fleet.** After 40 minutes of the peak, the first tier finds nothing for a part of the
+hottest place's jobs, and later for a third of them. Each of those took the second tier from 4 to 25 s. That place's jobs alone, on paper:
+
+| the second tier's effort, and the nodes that it searches | such a plan, s | |
+|---|---|---|
+| as on Kestrel; all | 4 to 25 | refused 7 of the first 493 jobs |
+| a fifth; all | 1.3 to 2.7 | |
+| a tenth; all | 0.5 to 1.4 | more often finds no plan at all |
+| a fifth; 250 | 0.2 to 0.4 | |
+| **a fifth; 500** | 0.3 to 0.7 | refused 12 of the first 500 jobs, and 170 of 1,250 |
+
+The ranges are of means over up to 25 jobs. We kept 500 because it changes nothing at Kestrel's size or below. **It has a price:** a
+few more refusals, where a place is full. The limit on nodes holds only for the new tiles of one scene. A repair or a job of
+several scenes may have inputs anywhere, so it still searches the whole fleet.
+
+## The figures of the staged planner
 
 `overfly simulate` with 5% churn, faults at their full length, and then `overfly check`. One seed and one run each, on a
 host that was mostly busy with other work, so planning times are processor time and good to about a tenth.

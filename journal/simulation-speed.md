@@ -96,6 +96,7 @@ Real processes gave a p95 of 67.4 min. **This is a change to the model, and it h
 seconds a capture at the nominal speed, so simulated planners are slower and more numerous than real ones. The leader plans up to
 30 s ahead, and more plans conflict. Do not use a large simulation to judge the planner queue itself. The time falls back to 4.2 s as the
 workers fill up, so that it cannot cause a backlog, and it shrinks with the fleet, so that small fleets keep 4.2 s.
+It also shrinks in a fleet larger than Kestrel: see `scale.md`.
 
 ## Jobs that only wait
 

@@ -54,6 +54,8 @@ class OperatorLog:
             return
         if event == "failure" and fields["kind"] in (*_TOLD_BY_INCIDENTS, *_ROUTINE):
             return
+        if event == "incident" and fields["kind"] in _ERROR_KINDS:
+            return  # The node has raised this alarm itself, and an operator is not to be called twice.
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
             "level": "error" if fields.get("kind") in _ERROR_KINDS else level,

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from overfly.ground.jobs.controller import State, UnexpectedEvent
 from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired
+from overfly.ground.jobs.setbacks import Setbacks
 from overfly.model.messages import Run, StepError
 from tests.ground.jobs.transcript import RECORD, Transcript
 from tests.ground.one_job import CAMERA, CAPTURE, DELIVERY, LEADER, MERGER, PRODUCT, SITE, STATION
@@ -110,6 +111,16 @@ def test_a_confirmation_does_not_count_if_its_site_has_restarted_since(
     job.at(1022)
     job.state.detector.hear(STATION, boot_s=restarted_s, at_s=1022)
     assert (job.on(job.received(SITE, DELIVERY)) == ["save delivered"]) == counts
+
+
+def test_a_confirmation_does_not_count_if_its_site_has_since_been_blamed_for_another_job() -> None:
+    job, other = Transcript().start(), Transcript().controller
+    job.at(1020)
+    job.on(job.received(STATION, DELIVERY))
+    job.at(1022)
+    Setbacks(job.state, other.telemetry, other.record, []).log("plan_slipped", [STATION], other.live)
+    assert job.on(job.received(SITE, DELIVERY)) != ["save delivered"]
+    assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
 
 
 def test_a_failed_plug_in_fails_the_job_without_any_repair() -> None:

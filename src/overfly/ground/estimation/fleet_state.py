@@ -22,6 +22,8 @@ class FleetState:
         self.detector = FailureDetector(fleet.policy.detection, *known)
         self.outages = Outages()
         self.stores = StoreReports()
+        self.blamed_s: dict[str, float] = {}
+        """When each node was last blamed for the setback of any job."""
 
     @property
     def now_s(self) -> float:

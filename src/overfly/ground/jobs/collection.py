@@ -37,12 +37,15 @@ class Collection:
     def delivery(self) -> Delivery | None:
         """Return the `Delivery` of a product that two sites have just confirmed holding, or else None.
 
-        A site that has restarted or missed a contact since it confirmed may have lost its disk, so it does not count.
+        A site does not count if, since it confirmed, it has restarted, missed a contact or been blamed for any job's
+        setback. It may have lost its disk.
         """
         state = self._state
         since_s = max(state.now_s - state.wall(CONFIRMATION_WALL_S), self._confirm_after_s)
         fresh = (
-            r for r in self._reports.values() if r.at_s >= max(since_s, state.detector.troubled_s(r.station))
+            r
+            for r in self._reports.values()
+            if r.at_s >= max(since_s, state.detector.troubled_s(r.station), state.blamed_s.get(r.station, 0))
         )
         # Stations also hold spare copies of other steps' outputs.
         confirmed = [a.whole for r in fresh for a in r.arrivals if a.whole and a.output.step == self._product]

@@ -75,6 +75,16 @@ In the third sweep no setting was worth more than 0.5. Two designs in a row, dem
 - **Ten times Kestrel took 80 ms a plan**, as a route search there reaches hundreds of satellites in minutes. Searches now stop at twice the
   nodes that found the aggregator, and a dense fleet tries fewer options: 35 ms, for 0.2 min of latency.
 
+## Crowded cameras
+
+On maps with one very popular place the search gains only 4 to 8%, since there the tail waits for cameras. We tried a price for each overflight
+that rises with the demand for it. On six-hour slices on paper, in two to four pairs for each price, the tail moved by -0.8 to +0.7 min. It was not kept.
+
+Withholding 35% of the overflights from large jobs, and not 20%, took 3.1 min off p95 in three pairs, with one more refusal each. On whole days with churn
+it gained 1.4, 0.1 and 0.8 min on the reference day, and 3.9, 2.0 and 2.8 on maps 31 to 33, and the largest jobs were about as quick or quicker. But each day had
+one to seven more refusals, and the day without faults had 7 in place of 2. That buys the percentile with refusals, so the default stays. An operator who prefers it sets
+`policy.admission.small_camera_share = 0.35`.
+
 ## Small fleets
 
 On paper, three seeds each, as mean / p95 latency in minutes. The median plan takes two to four times as long.

@@ -193,5 +193,10 @@ Simulated to their end at `53ff74e`, and checked, with `python -m benchmarks ove
 | 18,000 | 5% | 2 | 56.8 / 120.9 / inf | 85.9 | 179.3 | 17,662 | 338 | 0 | 17 | 9,746 | 200.1 | held |
 | 27,000 | 5% | 3 | 85.4 / inf / inf | 108.6 | inf | 23,464 | 3,536 | 0 | 236 | 17,542 | 257.3 | held |
 | 9,000 | 20% | 1 | 52.0 / 126.3 / 194.2 | 110.1 | 164.4 | 8,961 | 39 | 0 | 74 | 22,289 | 163.9 | held |
+| 9,000 | 20% | 2 | 51.9 / 129.8 / 214.3 | 113.7 | 171.4 | 8,941 | 59 | 0 | 91 | 22,412 | 161.2 | held |
+| 9,000 | 20% | 4 | 57.4 / 164.4 / inf | 147.7 | 227.7 | 8,906 | 93 | 1 | 241 | 26,647 | 161.6 | held |
 
-Not yet played to their end: 36,000 jobs, two more seeds of 27,000, two more of 20% churn with seed 4 among them, the recovery from a full jam, and the double day on real processes.
+In `benchmarks overload recovery`, admission control was off until 11:00, by when the hour's p95 had reached 180 to 194 min. The fleet was back to normal
+three hours later, and no job failed. That is one seed, and the fleet had only begun to jam.
+
+Not yet played to their end: 36,000 jobs, two more seeds of 27,000, and the double day on real processes.

@@ -1,3 +1,65 @@
+# Results with one search, booked passes and moves
+
+## The main job
+
+The reference day with its churn, on real processes: `overfly run --speed 120`, and then `python -m benchmarks overload main --record`.
+One run each, on 32 cores. `overfly check` passed on all.
+
+| | `61180ed` | `a8ec50a`, on a busy host | `4ddab3b` with eight planner workers |
+|---|---|---|---|
+| latency p50 / p95 / p99, min | 37.6 / 67.8 / 91.6 | 38.1 / 64.9 / 88.2 | 37.2 / **62.9** / 87.2 |
+| p95 of urgent jobs, of the largest | | 59.3, 75.5 | 59.9, 70.8 |
+| refused, failed, late | 12, 0, 0 | 10, 0, 0 | 12, 0, 0 |
+| planning p50 / p99, ms | 16.5 / 199 | 26.8 / 415 | 24.1 / 382 |
+| speed | 120.0 | 115.2 | 120 |
+
+The three busiest hours (`python -m benchmarks main_job`), old and new in turn on a machine that ran nothing else:
+
+| | p95, min | p50, min | refused | planning p50, p99, ms, median run | CPU, s | speed |
+|---|---|---|---|---|---|---|
+| `8c9164f` | 73.5, 74.2, 73.6 | 41.8, 42.6, 42.1 | 3, 4, 3 | 16, 184 | 2,079, 1,997, 1,941 | 120, 120, 120 |
+| `2c7845f` | 69.3, 69.7, 70.0 | 44.0, 44.4, 43.4 | 3, 2, 3 | 38, 522 | 2,688, 2,504, 2,455 | 102, 107, 106 |
+
+**The new code did not hold speed 120 at the peak, so by the benchmark's own rule those three runs do not count.** Only 11 of the 32 cores
+were busy, and small jobs waited 5 min longer than before, which points to the queue for the four planner workers. We had tuned the search in
+simulation, where planning takes a modelled time, and so had not seen its cost. With eight workers the whole day held speed 120. These runs were not repeated
+with them, and none was made against the baseline.
+
+## Simulated days
+
+Whole days at `00eba32`, with `python -m benchmarks overload main --workload day.jsonl.gz --seed N`. The check held on all, and no job failed.
+Maps 31 to 33 were not used to choose these settings.
+
+| day | `8c9164f`: p95, p99, urgent p95 | refused | now: p95, p99, urgent p95 | largest p95 | refused | TB |
+|---|---|---|---|---|---|---|
+| reference, churn seed 1 | 70.2, 92.0, 69.9 | 9 | 62.9, 84.9, 58.2 | 72.8 | 12 | 98 |
+| seed 2 | 69.1, 90.9, 64.6 | 11 | 62.4, 88.1, 56.3 | 69.7 | 10 | 98 |
+| seed 3 | 69.2, 93.0, 70.8 | 15 | 63.8, 87.1, 58.1 | 71.9 | 14 | 98 |
+| `churn.jsonl` | | | 63.5, 87.7, 54.7 | 72.0 | 11 | 97 |
+| no faults | | | 52.1, 72.4, 46.7 | 57.0 | 2 | 126 |
+| map 31 | 82.2, inf, 81.3 | 125 | 79.1, inf, 66.1 | 103.0 | 124 | 101 |
+| map 32 | 78.0, inf, 75.7 | 105 | 71.9, inf, 56.7 | 99.4 | 101 | 98 |
+| map 33 | 76.5, 161.8, 68.6 | 83 | 72.3, 143.1, 53.9 | 88.9 | 79 | 100 |
+
+A day without faults moves more data than one with churn, because link time is then priced low, and is spent to save latency.
+
+## Fault checks
+
+`python -m tests.swarm run` played 126,500 new seeds at `645d102`, none of them overloaded, and seven failed:
+
+| seeds | what broke | |
+|---|---|---|
+| 21122418, 21204464 | a product was called delivered just after one of its two sites had lost its disk | both pass now |
+| 21123350, 21084800 | promise 2: in a sparse fleet, a second copy took 3.2 and 4.8 hours to be made again | open |
+| 21231914, 21242253, 21244353 | the invariant that bounds repairs: seven plans for one fault | open |
+
+In the first, the leader had blamed that site for another job's setback three seconds before, and still counted its confirmation. Any blame now voids one.
+The second passes since `611ce19`, or by chance: we did not trace it.
+Of the overloaded seeds, 6 in 240 still break promise 2, on sparse or slow fleets: see `custody.md`.
+
+A client's record of some 850,000 calls under faults, on real processes and small fleets, showed no wrong answer. `python -m benchmarks fault_check` found none
+either with seeds 9101 and 9102, but exited with 1, since on 8 cores its last faults struck after its last job.
+
 # Results, 5 January 2027
 
 The reference day with its churn, on real processes at speed 120. It is one run of `61180ed`, on 32 cores that were shared with

@@ -9,6 +9,7 @@ from overfly.ground.estimation.stores import StoreReports
 from overfly.ground.network.membership import SILENT_WALL_S, Membership
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
+from overfly.model.performance import Performance
 from overfly.model.ports import Host
 
 
@@ -22,6 +23,8 @@ class FleetState:
         self.detector = FailureDetector(fleet.policy.detection, *known)
         self.outages = Outages()
         self.stores = StoreReports()
+        self.performance = Performance()
+        """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""
         self.blamed_s: dict[str, float] = {}
         """When each node was last blamed for the setback of any job."""
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleet_file import load_fleet, parse_fleet
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 KESTREL = EXAMPLES / "kestrel.toml"
@@ -20,6 +20,17 @@ def kestrel() -> Fleet:
 @cache
 def small() -> Fleet:
     return load_fleet(SMALL)
+
+
+def small_ground_text(backhaul_mbps: float = 1000) -> str:
+    """Return the fleet file of the small fleet with two processors at each control site. Its contacts are the same."""
+    text = SMALL.read_text().replace("control = true", "control = true, processors = 2")
+    return f"{text}\n[ground]\nspeedup = 10\nbackhaul_mbps = {backhaul_mbps}\n"
+
+
+@cache
+def small_ground(backhaul_mbps: float = 1000) -> Fleet:
+    return parse_fleet(small_ground_text(backhaul_mbps), EXAMPLES)
 
 
 @cache

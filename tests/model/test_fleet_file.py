@@ -9,7 +9,7 @@ from sgp4.exporter import export_omm
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import copy_fleet, load_fleet, parse_fleet
 from overfly.orbits.sky import Sky
-from tests.fleets import KESTREL, kestrel
+from tests.fleets import KESTREL, kestrel, small_ground
 
 TEXT = KESTREL.read_text()
 FIRST = "1 00005U 58002B   27003.50000000  .00000023  00000-0 -28098-4 0  475"
@@ -40,6 +40,14 @@ def test_shells_are_walker_deltas():
     assert satellite.mean_motion_rev_per_day == pytest.approx(15.0549, abs=1e-4)
 
 
+def test_a_station_with_processors_runs_every_operation_faster():
+    site, other, satellite = map(small_ground().capabilities.get, ("oregon", "punta-arenas", "a-000"))
+    assert (site.processors, other.processors, satellite.processors) == (2, 0, 1)
+    assert (site.operations["mosaic"].mb_per_s, satellite.operations["mosaic"].mb_per_s) == (500, 50)
+    assert not other.operations
+    assert site.line_mbps == other.line_mbps == 1000
+
+
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
@@ -54,6 +62,9 @@ def test_shells_are_walker_deltas():
         ("antennas = 3 }", "antennas = 2.5 }", "`antennas` must be a whole number .*not 2.5"),
         ("control = true", 'control = "yes"', "true or false"),
         (", control = true", "", "add `control = true`"),
+        ("antennas = 3 }", "antennas = 3, processors = 1 }", r"`fairbanks` has `processors`.*no \[ground\]"),
+        ("[op]", "[ground]\nspeedup = 10\n[op]", r"\[ground\]: `backhaul_mbps` is missing"),
+        ("[op]", "[ground]\nspeedup = 0\nbackhaul_mbps = 1\n[op]", "`speedup` must be .*not 0"),
         ('"troll"', '"dubai"', "`dubai` is used twice"),
         ('"troll"', '"ground"', "`ground` stands for any station"),
         ('"troll"', '"../troll"', "letters, digits"),

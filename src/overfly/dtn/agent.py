@@ -13,7 +13,7 @@ from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import MissedContact
 from overfly.model.ports import DAMAGE, Host
 
@@ -32,7 +32,8 @@ class Agent(CustodyOwner):
         self.links = Links(host, self.router, self.bookings)
         self.store = Store(host, self._report_corrupt_piece)
         self.custody = Custody(host, fleet, self.links, self.store, self)
-        self.forwarder = Forwarder(host, self.links, fleet.address(host.name), self.read_control_bundle)
+        address = GROUND if fleet.is_station(host.name) else host.name
+        self.forwarder = Forwarder(host, self.links, address, self.read_control_bundle)
 
     def start(self) -> None:
         """Load the store, and report any damage that the driver found on the disk."""

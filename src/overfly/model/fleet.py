@@ -10,6 +10,7 @@ from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from overfly.model.artifact import Artifact
 from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table
@@ -55,6 +56,8 @@ class Station(Table, frozen=True):
 
     If the file leaves it out, it is chosen to suit the fleet: see `contacts/blocks.py`.
     """
+    processors: Annotated[int, Meta(ge=0, le=100)] = 0
+    """How many processing steps the station can run at once. Any but 0 needs the fleet file's `[ground]` table."""
 
     def __post_init__(self) -> None:
         if self.bookable is not None and self.bookable >= self.antennas:
@@ -99,6 +102,15 @@ class GroundLink(Table, frozen=True):
     repoint_s: _Seconds
 
 
+class Ground(Table, frozen=True):
+    """The stations' computers, and the lines between stations."""
+
+    speedup: Annotated[float, Meta(ge=0.001, le=1e6)]
+    """How many times as fast as a satellite a station's processor runs a step."""
+    backhaul_mbps: Annotated[float, Meta(ge=0.001, le=LARGEST)]
+    """The most job data that a station's line carries to other stations, and also the most from them."""
+
+
 class OpCost(Table, frozen=True):
     mb_per_s: Annotated[float, Meta(ge=0.001, le=LARGEST)]
     output_ratio: Positive
@@ -126,7 +138,11 @@ class Capabilities(Struct, frozen=True):
     storage_mb: float = math.inf
     camera: Camera | None = None
     operations: dict[str, OpCost] = {}
-    """The processing operations that the node can run, with the cost of each."""
+    """The processing operations that the node can run, with the cost of each on this node."""
+    processors: int = 0
+    """How many processing steps the node can run at once."""
+    line_mbps: float = math.inf
+    """The rate, each way, of a station's line to the others. It is infinite if the line is not limited."""
 
 
 LARGE_REAL_MB = 16
@@ -188,15 +204,28 @@ class Fleet(Struct, frozen=True, dict=True):
     ops: dict[str, OpCost]
     settings: Settings = Settings()
     policy: Policy = Policy()
+    ground: Ground | None = None
+    """Without this, every step runs in orbit and the lines between stations are not limited."""
 
     @cached_property
     def capabilities(self) -> dict[str, Capabilities]:
         """What each node can do, by name."""
         hardware = self.satellite
         camera = Camera(hardware.max_off_nadir_deg, hardware.capture_s)
-        satellite = Capabilities(1, self.crosslink.terminals, hardware.storage_mb, camera, self.ops)
-        stations = {station.name: Capabilities(station.antennas) for station in self.stations}
+        satellite = Capabilities(1, self.crosslink.terminals, hardware.storage_mb, camera, self.ops, 1)
+        stations = {station.name: self._capabilities_of(station) for station in self.stations}
         return {elements.name: satellite for elements in self.satellites} | stations
+
+    def _capabilities_of(self, station: Station) -> Capabilities:
+        if (ground := self.ground) is None:
+            return Capabilities(station.antennas)
+        faster = {op: replace(cost, mb_per_s=cost.mb_per_s * ground.speedup) for op, cost in self.ops.items()}
+        return Capabilities(
+            station.antennas,
+            operations=faster if station.processors else {},
+            processors=station.processors,
+            line_mbps=ground.backhaul_mbps,
+        )
 
     def plannable_storage_mb(self, node: str) -> float:
         """Return how many MB of a node's storage plans may reserve. The rest is left for rerouted and spare pieces."""
@@ -252,5 +281,8 @@ class Fleet(Struct, frozen=True, dict=True):
         return self.index.get(name, -1) >= len(self.satellites)
 
     def address(self, name: str) -> str:
-        """Return the address of a node: a satellite's name, or GROUND for any station."""
-        return GROUND if self.is_station(name) else name
+        """Return the address under which a node holds data.
+
+        That is its name. But where lines are not limited, one station is as good as another, and all are GROUND.
+        """
+        return GROUND if self.ground is None and self.is_station(name) else name

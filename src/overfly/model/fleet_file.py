@@ -22,6 +22,7 @@ from overfly.model.fleet import (
     Crosslink,
     Elements,
     Fleet,
+    Ground,
     GroundLink,
     Hardware,
     NodeName,
@@ -70,6 +71,7 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     satellite: Hardware
     crosslink: Crosslink
     ground_link: GroundLink
+    ground: Ground | None = None
     ops: dict[str, OpCost] = field(name="op")
     settings: Settings = field(name="overfly", default=Settings())
     policy: Policy = Policy()
@@ -84,6 +86,11 @@ class _FleetFile(Table, frozen=True, kw_only=True):
         if not any(station.control for station in self.stations):
             raise ValueError(
                 "no station holds the job records; add `control = true` to one, three or five of them"
+            )
+        if self.ground is None and (station := next((s for s in self.stations if s.processors), None)):
+            raise ValueError(
+                f"station `{station.name}` has `processors`, but there is no [ground] table; "
+                "add one with `speedup` and `backhaul_mbps`"
             )
         for name in (CAPTURE, DOWNLINK):
             if name in self.ops:

@@ -210,7 +210,7 @@ def _memory(machine: Machine) -> dict[str, object]:
         "counts of copies": custody._copied,
     }
     if isinstance(core, SatelliteCore):
-        return memory | {"tasks": core._camera.pending | core._processor.pending}
+        return memory | {"tasks": [output for unit in core._units() for output in unit.pending]}
     memory["mentions"] = core._reported_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.committer.ledger.timelines

@@ -1,12 +1,15 @@
 """The satellite's core: it carries out ground control's commands, and reports its state in telemetry.
 
-An attempt runs at most once, whatever happens to the disk. Between restarts, the satellite remembers what it has
+Most of that is `Worker`, which a station that takes commands shares.
+
+An attempt runs at most once, whatever happens to the disk. Between restarts, a worker remembers what it has
 run. After a restart it refuses any attempt that was first planned before it started, since it may have run that one
 already.
 """
 
 import math
-from collections.abc import Iterable
+from abc import abstractmethod
+from collections.abc import Container, Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -24,11 +27,13 @@ from overfly.model.messages import (
     ON_TIME_S,
     Command,
     Detour,
+    Holding,
     MissedContact,
     Release,
     Report,
     Run,
     StepError,
+    Telecommand,
     Telemetry,
 )
 from overfly.model.plan import Output, Task, Transfer
@@ -37,6 +42,7 @@ from overfly.satellite.assignment import Assignment
 from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.eviction import evictable
 from overfly.satellite.payload import Camera, Processor, TaskOutput
+from overfly.satellite.processors import Processors
 from overfly.satellite.spool import Spool, clear_spools
 from overfly.satellite.unit import Unit
 
@@ -59,24 +65,23 @@ _ALARMS = "alarms"
 _ROUNDING = 1e-12
 
 
-class SatelliteCore(Agent):
+class Worker(Agent):
+    """A node that runs the steps and sends the pieces that its commands list, and reports how that goes."""
+
     def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self._copies = CopyKeeper(host, fleet, contacts, self.links, self.store, self.custody)
-        self._signer = Signer(host, on_ground=False)
-        self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self))
-        self._processor = Unit(host, Processor(host, fleet, self.store, self))
+        count = fleet.capabilities[host.name].processors
+        self._processors = Processors(host, Processor(host, fleet, self.store, self), count)
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
         self._to_report: dict[str, None] = {}
         self._missed_contacts: list[MissedContact] = []
         self._telemetry_due = False
-        self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
+        self._damaged_s = -math.inf
         self._spooling: set[Output] = set()
 
     def start(self) -> None:
         super().start()
-        clear_spools(self.host)
         for job in self.store.jobs:
             self.report_setback(job)
         if self.boot_s > 0:
@@ -89,10 +94,8 @@ class SatelliteCore(Agent):
 
     # Commands
 
-    def read_control_bundle(self, body: bytes) -> None:
+    def obey(self, telecommand: Telecommand) -> None:
         """Carry out a telecommand, and answer it with telemetry."""
-        if (telecommand := self._signer.open_telecommand(body)) is None:
-            return
         for job in telecommand.ended:
             self._end(job)
         if telecommand.command is not None:
@@ -101,13 +104,13 @@ class SatelliteCore(Agent):
             self._release(telecommand.release)
         elif telecommand.spare:
             assignment = self._assignments.get(telecommand.spare[0].output.job)
-            self._copies.send_spares(telecommand.spare, assignment.made if assignment else ())
+            self.send_spares(telecommand.spare, assignment.made if assignment else ())
         else:
             self._send_telemetry_soon()
 
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
-        if not self.wants(command.job):
+        if command.job in self._ended_s:
             return
         assignment = self._assignment(command.job)
         self._report_soon(command.job)
@@ -124,9 +127,7 @@ class SatelliteCore(Agent):
             command.job,
             lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route, w.issued_s) not in wanted,
         )
-        tasks = assignment.to_run()
-        self._camera.assign(command, [task for task in tasks if task.target is not None])
-        self._processor.assign(command, [task for task in tasks if task.target is None])
+        self._assign(command, assignment.to_run())
         for transfer in command.transfers:
             if booked := transfer.route[0].booked_pass(self.host.name, transfer.issued_s):
                 self.bookings.expect(booked, partial(self._is_waiting, transfer))
@@ -143,19 +144,21 @@ class SatelliteCore(Agent):
         """Delete the surplus pieces that `release` names, if that is still safe, and report what is left."""
         job = release.holdings[0].output.job
         if job in self._assignments:
-            surplus = self._copies.surplus(release, self._assignments[job])
+            surplus = self.surplus(release, self._assignments[job])
             self.store.release(held for held in surplus if not self._is_being_read(held.piece.output))
             self._report_soon(job)
 
     def _end(self, job: str) -> None:
         """Stop the job's tasks, and release all its pieces."""
+        self._stop(job)
+        self.store.release(self.store.of_job(job))
+
+    def _stop(self, job: str) -> None:
         self._ended_s[job] = self.host.now()
         self._assignments.pop(job, None)
         self._to_report.pop(job, None)
-        self._camera.cancel(job)
-        self._processor.cancel(job)
+        self._cancel(job)
         self.custody.forget(job)
-        self.store.release(self.store.of_job(job))
 
     def _active_jobs(self) -> list[str]:
         """Return the assigned jobs that are not only waiting, or that have waited half their time unreported."""
@@ -172,6 +175,22 @@ class SatelliteCore(Agent):
         return self._assignments[job]
 
     # Tasks
+
+    def _assign(self, command: Command, tasks: list[Task]) -> None:
+        self._processors.assign(command, tasks)
+
+    def _cancel(self, job: str) -> None:
+        self._processors.cancel(job)
+
+    def _units(self) -> list[Unit]:
+        return self._processors.units
+
+    def _has_done_all_like(self, task: Task) -> bool:
+        """Return whether the job has no more tasks here of the same kind as `task`: captures, or processing steps."""
+        return self._processors.is_idle_for(task.output.job)
+
+    def _runs(self, job: str) -> list[Run]:
+        return self._processors.runs(job, self._last_useful_s(job))
 
     def is_product(self, task: Task) -> bool:
         return task.output.step == self._command_of(task).product
@@ -193,54 +212,32 @@ class SatelliteCore(Agent):
             self.drop(task, "store_full")
             return
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
-        assignment = self._assignments[output.job]
-        assignment.made[output] = self.host.now()
-        # The next capture starts before this one is stored. Otherwise delays would add up along a row of them.
-        self._camera.advance()
+        self._assignments[output.job].made[output] = self.host.now()
         # Transfers name pieces by number, so an output has as many as were planned, and they share its real size.
         count = self.fleet.artifact(task.size_mb).piece_count
         lineage = {**lineage, output.step: output.attempt}
         expires_s = self._command_of(task).expires_s
-        if isinstance(data, Spool):
-            self._await_spool(task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s))
-        else:
-            self.store.add(cut(output, data, count, size_mb, lineage, expires_s, is_oversize=is_oversize))
-            self._stored(task, assignment)
+        self._keep(task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s, is_oversize))
 
-    def _await_spool(self, task: Task, spool: Spool, label: Piece) -> None:
-        """Store a large capture once it is on the disk. Until then, reports show it as still running."""
-        output, assignment = task.output, self._assignments[task.output.job]
-
-        def written() -> None:
-            self._spooling.discard(output)
-            if self._assignments.get(output.job) is not assignment:
-                spool.discard()
-                return
-            pieces = enumerate(spool.crcs.items())
-            self.store.add_spools({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})
-            assignment.made[output] = self.host.now()
-            self._stored(task, assignment)
-
-        if not spool.done:
-            self.host.log("failure", kind="overrun", about=[self.host.name], jobs=[output.job])
-        self._spooling.add(output)
-        spool.keep(written)
-
-    def is_capturing(self, task: Task) -> bool:
-        return self._camera.running is not None and self._camera.running.task is task
+    def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
+        """Store a task's output, in pieces that differ from `label` only in their number and checksum."""
+        assert isinstance(data, bytes)
+        described = label.count, label.output_mb, label.lineage, label.expires_s
+        self.store.add(cut(task.output, data, *described, is_oversize=label.is_oversize))
+        self._stored(task, self._assignments[task.output.job])
 
     def _stored(self, task: Task, assignment: Assignment) -> None:
         output = task.output
-        if (self._processor if task.target is None else self._camera).is_idle_for(output.job):
+        if self._has_done_all_like(task):
             self._report_soon(output.job)
         self._send_ready(assignment, output)
-        self._processor.advance()
+        self._processors.advance()
 
     def drop(self, task: Task, kind: str, detail: str = "") -> None:
         job, step = task.output.job, task.output.step
         self.host.log("failure", kind=kind, about=[self.host.name], jobs=[job], step=step, detail=detail)
         self._assignments[job].dropped.add(task.output)
-        for unit in (self._camera, self._processor):
+        for unit in self._units():
             unit.pending.pop(task.output, None)
         self.report_setback(job)
 
@@ -287,8 +284,7 @@ class SatelliteCore(Agent):
                 self.store.release(self.store.pieces(output).values())
 
     def _is_being_read(self, output: Output) -> bool:
-        running = self._processor.running
-        return running is not None and output in running.task.inputs
+        return bool(self._processors.reading(output))
 
     def _stored_mb(self) -> dict[str, float]:
         """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting.
@@ -330,7 +326,7 @@ class SatelliteCore(Agent):
 
     def arrived(self, held: Held) -> None:
         self._send_ready(self._assignment(held.job), held.piece.output)
-        self._processor.advance()
+        self._processors.advance()
 
     def saved(self, output: Output) -> None:
         assignment = self._assignment(output.job)
@@ -345,25 +341,30 @@ class SatelliteCore(Agent):
         self.report_setback(job)
 
     def corrupted(self, held: Held) -> None:
-        if self._is_being_read(held.piece.output):
-            self._processor.interrupt()
+        for unit in self._processors.reading(held.piece.output):
+            unit.interrupt()
         if not held.resting:
             for route in held.source_routes:
                 journey = held.piece.output, held.piece.index, route.destination, route.issued_s
                 self.detoured(Detour(*journey, self.host.now(), None, (self.host.name,)))
         self.report_setback(held.job)
 
+    @abstractmethod
+    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
+        """Send spare copies of the pieces in `holdings`, as ordered. `made` has the outputs that were made here."""
+
+    def send_spares_unasked(self) -> None:
+        """Send spare copies of the pieces for which no order could come in time."""
+
+    def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
+        """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
+        return []
+
     # Telemetry
 
-    def report_missed_contact(self, missed: MissedContact) -> None:
-        self._missed_contacts.append(missed)
-        self._send_telemetry_soon()
-
-    def report_damage(self, reason: str) -> None:
-        super().report_damage(reason)
-        self._damaged_s = self.host.now()
-        self.host.disk.put(_ALARMS, "damaged", str(self._damaged_s).encode(), b"")
-        self._send_telemetry_soon()
+    @abstractmethod
+    def send_to_ground(self, telemetry: Telemetry) -> None:
+        """Send telemetry on its way to ground control."""
 
     def report_setback(self, job: str) -> None:
         """Record that the job has deviated from its plan on this satellite, and report that in the next telemetry."""
@@ -393,14 +394,14 @@ class SatelliteCore(Agent):
             self.store.found_mb(),
         )
         self._telemetry_due, self._to_report, self._missed_contacts = False, {}, []
-        self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
+        self.send_to_ground(telemetry)
 
     def _report(self, job: str, *, overdue: bool) -> Report:
         assignment = self._assignment(job)
         assignment.reported_s = self.host.now()
         soon_s = self.host.now() + ON_TIME_S
         runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
-        runs += self._camera.runs(job) + self._processor.runs(job, self._last_useful_s(job))
+        runs += self._runs(job)
         return Report(
             job,
             revision=assignment.command.revision if assignment.command else 0,
@@ -417,7 +418,7 @@ class SatelliteCore(Agent):
         """Return the jobs with a step or a transfer that has missed its slot."""
         now_s = self.host.now()
         unsent = {job for job, a in self._assignments.items() if now_s > a.send_by_s + ON_TIME_S}
-        return unsent | self._processor.late_jobs()
+        return unsent | self._processors.late_jobs()
 
     def _stop_hopeless_plug_ins(self) -> None:
         """Stop and fail each plug-in that is still running when ground control is about to give up on its job.
@@ -425,10 +426,10 @@ class SatelliteCore(Agent):
         A plug-in's own time limit is in wall time, so in a fast run the job could fail first, with a reason that does
         not mention the plug-in.
         """
-        for execution in list(self._processor.overrunning.values()):
+        for unit, execution in self._processors.overrunning():
             task = execution.task
             if self.host.now() > max(self._last_useful_s(task.output.job), execution.end_s + MIN_OVERRUN_S):
-                self._processor.abandon(execution)
+                unit.abandon(execution)
                 self.failed(task, f"the plug-in for {task.op} was still running hours after the deadline")
 
     def _last_useful_s(self, job: str) -> float:
@@ -462,7 +463,99 @@ class SatelliteCore(Agent):
                 self._end(job)
             elif now_s - assignment.reported_s > REMIND_S or job in overdue:
                 self._report_soon(job)
-        self._copies.send_spares_unasked()
+        self.send_spares_unasked()
         self.forwarder.review()
         self.custody.review()
-        self._processor.advance()
+        self._processors.advance()
+
+
+class SatelliteCore(Worker):
+    """A worker with a camera, which hears of the ground, and reaches it, only through contacts."""
+
+    def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
+        super().__init__(host, fleet, contacts)
+        self._copies = CopyKeeper(host, fleet, contacts, self.links, self.store, self.custody)
+        self._signer = Signer(host, on_ground=False)
+        self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self))
+        self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
+
+    def start(self) -> None:
+        super().start()
+        clear_spools(self.host)
+
+    def read_control_bundle(self, body: bytes) -> None:
+        if (telecommand := self._signer.open_telecommand(body)) is not None:
+            self.obey(telecommand)
+
+    def send_to_ground(self, telemetry: Telemetry) -> None:
+        self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
+
+    def report_missed_contact(self, missed: MissedContact) -> None:
+        self._missed_contacts.append(missed)
+        self._send_telemetry_soon()
+
+    def report_damage(self, reason: str) -> None:
+        super().report_damage(reason)
+        self._damaged_s = self.host.now()
+        self.host.disk.put(_ALARMS, "damaged", str(self._damaged_s).encode(), b"")
+        self._send_telemetry_soon()
+
+    # Copies
+
+    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
+        self._copies.send_spares(holdings, made)
+
+    def send_spares_unasked(self) -> None:
+        self._copies.send_spares_unasked()
+
+    def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
+        return self._copies.surplus(release, assignment)
+
+    # Captures
+
+    def _assign(self, command: Command, tasks: list[Task]) -> None:
+        self._camera.assign(command, [task for task in tasks if task.target is not None])
+        super()._assign(command, [task for task in tasks if task.target is None])
+
+    def _cancel(self, job: str) -> None:
+        self._camera.cancel(job)
+        super()._cancel(job)
+
+    def _units(self) -> list[Unit]:
+        return [self._camera, *super()._units()]
+
+    def _has_done_all_like(self, task: Task) -> bool:
+        return self._camera.is_idle_for(task.output.job) if task.target else super()._has_done_all_like(task)
+
+    def _runs(self, job: str) -> list[Run]:
+        return self._camera.runs(job) + super()._runs(job)
+
+    def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
+        # The next capture starts before this one is stored. Otherwise delays would add up along a row of them.
+        self._camera.advance()
+        if isinstance(data, Spool):
+            self._await_spool(task, data, label)
+        else:
+            super()._keep(task, data, label)
+
+    def _await_spool(self, task: Task, spool: Spool, label: Piece) -> None:
+        """Store a large capture once it is on the disk. Until then, reports show it as still running."""
+        output, assignment = task.output, self._assignments[task.output.job]
+
+        def written() -> None:
+            self._spooling.discard(output)
+            if self._assignments.get(output.job) is not assignment:
+                spool.discard()
+                return
+            pieces = enumerate(spool.crcs.items())
+            self.store.add_spools({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})
+            assignment.made[output] = self.host.now()
+            self._stored(task, assignment)
+
+        if not spool.done:
+            self.host.log("failure", kind="overrun", about=[self.host.name], jobs=[output.job])
+        self._spooling.add(output)
+        spool.keep(written)
+
+    def is_capturing(self, task: Task) -> bool:
+        return self._camera.running is not None and self._camera.running.task is task

@@ -26,7 +26,7 @@ TaskOutput = bytes | Spool
 
 
 class Owner(Protocol):
-    """The callbacks through which the camera and the processor consult and inform the satellite's core."""
+    """The callbacks through which the camera and the processor consult and inform their node's core."""
 
     def is_product(self, task: Task) -> bool: ...
 
@@ -49,6 +49,8 @@ class Owner(Protocol):
 
     def report_setback(self, job: str) -> None: ...
 
+
+class CameraOwner(Owner, Protocol):
     def is_capturing(self, task: Task) -> bool: ...
 
 
@@ -67,7 +69,7 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
 
 
 class Camera:
-    def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: Owner) -> None:
+    def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: CameraOwner) -> None:
         self._host = host
         camera = fleet.capabilities[host.name].camera
         assert camera is not None

@@ -131,3 +131,5 @@ class Dependencies:
             self._served[station] += waits
         for plan in log.all(Booked):
             self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))
+            for site in audit.fleet.sites if plan.uplink_s else ():
+                self._served[site].append(Span(plan.uplink_s or 0, (plan.uplink_s or 0) + SKEW_S))

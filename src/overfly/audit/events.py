@@ -88,6 +88,8 @@ class Booked(JobEvent):
     """
     spans: dict[str, tuple[float, float]] | None = None
     """The interval in which the plan uses each node. The field is optional in a record."""
+    uplink_s: float | None = None
+    """When the plan's commands are to leave the ground, if they are held back."""
 
 
 class Ordered(JobEvent):

@@ -8,6 +8,7 @@ aggregator together, by one objective: the cost of the job's latency, plus that 
 - `placement` schedules the job in full for the best of those, keeps the best schedule, and adds backups.
 - `routing` finds and reserves routes across the contact graph, for the estimates and for the schedules alike.
 - `assembly` turns the schedule into a plan, with its commands and reservations, for ground control to commit.
+- `uplink` chooses when those commands leave the ground, which for a job of tomorrow is not until tomorrow.
 
 A new limit has one place in the schedule and one in the estimates. The time to turn before a capture belongs in
 `Draft.capture` and `find_on_board`. A battery, or a buffer after a step, belongs in `Draft.compute` and `finish`. A

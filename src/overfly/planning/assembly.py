@@ -4,37 +4,24 @@ It replaces node numbers with names, gives each step an attempt number, routes a
 changes, and packs the reservations for storage.
 """
 
-import math
-from collections import Counter
-from collections.abc import Iterable
-
 import numpy as np
 from msgspec.structs import replace
 
+from overfly.contacts.routes import Router
 from overfly.model.job import CAPTURE
-from overfly.model.plan import CommandRoute, Demand, Hop, Output, Plan, Route, Target, Task, Transfer
+from overfly.model.plan import Demand, Hop, Output, Plan, Route, Target, Task, Transfer
 from overfly.planning.placement.draft import Draft, Flow
 from overfly.planning.problem.lifetimes import ended_by_delivery, ended_by_passage
 from overfly.planning.problem.residual import ResidualPlan
 from overfly.planning.routing.transfers import BEGINS, BOOKED_FROM, ENDS, OPENS, RECEIVER, SENDER
+from overfly.planning.uplink import command_routes, duties_of, late_uplink
 from overfly.resources import timelines as tl
-from overfly.resources.kinds import COMMAND_QUEUE
 from overfly.resources.timelines import NEVER, Rows
 
-_TASK_BYTES, _HOP_BYTES, _COMMAND_BYTES = 150, 40, 200
-"""Upper estimates of the encoded size of one task, one hop, and the fixed part of a command."""
 
-_Duties = dict[str, list[Task | Transfer]]
-
-
-class UplinkFull(Exception):
-    """Raised when a command due to leave the ground at `leaves_s` finds a full command queue on its route."""
-
-    def __init__(self, leaves_s: float) -> None:
-        self.leaves_s = leaves_s
-
-
-def build_plan(draft: Draft, delivery_s: int, protected: set[str], residual: ResidualPlan | None) -> Plan:
+def build_plan(
+    draft: Draft, router: Router, delivery_s: int, protected: set[str], residual: ResidualPlan | None
+) -> Plan:
     """Return the plan that `draft` describes. Raise `UplinkFull` if a command finds no room on its route."""
     key, revision = draft.graph.job.key, residual.plan.revision + 1 if residual else 1
     tasks = _tasks(draft, revision, residual)
@@ -43,8 +30,14 @@ def build_plan(draft: Draft, delivery_s: int, protected: set[str], residual: Res
         residual = residual.keeping(tasks.values(), transfers)
         retimed = {tasks[step].output for step in residual.to_redo}
         transfers[:0] = (transfer for transfer in residual.transfers if transfer.output not in retimed)
-    before = _duties(residual.plan.tasks, residual.plan.transfers) if residual else {}
-    command_routes = _command_routes(draft, _duties(tasks.values(), transfers), before)
+    duties, uplink_s = duties_of(tasks.values(), transfers), draft.problem.uplink_s
+    if not residual and (late := late_uplink(draft, router, duties)):
+        uplink_s, routes = late
+        tasks = {step: replace(task, issued_s=uplink_s) for step, task in tasks.items()}
+        transfers = [replace(transfer, issued_s=uplink_s) for transfer in transfers]
+    else:
+        before = duties_of(residual.plan.tasks, residual.plan.transfers) if residual else {}
+        routes = command_routes(draft, draft.problem.reach, duties, before)
     rows = _final_rows(draft)
     if residual:
         rows = np.concatenate((residual.reservations(transfers), rows))
@@ -57,12 +50,13 @@ def build_plan(draft: Draft, delivery_s: int, protected: set[str], residual: Res
         revision=revision,
         tasks=tuple(tasks.values()),
         transfers=tuple(transfers),
-        command_routes=command_routes,
+        command_routes=routes,
         protected=tuple(task.output for step, task in tasks.items() if step in protected),
         delivery_s=float(delivery_s),
         reservations=replace(reservations, demand=None if residual else _demand(draft, delivery_s)),
         copies=tuple(residual.copies()) if residual else (),
         is_repaired=residual is not None,
+        uplink_s=uplink_s if uplink_s > draft.problem.request.now_s else 0,
     )
 
 
@@ -87,7 +81,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             continue
         placed = placements[step.id]
         node, inputs = problem.fleet.names[placed.node], tuple(tasks[name].output for name in step.inputs)
-        output, issued_s = Output(graph.job.key, step.id, revision), problem.request.now_s
+        output, issued_s = Output(graph.job.key, step.id, revision), problem.uplink_s
         if residual and old and step.id in residual.resumable and (old.node, old.inputs) == (node, inputs):
             output, issued_s = old.output, old.issued_s
         window_end_s = float(placed.window_end_s + problem.fleet.settings.access_guard_s)
@@ -118,7 +112,7 @@ def _transfers(draft: Draft, tasks: dict[str, Task], delivery_s: int) -> list[Tr
                 reads_s = (task.start_s for task in readers if task.node == route[-1].to)
                 needed_s = max(route[-1].end_s, min(reads_s, default=route[-1].end_s + policy.backup_grace_s))
             source, output = names[hops[0][SENDER]], tasks[flow.step].output
-            transfers.append(Transfer(output, tuple(batch), source, route, needed_s, problem.request.now_s))
+            transfers.append(Transfer(output, tuple(batch), source, route, needed_s, problem.uplink_s))
     return transfers
 
 
@@ -136,54 +130,6 @@ def _routes(draft: Draft, flow: Flow) -> list[Route]:
         return Hop(names[h[RECEIVER]], float(h[OPENS]), float(h[BEGINS]), float(h[ENDS]), until_s)
 
     return [tuple(map(named, hops)) for hops in routes]
-
-
-def _duties(tasks: Iterable[Task], transfers: Iterable[Transfer]) -> _Duties:
-    """Return, by satellite, the tasks that it runs and the transfers that it starts."""
-    duties: _Duties = {}
-    for task in tasks:
-        duties.setdefault(task.node, []).append(task)
-    for transfer in transfers:
-        duties.setdefault(transfer.source, []).append(transfer)
-    return duties
-
-
-def _command_routes(draft: Draft, duties: _Duties, before: _Duties) -> dict[str, CommandRoute]:
-    """Reserve a route for a command to each satellite whose `duties` differ from `before`, and return the routes."""
-    routes = {}
-    for satellite in duties | before:
-        now, then = duties.get(satellite, []), before.get(satellite, [])
-        if then and Counter(now) == Counter(then):
-            continue
-        # A satellite gets new work only if a command can reach it. So one without a route is only losing work.
-        if way := draft.problem.reach.command_route(satellite):
-            size = sum(_TASK_BYTES if isinstance(d, Task) else _HOP_BYTES * (1 + len(d.route)) for d in now)
-            if not _reserve_command(draft, way, _COMMAND_BYTES + size + _HOP_BYTES * len(way.route)):
-                raise UplinkFull(way.route[0].start_s)
-            routes[satellite] = way
-    return routes
-
-
-def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:
-    """Reserve room for a command in the queue of each node that sends it along `way`.
-
-    Return whether it fits. A queue is full when the commands of one time bin would take half of `command_guard_s` to
-    transmit.
-    """
-    fleet, sender = draft.problem.fleet, way.station
-    for hop in way.route:
-        if fleet.is_station(sender):
-            mbps = fleet.ground_link.up_mbps
-        else:
-            contacts = draft.problem.contacts.of(sender, hop.opens_s, hop.opens_s + 1)
-            mbps = next(contact.out_mbps for contact in contacts if contact.peer == hop.to)
-        share = size_bytes * 8e-6 / mbps / max(1.0, fleet.settings.command_guard_s / 2)
-        queue, start_s = draft.tier.net.resources[COMMAND_QUEUE, fleet.index[sender]], int(hop.start_s)
-        parts = math.ceil(min(share, 0.25) * tl.FULL)
-        if not tl.try_reserve(draft.tier.timelines, queue, start_s, start_s + 1, parts, tl.COMMAND, -1, 0):
-            return False
-        sender = hop.to
-    return True
 
 
 def _final_rows(draft: Draft) -> Rows:

@@ -84,7 +84,7 @@ def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
     """
     policy, request = problem.policy.admission, problem.request
     hops = (
-        hop for transfer in plan.transfers if transfer.issued_s == request.now_s for hop in transfer.route
+        hop for transfer in plan.transfers if transfer.issued_s >= request.now_s for hop in transfer.route
     )
     taken_s = sum(hop.end_s - hop.start_s for hop in hops if not problem.fleet.is_station(hop.to))
     low_s, high_s = policy.backlogs_s

@@ -55,7 +55,7 @@ class Outages:
 
     def crossing(self, plan: Plan, now_s: float) -> dict[str, float]:
         """Return the nodes that have a planned outage while `plan` needs them, and when each becomes unusable."""
-        return self._crossing(_needs(plan), now_s) if self._of else {}
+        return self._crossing(_needs(plan), max(now_s, plan.uplink_s)) if self._of else {}
 
     def crossing_route(self, way: CommandRoute, now_s: float) -> dict[str, float]:
         """Return the nodes on the route `way` that would forward a command during their planned outage.

@@ -2,6 +2,8 @@
 
 A command is a whole state and not a change, so sending it twice does no harm. A missing answer therefore causes
 nothing but another copy of the command.
+
+The commands of a plan that begins hours ahead are held back until its `uplink_s`.
 """
 
 import math
@@ -21,6 +23,9 @@ class Commands:
         self.latest: dict[str, Command] = {}
         """The latest command of each satellite that has had one."""
         self._awaited: dict[str, Awaited] = {}
+        self._held: dict[str, CommandRoute | None] = {}
+        """The satellites whose commands are held back until `_uplink_s`, each with the route that is reserved then."""
+        self._uplink_s = 0.0
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
         """Send a command to each satellite whose part of the plan has changed.
@@ -40,10 +45,12 @@ class Commands:
                 and (old.tasks, old.transfers) == (new.tasks, new.transfers)
             ):
                 continue
-            self.latest[node], way = new, plan.command_routes.get(node) if use_reserved_routes else None
-            if self._send_command(node, way) and way and len(way.route) > 1:
-                # Send a second copy by other relays. A lost command would be noticed too late for its capture.
-                self.send(node, Telecommand(new), avoid=[hop.to for hop in way.route])
+            self.latest[node], way = new, plan.command_routes.get(node)
+            if self._state.now_s < plan.uplink_s:
+                self._held[node], self._uplink_s = way or self._held.get(node), plan.uplink_s
+            else:
+                self._held.pop(node, None)
+                self._send_first(node, way if use_reserved_routes else None)
 
     def confirmed(self, satellite: str, revision: int) -> None:
         """Note that a satellite has reported having the command of this revision."""
@@ -57,9 +64,19 @@ class Commands:
                 self._awaited[satellite] = Awaited(self._state.now_s)
 
     def next_due_s(self) -> float:
-        return min((awaited.answer_due_s for awaited in self._awaited.values()), default=math.inf)
+        due_s = min((awaited.answer_due_s for awaited in self._awaited.values()), default=math.inf)
+        return min(due_s, self._uplink_s) if self._held else due_s
 
-    def resend_overdue(self) -> None:
+    def send_due(self) -> None:
+        """Send the commands that have been held back until now, and those whose answers are overdue."""
+        if self._held and self._state.now_s >= self._uplink_s:
+            is_late = self._state.now_s > self._uplink_s + self._state.fleet.settings.command_guard_s
+            held, self._held, avoid = self._held, {}, self._state.to_avoid()
+            for satellite, way in held.items():
+                is_open = (
+                    way and not is_late and avoid.isdisjoint((way.station, *(hop.to for hop in way.route)))
+                )
+                self._send_first(satellite, way if is_open else self._router.route(satellite))
         for satellite, awaited in self._awaited.items():
             if awaited.answer_due_s <= self._state.now_s:
                 self._send_command(satellite, None)
@@ -75,6 +92,11 @@ class Commands:
         if way := way or self._router.route(satellite, avoid):
             self._actions.append(SendToSatellite(satellite, telecommand, way))
         return way
+
+    def _send_first(self, satellite: str, way: CommandRoute | None) -> None:
+        if self._send_command(satellite, way) and way and len(way.route) > 1:
+            # Send a second copy by other relays. A lost command would be noticed too late for its capture.
+            self.send(satellite, Telecommand(self.latest[satellite]), avoid=[hop.to for hop in way.route])
 
     def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
         """Send a satellite its latest command, and expect a confirmation.

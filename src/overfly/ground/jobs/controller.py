@@ -345,16 +345,20 @@ class JobController:
             "expected_s": plan.delivery_s,
             "spans": plan.spans(self.live.revisions[-1].at_s),
         }
-        self._actions.append(act.Log("booked", fields))
+        self._actions.append(
+            act.Log("booked", fields | ({"uplink_s": plan.uplink_s} if plan.uplink_s else {}))
+        )
+        # Commands that are held back are sent by whichever site leads by then.
+        senders = fleet.sites if plan.uplink_s else (self.live.planned_by,)
         self.telemetry.command_paths[plan.revision] = {
-            node: (self.live.planned_by, way.station, *(hop.to for hop in way.route))
+            node: (*senders, way.station, *(hop.to for hop in way.route))
             for node, way in plan.command_routes.items()
         }
         self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
 
     def _follow(self) -> None:
         """Carry on with the plan: repeat unanswered commands, free surplus copies, and update the job's status."""
-        self._commands.resend_overdue()
+        self._commands.send_due()
         self._actions += self._attempts.supersede(self.live.plan)
         for node, order in self._copies.release_orders(self.live.plan).items():
             self._commands.send(node, order)

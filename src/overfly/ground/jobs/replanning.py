@@ -10,6 +10,9 @@ announced, and when its product is overdue. A review estimates the job's state a
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
 | `improved` | after a repair, a node or a lost output is back, or a step began early | it is clearly sooner |
 
+A plan whose commands are still held back is reviewed when they leave, since what is over by then does it no harm. Only
+an announced outage, or a satellite that seems to be lost for good, has it planned again before.
+
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
 repair may have cost half an hour. That is why the return of a node that was blamed causes a search for a faster plan.
 Most such searches gain nothing, so they are spaced out, and are put off while the planners are behind.
@@ -70,7 +73,7 @@ class Replanner:
         self._state, self._telemetry, self._attempts, self._setbacks = state, telemetry, attempts, setbacks
         self._copies = copies
         self._policy, self._planners_are_behind = state.fleet.policy.repair, planners_are_behind
-        self._first_delivery_s = first.delivery_s
+        self._first_delivery_s, self._uplink_s = first.delivery_s, first.uplink_s
         self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
         self.needs_review = False
         self._may_improve = False
@@ -91,7 +94,11 @@ class Replanner:
 
     @property
     def is_review_pending(self) -> bool:
-        return self.needs_review or self._outage_review_s < math.inf
+        return (self.needs_review and not self._is_held_back) or self._outage_review_s < math.inf
+
+    @property
+    def _is_held_back(self) -> bool:
+        return self._state.now_s < self._uplink_s
 
     # What calls for a review
 
@@ -114,14 +121,24 @@ class Replanner:
         self._outage_review_s = 0.0 if self._state.outages.crossing(plan, self._state.now_s) else math.inf
 
     def next_review_s(self, plan: Plan) -> float:
+        if self._is_held_back:
+            return max(self._not_before_s, min(self._uplink_s, self._outage_review_s, self._lost_s(plan)))
         due_s = (
             0 if self.needs_review else min(self._outage_review_s, plan.delivery_s + self._policy.overdue_s)
         )
         return max(self._not_before_s, min(due_s, self._improve_s if self._may_improve else math.inf))
 
+    def _lost_s(self, plan: Plan) -> float:
+        """Return when the first of the plan's satellites that are down will count as lost for good."""
+        down = self._state.detector.down
+        return min(down.get(task.node, math.inf) for task in plan.tasks) + self._policy.lost_s
+
     # The review
 
     def review(self, record: JobRecord, live: LiveJob) -> Decision:
+        if self._is_held_back:
+            is_lost = self._state.now_s >= self._lost_s(live.plan)
+            return self._if_broken(record, live) if is_lost else self._if_outage_ahead(record, live)
         self.needs_review = False
         return self._first_decision(record, live, self._if_broken, self._if_outage_ahead, self._if_good_news)
 

@@ -35,7 +35,7 @@ class Problem:
         self.request, self.graph, self.reach, self.prices = request, graph, reach, prices
         self.ground = len(fleet.satellites)
         """The node number that stands for all stations, as a goal or as a holder."""
-        self.now_s = math.ceil(request.now_s)
+        self.now_s, self.uplink_s = math.ceil(request.now_s), request.uplink_s
         self.backlog = Backlog(fleet, ledger, request.avoid, max(request.now_s, request.start_s))
         self.link_price = link_price(self.backlog, self.policy.costs)
         """The cost of one second of link time in this plan, in seconds of latency."""

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Arrival, Heartbeat, StationReport
@@ -23,6 +24,7 @@ from overfly.model.plan import CommandRoute, Hop, Output, Plan, Reservations, Ta
 from tests.fleets import small
 
 FLEET = replace(small(), settings=replace(small().settings, piece_mb=250))
+CONTACTS = ContactPlan(FLEET)
 CAMERA, RELAY, MERGER, WITNESS, OTHER = FLEET.names[:5]
 LEADER, SITE, STATION = FLEET.sites[:3]
 
@@ -74,7 +76,7 @@ class HandClock:
 class Ground:
     def __init__(self) -> None:
         self.clock = HandClock()
-        self.state = FleetState(self.clock, FLEET, Membership(self.clock, FLEET), Term(since_s=0))
+        self.state = FleetState(self.clock, FLEET, CONTACTS, Membership(self.clock, FLEET), Term(since_s=0))
         self.at(0)
 
     def at(self, time_s: float) -> None:

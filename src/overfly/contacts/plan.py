@@ -7,6 +7,7 @@ a table writes it there, and all of them map that one file into memory.
 import fcntl
 import hashlib
 import json
+import math
 from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
@@ -21,6 +22,7 @@ from overfly.contacts.table import ContactTable, is_intact, join, map_table, sen
 from overfly.contacts.tuning import Tuning
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
+from overfly.model.plan import Hop
 from overfly.model.policy import Policy
 from overfly.orbits.lru import LruCache
 
@@ -93,6 +95,13 @@ class ContactPlan:
                 if closes_s > start_s:
                     contacts.append(Contact(names[peer], opens_s, closes_s, mbps))
         return contacts
+
+    def closes_s(self, sender: str, hop: Hop) -> float:
+        """Return when the contact closes over which `sender` makes `hop`. A line between two stations never does."""
+        if hop.booked_until_s:
+            return hop.booked_until_s
+        contacts = self.of(sender, hop.opens_s, hop.opens_s + 1)
+        return next((contact.end_s for contact in contacts if contact.peer == hop.to), math.inf)
 
     def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
         """Yield (node, peer, start_s, end_s, mbps) once for each contact that starts in the span, in order of start.

@@ -298,7 +298,9 @@ class Custody:
         if signal.refused:
             # A piece of a large output is sent unchecked, so the peer may have refused it for being corrupt here.
             refused = self._answered(peer, signal.refused)
-            self._detour([t for t in refused if not self._is_large(t.held) or self._is_intact(t)])
+            self._detour(
+                [t for t in refused if not self._is_large(t.held) or self._is_intact(t)], refused=True
+            )
 
     def _is_large(self, held: Held) -> bool:
         return self._fleet.settings.is_large(held.piece.output_mb)
@@ -382,7 +384,7 @@ class Custody:
         """Log a failure for each job whose pieces arrived after their next contact had already failed."""
         for transit in stranded:
             job, hop = transit.held.job, transit.hop
-            if self._links.missed_s.get(hop.to, -math.inf) >= hop.opens_s and self._is_new_miss(job, hop):
+            if self._links.has_failed(hop) and self._is_new_miss(job, hop):
                 self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
                 self.suspect({hop.to: self._host.now()})
 
@@ -450,7 +452,7 @@ class Custody:
         down = self._links.find(GROUND, self._host.now(), 0.0, ())
         return down is None or late_s <= 2 * (down[-1].end_s - self._host.now())
 
-    def _detour(self, transits: list[Transit]) -> None:
+    def _detour(self, transits: list[Transit], *, refused: bool = False) -> None:
         """Find a new route for each of these pieces without asking ground control, and report each result to the owner.
 
         Each route leaves after the previous piece's first hop has ended, so that the pieces do not compete for
@@ -478,5 +480,6 @@ class Custody:
                 self._failed_spares[held] = old.route[0]
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             journey = held.piece.output, held.piece.index, old.destination, old.issued_s
-            self._owner.detoured(Detour(*journey, now_s, arrival_s, (*avoid, self._host.name), leaves_s))
+            about, is_late = (*avoid, self._host.name), not (refused or self._links.has_failed(old.route[0]))
+            self._owner.detoured(Detour(*journey, now_s, arrival_s, about, leaves_s, is_late))
         self.forward(rerouted)

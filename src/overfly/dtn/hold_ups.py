@@ -32,11 +32,25 @@ class ContactWatch:
         self._oversize: Output | None = None
         self._named: set[str] = set()
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether the contact is below its rate or carries an oversize piece, so that its slots may be too short."""
+        return self._is_slow or self._oversize is not None
+
     def offered(self, bundle: DataBundle) -> None:
         if bundle.piece.is_oversize:
             self._oversize = bundle.piece.output
 
-    def missed_slot(self, bundle: DataBundle) -> None:
+    def ends(self, bundle: DataBundle, offered_s: float, ends_s: float) -> None:
+        """Note that `bundle` has crossed at `ends_s`, or cannot before then.
+
+        A piece that came late is held up here only if it takes longer than its slot lasts.
+        """
+        slot = bundle.source_route.route[0]
+        if ends_s > max(slot.end_s, offered_s + slot.end_s - slot.start_s):
+            self._missed_slot(bundle)
+
+    def _missed_slot(self, bundle: DataBundle) -> None:
         piece, contact = bundle.piece, self._contact
         job, oversize = piece.output.job, piece.output if piece.is_oversize else self._oversize
         if job in self._named or bundle.source_route.spare:

@@ -60,6 +60,10 @@ class Links:
             return True
         return self._host.now() > hop.opens_s + NEVER_OPENED_S
 
+    def has_failed(self, hop: Hop) -> bool:
+        """Return whether the hop's contact, or a later one with the same peer, has failed."""
+        return self.missed_s.get(hop.to, -math.inf) >= hop.opens_s
+
     def has_run_out(self, hop: Hop) -> bool:
         """Return whether the hop's contact has ended on time, and no contact with that peer has ever failed."""
         last = self._last.get(hop.to)

@@ -7,6 +7,8 @@ has had its airtime.
 - Data bundles go in the order of their reserved slots, and go early if the link is idle.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
+- But if the contact is below its rate, or a piece is oversize, slots are too short. Bundles then keep the booked order
+  however late they are, and one that is nearly across is not preempted.
 - Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
   has withdrawn the earlier booking, and that piece was already on its way.
 - Time for which the sender was frozen does not count as airtime: see `delay`.
@@ -61,19 +63,19 @@ class Pacer:
         if self._on_air is not None:
             self._ends_s += airtime_s
             if self._ends_s > self._closes_s:
-                self._give_up(self._on_air[-1])
+                self._give_up(self._on_air[-1], self._on_air[2], self._ends_s)
                 self._start_next(self._control_free_s)
 
     def offer_data_bundle(self, data_bundle: DataBundle, now_s: float) -> None:
         assert self._data_mb_per_s > 0, "job data never goes up from a station"
         self._watch.offered(data_bundle)
         now_s = max(now_s, self._control_free_s)
-        if now_s + self._airtime_s(data_bundle) > self._closes_s:
-            self._give_up(data_bundle)
+        if (ends_s := now_s + self._airtime_s(data_bundle)) > self._closes_s:
+            self._give_up(data_bundle, now_s, ends_s)
             return
-        if self._slot_s(data_bundle, now_s + self._airtime_s(data_bundle)) < math.inf:
+        if self._slot_s(data_bundle, ends_s) < math.inf:
             self._withdraw_earlier_bookings(data_bundle)
-        slot_s = self._slot_s(data_bundle, now_s + self._airtime_s(data_bundle))
+        slot_s = self._slot_s(data_bundle, ends_s)
         heapq.heappush(self._waiting, (slot_s, data_bundle.sequence, now_s, data_bundle))
         if self._on_air is None:
             self._start_next(now_s)
@@ -99,7 +101,7 @@ class Pacer:
             for *_, waiting in self._waiting
         )
         if self._ends_s > self._closes_s:
-            self._give_up(data_bundle)
+            self._give_up(data_bundle, offered_s, self._ends_s)
             self._start_next(now_s)
         elif self._waiting:
             self._preempt(self._waiting[0][0], now_s)
@@ -118,8 +120,7 @@ class Pacer:
             done.append(self._control.popleft()[1])
         while self._on_air is not None and self._ends_s <= now_s:
             done.append(data_bundle := self._on_air[-1])
-            if self._ends_s > data_bundle.source_route.route[0].end_s:
-                self._watch.missed_slot(data_bundle)
+            self._watch.ends(data_bundle, self._on_air[2], self._ends_s)
             self._start_next(self._ends_s)
         return done
 
@@ -135,7 +136,8 @@ class Pacer:
         """
         slot = data_bundle.source_route.route[0]
         is_booked = not data_bundle.source_route.detours and data_bundle.sequence not in self._withdrawn
-        return slot.start_s if is_booked and ends_s <= slot.end_s + SLOT_GRACE_S else math.inf
+        is_in_time = ends_s <= slot.end_s + SLOT_GRACE_S or self._watch.is_behind
+        return slot.start_s if is_booked and is_in_time else math.inf
 
     def _withdraw_earlier_bookings(self, new: DataBundle) -> None:
         """Wherever the slot of `new` overlaps that of a queued bundle, take it from the one that was booked earlier."""
@@ -156,7 +158,10 @@ class Pacer:
 
     def _preempt(self, slot_s: float, now_s: float) -> None:
         """Requeue the data bundle being sent if it would delay a waiting bundle whose slot starts at `slot_s`."""
-        if self._on_air is not None and slot_s < self._on_air[0] and self._ends_s > max(slot_s, now_s):
+        if self._on_air is None or slot_s >= self._on_air[0]:
+            return
+        grace_s = SLOT_GRACE_S if self._watch.is_behind and self._on_air[0] < math.inf else 0
+        if self._ends_s > max(slot_s, now_s) + grace_s:
             heapq.heappush(self._waiting, self._on_air)
             self._start_next(now_s)
 
@@ -169,12 +174,12 @@ class Pacer:
             if ends_s <= self._closes_s:
                 self._on_air, self._ends_s = queued, ends_s
                 return
-            self._give_up(data_bundle)
+            self._give_up(data_bundle, offered_s, ends_s)
 
-    def _give_up(self, data_bundle: DataBundle) -> None:
-        """Set aside a data bundle that cannot cross before the contact closes."""
+    def _give_up(self, data_bundle: DataBundle, offered_s: float, ends_s: float) -> None:
+        """Set aside a data bundle that would be across only at `ends_s`, after the contact has closed."""
         self._too_long.append(data_bundle)
-        self._watch.missed_slot(data_bundle)
+        self._watch.ends(data_bundle, offered_s, ends_s)
 
     def _airtime_s(self, data_bundle: DataBundle) -> float:
         return data_bundle.piece.size_mb / self._data_mb_per_s

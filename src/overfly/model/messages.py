@@ -18,7 +18,7 @@ EXPIRY_S = 6 * 3600
 """Satellites may discard all of a job's data and commands this long after its deadline."""
 
 
-class Command(Struct, frozen=True, array_like=True):
+class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
     job: str
     revision: int
     tasks: tuple[Task, ...]
@@ -36,6 +36,8 @@ class Command(Struct, frozen=True, array_like=True):
     """As in `Plan.is_repaired`."""
     booked_s: dict[str, float] = {}
     """For each step in `tasks`, when ground control booked its slot. Of two bookings that overlap, the later stands."""
+    allowance_s: float = 0
+    """How far the job's steps may move from their slots, either way. It is 0 until variation has been seen."""
 
 
 class Holding(Struct, frozen=True, array_like=True):
@@ -67,7 +69,7 @@ DetourKey = tuple[Output, int, str, float]
 """Identifies one planned transfer of one piece, across all reroutings: (output, piece, destination, `issued_s`)."""
 
 
-class Detour(Struct, frozen=True, array_like=True):
+class Detour(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A report that a holder has rerouted a piece."""
 
     output: Output
@@ -85,6 +87,8 @@ class Detour(Struct, frozen=True, array_like=True):
     """
     leaves_s: float = 0.0
     """When the holder will have sent the piece to the next node."""
+    is_late: bool = False
+    """Whether nothing failed this time, and the piece only did not get across before its contact closed."""
 
     @property
     def key(self) -> DetourKey:
@@ -92,7 +96,7 @@ class Detour(Struct, frozen=True, array_like=True):
 
 
 class Run(Struct, frozen=True, array_like=True):
-    """An execution of a step that has started, with the time at which it ended or will end."""
+    """An execution of a step, with the time at which it ended or will end."""
 
     output: Output
     end_s: float
@@ -105,7 +109,7 @@ class StepError(Struct, frozen=True, array_like=True):
     why: str
 
 
-class Report(Struct, frozen=True, array_like=True):
+class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A satellite's report of everything that it holds and has done for one job."""
 
     job: str
@@ -120,6 +124,11 @@ class Report(Struct, frozen=True, array_like=True):
     """Attempts that this satellite will never run."""
     detours: tuple[Detour, ...]
     errors: tuple[StepError, ...]
+    behind: tuple[Run, ...] = ()
+    """The steps that are behind their slots through no failure here, whether they have begun or not.
+
+    Each has its real or expected end. That is infinite for a step that has no time left for it.
+    """
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

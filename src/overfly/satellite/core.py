@@ -278,6 +278,9 @@ class Worker(Agent):
                 log_hold_up(self.host.log, "large_output", [self.host.name], [job], oversize)
         return self.store.used_mb <= max_used_mb
 
+    def has_spare_room(self, size_mb: float) -> bool:
+        return self.custody.spare_storage.make_room(size_mb)
+
     def _free(self, outputs: Iterable[Output]) -> None:
         for output in outputs:
             if not self._is_being_read(output):
@@ -371,6 +374,9 @@ class Worker(Agent):
         self._assignment(job).set_back = True
         self._report_soon(job)
 
+    def report_lateness(self, job: str) -> None:
+        self._report_soon(job)
+
     def _report_soon(self, job: str) -> None:
         self._to_report[job] = None
         self._send_telemetry_soon()
@@ -412,6 +418,7 @@ class Worker(Agent):
             dropped=tuple(sorted(assignment.dropped)),
             detours=tuple(assignment.detours.values()),
             errors=tuple(assignment.errors),
+            behind=tuple(self._processors.behind(job, runs)),
         )
 
     def _overdue(self) -> set[str]:

@@ -14,7 +14,6 @@ from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
-from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Task
 from overfly.model.ports import Host, SatelliteHost, StepCall, start_early
 from overfly.orbits.sky import Sky
@@ -48,6 +47,12 @@ class Owner(Protocol):
         """Record that the task's plug-in raised, crashed, broke a limit, or returned an invalid raster."""
 
     def report_setback(self, job: str) -> None: ...
+
+    def report_lateness(self, job: str) -> None:
+        """Tell ground control that the job is behind its plan here, although nothing has failed."""
+
+    def has_spare_room(self, size_mb: float) -> bool:
+        """Return whether the share of the store that no plan reserves has `size_mb` free."""
 
 
 class CameraOwner(Owner, Protocol):
@@ -96,6 +101,12 @@ class Camera:
         spool = Spool(self._host, task.output, stream, count, lambda: self._owner.is_capturing(task))
         return partial(self._finish, execution, shot, spool)
 
+    def may_start_early(self, task: Task) -> bool:
+        return False
+
+    def behind(self, job: str) -> None:
+        """Do nothing. A capture is never behind: it is in its slot, or overdue."""
+
     def overdue(self, task: Task) -> None:
         self._owner.drop(task, "missed_access_window")
 
@@ -130,14 +141,17 @@ class Processor:
         self._ops = fleet.capabilities[host.name].operations
         self._store = store
         self._owner = owner
+        self._early: set[Task] = set()
+        """The tasks that have started before their slots, and so before their outputs had storage reserved."""
 
     def duration_s(self, task: Task) -> float:
-        """Return the step's time by the fleet's figures, from the real sizes of its inputs once they are here."""
+        """Return the step's booked time, or its time by the fleet's figures if its real inputs make that longer."""
         cost = self._ops[task.op]
         firsts = [self._store.pieces(source).get(0) for source in task.inputs]
         sizes_mb = [held.piece.output_mb for held in firsts if held]
         is_known = len(sizes_mb) == len(firsts)
-        return cost.duration_s(limited_mb(sum(sizes_mb) * cost.output_ratio) if is_known else task.size_mb)
+        by_figures_s = cost.duration_s(limited_mb(sum(sizes_mb) * cost.output_ratio)) if is_known else 0
+        return max(by_figures_s, task.end_s - task.start_s)
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         task = execution.task
@@ -151,10 +165,7 @@ class Processor:
         inputs = [data for source in task.inputs if (data := self._store.read_whole(source)) is not None]
         if len(inputs) < len(task.inputs):
             return None
-        input_mb, booked_s = (
-            sum(label.output_mb for label in labels),
-            self._ops[task.op].duration_s(task.size_mb),
-        )
+        input_mb, booked_s = sum(label.output_mb for label in labels), task.end_s - task.start_s
         product = self._owner.is_product(task)
         call = StepCall(task.output, task.op, inputs, input_mb, product, execution.start_s, booked_s)
         execution.step = step = self._host.computer.start(call)
@@ -174,11 +185,20 @@ class Processor:
                 self._host.log(
                     "failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step
                 )
-            is_slow = step.overran.done and self._host.now() > task.end_s + ON_TIME_S
-            if execution.start_s > task.start_s + ON_TIME_S or execution.stalled or is_slow:
-                self._owner.report_setback(task.output.job)
 
         return finish
+
+    def may_start_early(self, task: Task) -> bool:
+        """Return whether the store has room, outside all reservations, for this and the other early outputs."""
+        if not all(self._store.label(source) for source in task.inputs):
+            return False
+        self._early = {early for early in self._early if early.start_s > self._host.now()}
+        if has_room := self._owner.has_spare_room(sum(early.size_mb for early in {task, *self._early})):
+            self._early.add(task)
+        return has_room
+
+    def behind(self, job: str) -> None:
+        self._owner.report_lateness(job)
 
     def overdue(self, task: Task) -> None:
         self._owner.report_setback(task.output.job)

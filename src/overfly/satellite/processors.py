@@ -51,6 +51,9 @@ class Processors:
     def runs(self, job: str, latest_s: float) -> list[Run]:
         return [run for unit in self.units for run in unit.runs(job, latest_s)]
 
+    def behind(self, job: str, begun: list[Run]) -> list[Run]:
+        return [run for unit in self.units for run in unit.behind(job, begun)]
+
     def late_jobs(self) -> set[str]:
         return {job for unit in self.units for job in unit.late_jobs()}
 

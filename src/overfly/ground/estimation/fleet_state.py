@@ -3,22 +3,26 @@
 The leader updates it from telemetry and heartbeats. Everything else only reads it.
 """
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.stores import StoreReports
 from overfly.ground.network.membership import SILENT_WALL_S, Membership
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
+from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.ports import Host
 
 
 class FleetState:
-    def __init__(self, host: Host, fleet: Fleet, membership: Membership, term: Term) -> None:
+    def __init__(
+        self, host: Host, fleet: Fleet, contacts: ContactPlan, membership: Membership, term: Term
+    ) -> None:
         self._host = host
         self.site = host.name
         """The control site that holds this estimate."""
-        self.fleet, self.membership, self.term = fleet, membership, term
+        self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
         known = (membership.lead.down, membership.lead.suspicions) if membership.lead else ({}, ())
         self.detector = FailureDetector(fleet.policy.detection, *known)
         self.outages = Outages()
@@ -36,6 +40,13 @@ class FleetState:
     def frozen_s(self) -> float:
         """The total time for which this site has been paused."""
         return self._host.frozen_s
+
+    @property
+    def allowance_s(self) -> float:
+        """How far a step or a piece may be from its slot through variation alone. It is 0 in an exact world."""
+        policy = self.fleet.policy.repair
+        allowance_s = round(policy.allowance_s * self.performance.spread)
+        return min(allowance_s, policy.max_allowance_s) if allowance_s > ON_TIME_S else 0
 
     def wall(self, seconds: float) -> float:
         """Convert wall time to mission seconds."""

@@ -3,19 +3,27 @@
 The plan is a timetable, and it is taken to hold wherever nothing contradicts it. Two things can contradict it: an
 outage of a node at a time when the plan needs it, and telemetry that shows otherwise. A wrong estimate costs only time.
 A repair that is built on it sends commands, the satellites answer with telemetry, and that corrects the estimate.
+
+Lateness is no loss. A step is *behind* if its satellite says so, or if its inputs are. That is carried forward through
+the later steps and transfers, and breaks the plan only where a piece would not get across before its contact closes.
 """
 
 import math
 from collections.abc import Collection, Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
 from overfly.model.fleet import GROUND
 from overfly.model.messages import ON_TIME_S, Detour
-from overfly.model.plan import Copy, Output, Plan, Progress, Task, Transfer
+from overfly.model.plan import Copy, Hop, Output, Plan, Progress, Task, Transfer
 
 _DETECTION_S = 300
 """A node that is only suspected may have been down for this long."""
+
+
+def _hops(transfer: Transfer) -> Iterator[tuple[str, Hop]]:
+    """Yield each hop of the transfer's route, with its sender."""
+    return zip((transfer.source, *(hop.to for hop in transfer.route)), transfer.route, strict=False)
 
 
 class JobEstimate:
@@ -26,6 +34,7 @@ class JobEstimate:
         self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
         self._detector = state.detector.supposing(leaving) if leaving else state.detector
         self._on_ground, self._unreachable = telemetry.on_ground(state), state.unreachable_stations()
+        self._contacts, self._allowance_s = state.contacts, state.allowance_s
         self._counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
         self._product = plan.tasks[-1].output
         self._ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self._counts}
@@ -38,6 +47,9 @@ class JobEstimate:
         self._supplied: list[Transfer] = []
         """The transfers whose source has their pieces in time, whatever becomes of them on the way."""
         self._unconfirmed: set[Output] = set()
+        self._behind: set[Output] = set()
+        self._free_s: dict[tuple[str, str, float], float] = {}
+        """Until when the job's late pieces take up each contact, by its sender, its receiver and its start."""
         self.blamed: set[str] = set()
         """The nodes that broke the plan. Where the cause is unknown, it has every node involved in the broken part."""
         self._follow_timetable()
@@ -53,9 +65,17 @@ class JobEstimate:
     @property
     def is_delayed(self) -> bool:
         """Whether the product will come so late, or not at all, that the plan needs a repair."""
-        return self.delivery_s > max(
-            self._plan.delivery_s + self._fleet.policy.repair.tolerated_delay_s, self._now_s
-        )
+        if self._product in self._behind and not self._detours_s:
+            return self.delivery_s == math.inf
+        tolerated_s = self._fleet.policy.repair.tolerated_delay_s
+        return self.delivery_s > max(self._plan.delivery_s + tolerated_s, self._now_s)
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether variation has made any of the job's steps or pieces late."""
+        detours = self._telemetry.detours.values()
+        is_known = self._allowance_s > 0 or any(r.behind for r in self._telemetry.satellites.values())
+        return bool(self._behind) or (is_known and any(detour.is_late for detour in detours))
 
     @property
     def product_leaves_s(self) -> float:
@@ -158,12 +178,16 @@ class JobEstimate:
         output, node = task.output, task.node
         end_s = self._telemetry.ends_s.get(output, task.end_s)
         report = self._telemetry.satellites.get(node)
+        if report and output in report.behind:
+            self._behind.add(output)
+        if output not in self._telemetry.ends_s and (output in self._behind or self._has_late_inputs(task)):
+            end_s = self._late_end_s(task, report)
         if output not in self._telemetry.made:
             restarted = self._detector.boot_s(node) > task.issued_s
             if (
                 output in self._telemetry.dropped
                 or restarted
-                or self._detector.down.get(node, math.inf) < end_s
+                or self._detector.down.get(node, math.inf) < (end_s if end_s < math.inf else task.end_s)
             ):
                 self.blamed.add(node)
                 # An outage that began only after the slot does not explain why the task has not run.
@@ -173,19 +197,47 @@ class JobEstimate:
                     self._blame_unconfirmed_inputs(task)
                 return
             if output not in self._telemetry.ends_s:
-                missed = report is not None and report.at_s > task.start_s + ON_TIME_S
-                if missed or not self._has_inputs(task):
+                is_behind = output in self._behind
+                missed = not is_behind and report is not None and report.at_s > task.start_s + ON_TIME_S
+                if missed or (end_s == math.inf if is_behind else not self._has_inputs(task)):
                     if missed:
                         self.blamed.add(node)
                         self._blame_command(task)
                     if task.target is None and node not in self._detector.down:
                         self._waiting.add(output.step)
                     return
-        if end_s > task.end_s + ON_TIME_S:
+        if end_s > task.end_s + ON_TIME_S and output not in self._behind:
             self._blame_command(task)
         self._sound.add(output.step)
         ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
         self._expect(output, range(self._counts[output]), node, ready_s, end_s + 1)
+
+    def _has_late_inputs(self, task: Task) -> bool:
+        """Return whether the task's inputs will come after its start only because they are behind, and note that."""
+        if self._behind.isdisjoint(task.inputs) or not task.start_s < self._inputs_s(task) < math.inf:
+            return False
+        report = self._telemetry.satellites.get(task.node)
+        if report is not None and report.at_s > task.start_s + ON_TIME_S:
+            return False  # The satellite would have said so.
+        self._behind.add(task.output)
+        return True
+
+    def _late_end_s(self, task: Task, report: SatelliteReport | None) -> float:
+        """Return when a task that is behind and has not begun will end, or infinity if it needs a new slot."""
+        told_s = report.behind.get(task.output, task.end_s) if report else task.end_s
+        end_s = self._inputs_s(task) + task.end_s - task.start_s
+        is_in_time = end_s <= max(told_s, task.end_s + self._allowance_s) + ON_TIME_S
+        return max(told_s, end_s, task.end_s) if is_in_time else math.inf
+
+    def _inputs_s(self, task: Task) -> float:
+        """Return when all of the task's inputs are whole at its node, or infinity if they never will be."""
+        inputs_s = -math.inf
+        for source in task.inputs:
+            ready_s = self._ready_s[source].get(task.node, {})
+            if len(ready_s) < self._counts[source]:
+                return math.inf
+            inputs_s = max(inputs_s, *ready_s.values())
+        return inputs_s
 
     def _blame_command(self, task: Task) -> None:
         """Blame the nodes that carried the command of a task that had its inputs and still missed its slot."""
@@ -218,7 +270,7 @@ class JobEstimate:
         self.blamed.update((transfer.source, *(hop.to for hop in transfer.route)))
 
     def _has_inputs(self, task: Task) -> bool:
-        return all(self._is_whole(source, task.node, task.start_s) for source in task.inputs)
+        return self._inputs_s(task) <= task.start_s + ON_TIME_S
 
     def _follow_transfer(self, transfer: Transfer) -> None:
         output = transfer.output
@@ -231,7 +283,11 @@ class JobEstimate:
             leaves_s + ON_TIME_S,
             report.at_s if (report := self._telemetry.satellites.get(transfer.source)) else 0,
         )
-        if is_supplied := all(at_source.get(i, math.inf) <= by_s for i in transfer.pieces):
+        ready_s, arrival_s = max(at_source.get(i, math.inf) for i in transfer.pieces), transfer.arrival_s
+        if output in self._behind and ready_s < math.inf:
+            arrival_s = self._late_arrival_s(transfer, ready_s)
+            by_s = ready_s if arrival_s < math.inf else -math.inf
+        if is_supplied := ready_s <= by_s:
             self._supplied.append(transfer)
         is_clear = self._is_clear(transfer)
         on_its_way = is_clear and is_supplied
@@ -240,14 +296,38 @@ class JobEstimate:
             self._blame_unconfirmed(output)
         if not on_its_way or not self._telemetry.freed_at(destination, output).isdisjoint(transfer.pieces):
             return
-        detours, arrival_s = self._telemetry.detours, transfer.arrival_s
+        detours = self._telemetry.detours
         on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
         due_s = max(arrival_s + ON_TIME_S, transfer.needed_s)
+        if self._allowance_s and self._now_s > due_s and not self._has_arrived(transfer):
+            # Nobody reports a piece that is slow on its way, unless it misses a contact.
+            *_, (sender, last) = _hops(transfer)
+            latest_s = min(arrival_s + self._allowance_s, self._contacts.closes_s(sender, last))
+            due_s = max(due_s, latest_s + ON_TIME_S)
         if not self._expect(output, on_route, destination, arrival_s, due_s):
             self._blame_route(transfer)
             self._blame_unconfirmed(output)
         elif len(on_route) == len(transfer.pieces):
             self._transfers.append(transfer)
+
+    def _has_arrived(self, transfer: Transfer) -> bool:
+        """Return whether the transfer's destination is known to have its pieces."""
+        held = self._ready_s[transfer.output].get(self._fleet.address(transfer.destination), {})
+        return all(piece in held for piece in transfer.pieces)
+
+    def _late_arrival_s(self, transfer: Transfer, ready_s: float) -> float:
+        """Return when pieces that are ready at `ready_s` arrive by their route, or infinity if they miss a contact."""
+        time_s = ready_s
+        for sender, hop in _hops(transfer):
+            contact = sender, hop.to, hop.opens_s
+            if (start_s := max(time_s, self._free_s.get(contact, time_s))) <= hop.start_s:
+                return transfer.arrival_s
+            time_s = start_s + hop.end_s - hop.start_s
+            if time_s > self._contacts.closes_s(sender, hop):
+                return math.inf
+            self._free_s[contact] = time_s
+            time_s += self._fleet.settings.hop_guard_s
+        return time_s
 
     def _can_leave(self, detour: Detour) -> bool:
         """Return whether the satellite that rerouted a piece stays up until it has sent it, and blame it if not.
@@ -318,10 +398,6 @@ class JobEstimate:
                     known[piece] = time_s
         elif ready_s:
             self._ready_s[output][node] = ready_s.copy()
-
-    def _is_whole(self, output: Output, node: str, by_s: float) -> bool:
-        ready_s = self._ready_s[output].get(node, {})
-        return len(ready_s) == self._counts[output] and max(ready_s.values()) <= by_s + ON_TIME_S
 
     def _surviving(self, output: Output) -> dict[str, dict[int, float]]:
         """Return the copies of `output` that still exist, as the time from which each node holds each piece.

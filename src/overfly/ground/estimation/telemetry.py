@@ -21,6 +21,8 @@ class SatelliteReport(NamedTuple):
     boot_s: float
     held: dict[Output, dict[int, float]]
     """The pieces that the satellite holds, and when each was first reported."""
+    behind: dict[Output, float]
+    """The steps that are behind their slots through no failure of the satellite, each with its real or expected end."""
 
 
 @dataclass(slots=True)
@@ -45,6 +47,8 @@ class JobTelemetry:
 
     All are remembered, since one miss causes later ones and only the first points to the faulty node.
     """
+    failed: set[str] = field(default_factory=set)
+    """The same, but without the contacts that pieces have missed only by being late."""
     errors: dict[Output, str] = field(default_factory=dict)
     """The error message of each step attempt whose plug-in failed."""
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
@@ -68,7 +72,8 @@ class JobTelemetry:
                 freed.difference_update(holding.pieces)
             if pieces := {i: before.get(i, telemetry.at_s) for i in holding.pieces if i not in freed}:
                 held[holding.output] = pieces
-        self.satellites[telemetry.node] = SatelliteReport(telemetry.at_s, telemetry.boot_s, held)
+        behind = {run.output: run.end_s for run in report.behind}
+        self.satellites[telemetry.node] = SatelliteReport(telemetry.at_s, telemetry.boot_s, held, behind)
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
         self.saved.update(report.saved)
@@ -76,6 +81,7 @@ class JobTelemetry:
         self.errors.update((error.output, error.why) for error in report.errors)
         for detour in report.detours:
             self.missed.update(detour.about)
+            self.failed.update(() if detour.is_late else detour.about)
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True

@@ -37,8 +37,9 @@ class Commands:
             {task.node for task in plan.tasks} | {transfer.source for transfer in plan.transfers}
         )
         blamed = {node: revision.at_s for revision in live.revisions for node in revision.about}
+        allowance_s = self._state.allowance_s
         for node in dict.fromkeys([*self.latest, *working, *plan.command_routes]):
-            old, new = self.latest.get(node), _command(live, node, expires_s, blamed)
+            old, new = self.latest.get(node), _command(live, node, expires_s, blamed, allowance_s)
             if (
                 old
                 and node not in plan.command_routes
@@ -111,7 +112,9 @@ class Commands:
         return True
 
 
-def _command(live: LiveJob, node: str, expires_s: float, blamed: dict[str, float]) -> Command:
+def _command(
+    live: LiveJob, node: str, expires_s: float, blamed: dict[str, float], allowance_s: float
+) -> Command:
     job, plan = live.job, live.plan
     tasks = tuple(task for task in plan.tasks if task.node == node)
     transfers = tuple(transfer for transfer in plan.transfers if transfer.source == node)
@@ -130,4 +133,5 @@ def _command(live: LiveJob, node: str, expires_s: float, blamed: dict[str, float
         blamed,
         plan.is_repaired,
         booked_s,
+        allowance_s,
     )

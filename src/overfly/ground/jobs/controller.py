@@ -307,11 +307,13 @@ class JobController:
         revision = Revision(
             plan.revision, self._fleet_state.now_s, plan.delivery_s, cause, tuple(self._replanner.blamed)
         )
+        # Only a failure counts towards giving the job up, and mere lateness blames nobody.
+        is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
         live = replace(
             live,
             plan=plan,
             relied_on=live.relied_on | plan.nodes(),
-            reruns=live.reruns + self._attempts.replan(live.plan, plan),
+            reruns=live.reruns + is_rerun,
             revisions=(*live.revisions, revision),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,

@@ -105,6 +105,7 @@ class Replanner:
     def reported(self, event: Reported, plan: Plan) -> None:
         if self._attempts.revival.has_turned_up(event.telemetry.node, plan):
             self.needs_review, self._may_improve, self._improve_s = True, True, 0.0
+        self.needs_review |= bool(event.report.behind)
         if not event.report.on_plan:
             self.needs_review = True
             for run in (run for run in event.report.runs if run.end_s >= event.telemetry.at_s):
@@ -163,8 +164,12 @@ class Replanner:
             self._setbacks.notice_slip(estimate, live)
             return None
         self._outage_review_s = math.inf  # A repair keeps clear of announced outages too.
+        causes = self._setbacks.causes(estimate, live)
+        if not causes and estimate.is_behind:
+            self.blamed = []
+            return RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
         # If no new cause is found, keep blaming the nodes that caused the last repair.
-        self.blamed = sorted(self._setbacks.causes(estimate, live) or live.revisions[-1].about)
+        self.blamed = sorted(causes or live.revisions[-1].about)
         request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
         self._setbacks.log(request.cause, self.blamed, live)
         captures = sum(task.target is not None for task in live.plan.tasks)

@@ -4,6 +4,8 @@ Every entry starts from something that the job has lost: a reserved slot, a copy
 It names the nodes that the lost thing depended on. The ground often cannot tell which of them failed, since a silent
 link has two ends, so innocent nodes may stand beside the faulty one. But trouble at a node is never by itself
 a reason to name a job, and neither is a missed deadline.
+
+Nobody is blamed for mere lateness. The node at which a step or a contact was slow logs that: see `dtn/hold_ups.py`.
 """
 
 from collections.abc import Collection
@@ -52,7 +54,8 @@ class Setbacks:
         """Return the nodes to blame for the broken parts of the plan, and for contacts that pieces have missed."""
         state, missed = self._state, self._telemetry.missed
         since_s = live.revisions[0].at_s
-        about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
+        about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s))
+        about = about or set(self._telemetry.failed if estimate.is_behind else missed)
         about.update(*map(state.detector.doubtful_witnesses, about))
         if any(map(state.fleet.is_station, about)):
             about.add(self._state.site)  # It may be this site that was cut off from that station.

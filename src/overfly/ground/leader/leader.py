@@ -56,7 +56,7 @@ class Leader:
     ) -> None:
         self._host, self._registry, self._tell = host, registry, tell
         self.term, self.writer = Term(host.now()), FencedWriter(host.records, term)
-        self.state = state = FleetState(host, fleet, membership, self.term)
+        self.state = state = FleetState(host, fleet, contacts, membership, self.term)
         self.incidents = IncidentLog(host, state)
         self.committer = Committer(fleet, host.planners, self.term)
         self.planners = PlannerQueue(host, state, self.committer)

@@ -109,6 +109,9 @@ class Node:
     def wants(self, job: str) -> bool:
         return True
 
+    def kept(self, held: Held) -> None:
+        pass
+
     def needs(self, piece: object) -> bool:
         return self.is_commanded
 

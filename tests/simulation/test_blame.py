@@ -14,6 +14,7 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import RepairPolicy
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning.planner import Planner
+from overfly.satellite.core import SatelliteCore
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.workloads.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain, slow_join
@@ -116,7 +117,9 @@ def test_a_window_that_never_opened_comes_up_when_its_peer_does(tmp_path: Path) 
 
 
 def test_no_number_of_repairs_that_run_nothing_again_fails_a_job(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="dense")
+    stage = Stage(
+        tmp_path, chain(not_before_s=20_000), shape="dense", policy="transfers.uplink_lead_s = 30_000"
+    )
     stage.until("ordered")
     while stage.plan("a").revision <= 70:
         stage.run(10)
@@ -155,7 +158,18 @@ def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(tmp_path
     assert stage.until("replanned")
 
 
-def test_a_saved_attempt_that_was_given_up_for_lost_gets_its_second_copy(tmp_path: Path) -> None:
+def test_a_relay_that_keeps_a_copy_says_so_and_spares_the_job_a_second_capture(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, slow_join())
+    saved = stage.until("saved")
+    stage.strike("dropout", saved["node"])
+    stage.keeps_every_promise()
+    assert stage.record("a").delivery.attempts[saved["step"]] == 1
+
+
+def test_a_saved_attempt_that_was_given_up_for_lost_gets_its_second_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(SatelliteCore, "kept", lambda *_: None)  # The relay's word of its copy is lost.
     stage = Stage(tmp_path, slow_join())
     saved = stage.until("saved")
     stage.strike("dropout", saved["node"])  # So soon that the ground takes the copy not to have left.

@@ -184,7 +184,10 @@ def test_a_superseded_attempt_is_freed_while_the_job_runs(tmp_path: Path) -> Non
     stage.keeps_every_promise()
 
 
-def test_the_next_leader_supersedes_an_attempt_that_the_last_one_replaced(tmp_path: Path) -> None:
+def test_the_next_leader_supersedes_an_attempt_that_the_last_one_replaced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(SatelliteCore, "kept", lambda *_: None)  # The relay's word of its copy is lost.
     stage = Stage(tmp_path, slow_join())
     stage.strike("dropout", stage.until("saved", step="cap")["node"])
     first_leader = stage.until("replanned")["node"]

@@ -63,6 +63,10 @@ class CustodyOwner(Protocol):
         """Return whether a command has this node read or send `piece`, so that it keeps it even as a relay."""
         return False
 
+    def kept(self, held: Held) -> None:
+        """Handle a piece that this node has relayed and must keep, though no plan has it here."""
+        return
+
     def saved(self, output: Output) -> None:
         """Handle an output whose every piece now has a second holder."""
         return
@@ -412,6 +416,7 @@ class Custody:
             self._count_copy(held)
         elif not self._origin_holds(source_route, peer):
             self._rest(held)
+            self._owner.kept(held)
         elif not held.source_routes and source_route.destination == GROUND:
             self._store.release([held])
         elif not held.source_routes:

@@ -331,6 +331,10 @@ class Worker(Agent):
         self._send_ready(self._assignment(held.job), held.piece.output)
         self._processors.advance()
 
+    def kept(self, held: Held) -> None:
+        """Report the copy, so that a repair can use it and this node is told when the job ends."""
+        self._report_soon(held.job)
+
     def saved(self, output: Output) -> None:
         assignment = self._assignment(output.job)
         assignment.saved.add(output)

@@ -1,7 +1,8 @@
 """Sends one capture of real gigabytes, at byte scale 1:1, through a blackout and a reboot.
 
 Three satellites fly in a row along the equator, over a row of stations that see only straight up. So windows
-come at once and are short. The last of the three takes the picture, loses a pass while it sends, and is then killed.
+come at once and are short. The last of the three takes the picture. The first station that receives a piece is blacked
+out, and the camera's satellite is killed once a third of the picture has left it.
 At 3,000 MB the run needs 20 GB in its folder while it lasts, and leaves only its record.
 """
 
@@ -9,10 +10,8 @@ import argparse
 import contextlib
 import json
 import math
-import subprocess
-import sys
-import time
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -22,7 +21,11 @@ from sgp4.propagation import gstime
 
 from overfly.audit.check import check
 from overfly.audit.verdict import render
-from overfly.workloads.faults import Fault, write_faults
+from overfly.cli.display import progress
+from overfly.runs.events import read_events
+from overfly.runtime.launch.run import run as drive
+from overfly.workloads.faults import Fault
+from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import Submission, write_workload
 
 CAMERA = "1"
@@ -31,7 +34,6 @@ STATIONS_DEG = range(1, 48, 4)
 TARGET_DEG = 5
 AIRTIME_S = 80
 """The links' rate is chosen so that the capture takes this long to cross one, whatever its size."""
-FAULTS = [Fault(145, "blackout", "east-9", for_s=30), Fault(195, "reboot", CAMERA, for_s=10)]
 
 FLEET = """name = "Row"
 epoch = 2027-01-04T00:00:00Z
@@ -66,7 +68,7 @@ repoint_s = 5
 cloud_mask = {{ mb_per_s = 40, output_ratio = 0.6 }}
 
 [overfly]
-byte_scale = {byte_scale}
+byte_scale = 1
 """
 
 
@@ -76,7 +78,7 @@ class Result(NamedTuple):
     """The peak resident memory of each node's process, including shared pages."""
 
 
-def write_inputs(folder: Path, size_mb: float, byte_scale: float = 1) -> list[str]:
+def write_inputs(folder: Path, size_mb: float) -> Scenario:
     folder.mkdir(parents=True, exist_ok=True)
     orbit = {"EPOCH": "2027-01-04T00:00:00", "INCLINATION": 0.01, "MEAN_MOTION": 15.05, "ECCENTRICITY": 0}
     orbit |= {"RA_OF_ASC_NODE": math.degrees(gstime(sum(jday(2027, 1, 4, 0, 0, 0)))), "ARG_OF_PERICENTER": 0}
@@ -90,30 +92,55 @@ def write_inputs(folder: Path, size_mb: float, byte_scale: float = 1) -> list[st
         for i, lon in enumerate(STATIONS_DEG)
     )
     mbps = 8 * size_mb / AIRTIME_S
-    (folder / "row.toml").write_text(FLEET.format(stations=stations, mbps=mbps, byte_scale=byte_scale))
+    (folder / "row.toml").write_text(FLEET.format(stations=stations, mbps=mbps))
     capture = {"id": "cap", "op": "capture", "lat": 0, "lon": TARGET_DEG, "size_mb": size_mb}
     job = {"key": "raw", "steps": [capture, {"id": "out", "op": "downlink", "inputs": ["cap"]}]}
     write_workload(folder / "workload.jsonl", [Submission(1, job)])
-    write_faults(folder / "faults.jsonl", FAULTS)
-    files = {"fleet": "row.toml", "workload": "workload.jsonl", "faults": "faults.jsonl", "out": "out"}
-    return [f"--{option}={folder / name}" for option, name in files.items()]
+    return Scenario(folder / "row.toml", folder / "workload.jsonl", None, folder / "out")
 
 
 def play(folder: Path, size_mb: float, speed: float) -> Result:
-    command = [sys.executable, "-m", "overfly", "run", *write_inputs(folder, size_mb), f"--speed={speed}"]
+    scenario, peak_mb = write_inputs(folder, size_mb), defaultdict[str, float](float)
+    with progress() as show:
+
+        def on_status(status: RunStatus) -> None:
+            show(status)
+            for node, mb in _peak_memory_mb():
+                peak_mb[node] = max(peak_mb[node], mb)
+
+        drive(scenario, speed, on_status, aim=_MidTransfer(scenario.out, size_mb).aim)
+    return Result(scenario.out, peak_mb)
+
+
+class _MidTransfer:
+    """Aims the faults by what has crossed so far. When that is depends on the plan and on the machine's speed."""
+
+    def __init__(self, record: Path, size_mb: float) -> None:
+        self._record, self._size_mb = record, size_mb
+        self._has_blacked_out = self._has_killed = False
+
+    def aim(self, now_s: float) -> Iterator[Fault]:
+        if self._has_blacked_out and self._has_killed:
+            return
+        stored = [e for e in read_events(self._record / "events", ["stored"]) if e["from"] in SATELLITES_DEG]
+        station = next((e["node"] for e in stored if e["node"] not in SATELLITES_DEG), None)
+        if station and not self._has_blacked_out:
+            self._has_blacked_out = True
+            yield Fault(now_s, "blackout", station, for_s=30)
+        sent_mb = sum({e["offset_mb"]: e["size_mb"] for e in stored}.values())
+        if sent_mb >= self._size_mb / 3 and not self._has_killed:
+            self._has_killed = True
+            yield Fault(now_s, "reboot", CAMERA, for_s=10)
+
+
+def _peak_memory_mb() -> Iterator[tuple[str, float]]:
     nodes = {*SATELLITES_DEG, *(f"east-{lon}" for lon in STATIONS_DEG)}
-    peak_mb: dict[str, float] = defaultdict(float)
-    with subprocess.Popen(command) as launcher:
-        while launcher.poll() is None:
-            with contextlib.suppress(psutil.Error, OSError, KeyError):
-                for process in psutil.Process(launcher.pid).children(recursive=True):
-                    if (name := process.name()) in nodes:
-                        lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
-                        kib = dict(line.split(":", 1) for line in lines)["VmHWM"].split()[0]
-                        peak_mb[name] = max(peak_mb[name], int(kib) * 1024 / 1e6)
-            time.sleep(0.25)
-    assert launcher.returncode == 0
-    return Result(folder / "out", peak_mb)
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error, OSError, KeyError):
+            if (name := process.name()) in nodes:
+                lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+                kib = dict(line.split(":", 1) for line in lines)["VmHWM"].split()[0]
+                yield name, int(kib) * 1024 / 1e6
 
 
 def events(record: Path) -> list[dict[str, Any]]:

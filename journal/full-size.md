@@ -47,6 +47,17 @@ sites 166 to 172. A site's etcd and planner workers are processes of their own, 
 - After the kill, 157 s pass before data moves. The new order was issued at 242 s, while the pass that the kill had
   broken was still in the contact plan, and arrived only when it was sent again. This is not mended.
 
+## Faults aimed from the record
+
+The faults were first set for 145 s and 195 s. A better plan then captured at 111 s and not at 130, so the camera's last
+piece left between 194 and 196 s, and the kill came before or after it by the machine's speed. The test failed in the second
+case, rightly, since nothing was left to resume. Now the first station to receive a piece is blacked out, and the camera is
+killed once a third has left it. The test asks for more than it did: pieces that left the camera before the kill, and others that
+left it for the first time after its restart.
+
+With those faults the run went on for a whole orbit after the delivery. A relay had missed the camera, so it kept what it passed on,
+and told nobody until its reminder half an hour later. It now reports such a copy at once, and the test takes 49 s.
+
 ## What is not streamed
 
 **Processing steps.** An operation takes whole rasters, and blocks its satellite while it runs. A cloud mask of

@@ -20,7 +20,8 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runs.events import EventLog, read_events
 from overfly.runs.history import HistoryEntry
 from overfly.runs.summary import EVENTS, Cost, Summary, summarize
-from overfly.workloads.lines import read_plain, write_plain
+from overfly.workloads.faults import Fault
+from overfly.workloads.lines import read_json_lines, read_plain, write_plain, write_timed
 from overfly.workloads.workload import read_workload
 
 FLEET = "fleet.toml"
@@ -85,6 +86,11 @@ class Record:
         if name not in self._logs:
             self._logs[name] = EventLog(self.events_path(name), buffered=buffered)
         return self._logs[name]
+
+    def add_fault(self, fault: Fault) -> None:
+        """Add a fault that was chosen during the run to the record's fault file, which stays sorted."""
+        lines = [*(line for line, _ in read_json_lines(self.folder / FAULTS)), fault.line()]
+        write_timed(self.folder / FAULTS, sorted(lines, key=itemgetter("at")))
 
     def history(self, entry: HistoryEntry) -> None:
         self._history.write(msgspec.json.encode(entry) + b"\n")

@@ -77,6 +77,12 @@ class Injector:
             for number, fault in self._faults.items():
                 tasks.create_task(self._play(fault, self._folders.snapshots / str(number)))
 
+    async def inject(self, fault: Fault) -> None:
+        """Inject a fault that is not in the file, at its time."""
+        number = max(self._faults, default=-1) + 1
+        self._faults[number] = fault
+        await self._play(fault, self._folders.snapshots / str(number))
+
     def may_hold_pieces(self, node: str) -> bool:
         """Return whether a node's disk may hold pieces. A node that is down for good counts as empty.
 

@@ -8,7 +8,7 @@ together with an endpoints.json for other clients. That folder is deleted after 
 import asyncio
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 
 from msgspec.structs import replace
@@ -28,19 +28,27 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import write_endpoints
 from overfly.runtime.layout import Folders
-from overfly.workloads.faults import read_faults, read_variation
+from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import read_workload, run_limit_s
 
 _PULSE_WALL_S = 0.25
 
+Aim = Callable[[float], Iterable[Fault]]
+"""Chooses further faults from what a run has shown so far. It is given the mission time, a few times a second."""
+
 
 def run(
-    scenario: Scenario, speed: float, on_status: Callable[[RunStatus], None], *, tls: bool = False
+    scenario: Scenario,
+    speed: float,
+    on_status: Callable[[RunStatus], None],
+    *,
+    tls: bool = False,
+    aim: Aim | None = None,
 ) -> Summary:
     """Play a scenario to its end and return its summary. Raises KeyboardInterrupt if a signal stops it."""
     with ExitStack() as held:
-        return _Run(scenario, speed, on_status, held, tls).play()
+        return _Run(scenario, speed, on_status, held, tls, aim).play()
 
 
 class _Run:
@@ -51,9 +59,10 @@ class _Run:
         on_status: Callable[[RunStatus], None],
         held: ExitStack,
         tls: bool,
+        aim: Aim | None,
     ):
         self._usage = Usage()
-        self._on_status = on_status
+        self._on_status, self._aim = on_status, aim
         self._fleet = fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
@@ -109,6 +118,8 @@ class _Run:
             write_endpoints(self._supervisor.deployment, self._folders.work)
             self._usage.start_sampling()
             tasks.create_task(self._injector.play())
+            if self._aim:
+                tasks.create_task(self._inject_aimed(self._aim, tasks))
             clients = tasks.create_task(self._clients.play())
             self._supervisor.run_clock()
             began_wall_s = time.monotonic()
@@ -119,6 +130,13 @@ class _Run:
             await self._await_end()  # A restart in the meantime may have brought deleted pieces back.
             self._speed = clock.now() / (time.monotonic() - began_wall_s)
         self._end_s = clock.now()
+
+    async def _inject_aimed(self, aim: Aim, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            await asyncio.sleep(_PULSE_WALL_S)
+            for fault in aim(self._supervisor.clock.now()):
+                self._record.add_fault(fault)
+                tasks.create_task(self._injector.inject(fault))
 
     async def _await_end(self) -> None:
         # The stores must be empty twice in a row, because a piece could move to a store that was already checked.

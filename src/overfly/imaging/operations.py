@@ -8,18 +8,16 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numba import njit
 
 from overfly.imaging.camera import Earth
+from overfly.imaging.clouds import without_clouds
 from overfly.imaging.grid import grid_over, union
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import Raster, Words, as_pixels, blank
 from overfly.imaging.warp import paint, resample
 
-CLOUD_BLUE, CLOUD_RED = 138, 80
-"""A pixel is cloud if its blue and red are both at least this bright. Sand passes only in red, shallow sea in blue."""
-HAZE = 44
-"""A land pixel is thin cloud if its blue exceeds half its red by this much (the "haze optimized transform")."""
 ARCHIVE_AGE_S = 30 * 86400
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is reported, in 256ths."""
@@ -60,7 +58,9 @@ def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
         return mosaic([cloud_mask([raster], context) for raster in inputs], context)
     [raster] = inputs
     grid = raster.grid.resized(context.pixels)
-    return Raster(as_pixels(_without_clouds(resample(raster, grid))), grid, raster.area, raster.measure)
+    # Clouds are found first, since resampling blends bright land and blue water into the colour of haze.
+    clear = replace(raster, pixels=as_pixels(without_clouds(raster)))
+    return Raster(as_pixels(resample(clear, grid)), grid, raster.area, raster.measure)
 
 
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
@@ -81,26 +81,6 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
         np.copyto(before, after, where=(layer != 0) & (after != 0))
         np.copyto(after, layer, where=layer != 0)
     return Raster(as_pixels(_compare(before, after)), grid, area, "vegetation change")
-
-
-@njit(cache=True)
-def _is_cloud(word: int) -> bool:
-    red, blue, infrared = band(word, 0), band(word, 2), band(word, 3)
-    on_land = infrared > blue + 40
-    return bool((blue >= CLOUD_BLUE and red >= CLOUD_RED) or (on_land and blue - (red >> 1) >= HAZE))
-
-
-@njit(cache=True)
-def _without_clouds(scene: Words) -> Words:
-    height, width = scene.shape
-    clear = scene.copy()
-    for row in range(height):
-        for column in range(width):
-            if _is_cloud(scene[row, column]):
-                clear[row, column] = 0
-                clear[max(row - 1, 0), column] = clear[min(row + 1, height - 1), column] = 0
-                clear[row, max(column - 1, 0)] = clear[row, min(column + 1, width - 1)] = 0
-    return clear
 
 
 @njit(cache=True)

@@ -7,6 +7,8 @@ from numpy.typing import NDArray
 from overfly.imaging.grid import Bounds, Grid
 
 BANDS = 4
+FULL_REFLECTANCE = 400
+"""The count that stands for a reflectance of 1. A band ends at 255, which only cloud, snow and salt exceed."""
 
 Pixels = NDArray[np.uint8]
 """An image, indexed by row, column and band."""

@@ -1,6 +1,7 @@
-"""Renders a synthetic Earth, with fixed seas, hills, woods and fields, and crops and clouds that change over time.
+"""Renders a synthetic Earth, with the real coasts, fixed hills, woods and fields, and crops and clouds that change.
 
-A pixel depends on nothing but its own place and the time, so neighbouring tiles join up. Coordinates are integers,
+A pixel depends on nothing but its own place, its size and the time, so neighbouring tiles join up. Small pixels also
+show hedges, furrows, trees and waves, which only shade the ground and leave its colour alone. Coordinates are integers,
 with 2**32 units to 360 degrees. Longitude is only ever multiplied by whole numbers, so the picture wraps around with
 it and joins up across the antimeridian too.
 
@@ -13,6 +14,7 @@ from itertools import pairwise
 import numpy as np
 from numba import njit
 
+from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
 from overfly.imaging.packed import clamp, gather, mix, spread
@@ -22,29 +24,44 @@ CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""
 WIND = 640
 """The speed at which clouds drift east, in coordinate units (2**32 to 360 degrees) per second. It is about 6 m/s."""
+FINE_PIXEL_DEG = 0.0004
+"""Pixels that are smaller than this, about 45 m, show fine detail."""
 
-# Colours are red, green, blue and near infrared. Only clouds have much blue.
+
+def _land(red: int, green: int, infrared: int) -> tuple[int, ...]:
+    """Return a colour of clear land. As on the real Earth its blue follows from its red: see `clouds.py`."""
+    return red, green, red // 2 + 14, infrared
+
+
+# Colours are red, green, blue and near infrared.
 _WATER = {0: (14, 42, 84, 6), 20: (20, 66, 108, 8), 28: (34, 100, 124, 12), 31: (66, 136, 132, 22)}
-_DRY = {32: (206, 190, 132, 200), 34: (176, 160, 100, 186), 48: (168, 132, 88, 168), 63: (150, 130, 112, 146)}
-_GRASS = {
-    32: (190, 182, 126, 200),
-    34: (108, 146, 70, 216),
-    48: (122, 138, 72, 200),
-    63: (146, 134, 110, 156),
+_DRY = {
+    32: _land(206, 190, 200),
+    34: _land(176, 160, 186),
+    48: _land(168, 132, 168),
+    63: _land(150, 130, 146),
 }
-_WOOD = {32: (150, 164, 108, 200), 34: (44, 98, 52, 210), 50: (38, 84, 50, 190), 63: (112, 116, 94, 160)}
+_GRASS = {
+    32: _land(190, 182, 200),
+    34: _land(108, 146, 216),
+    48: _land(122, 138, 200),
+    63: _land(146, 134, 156),
+}
+_WOOD = {32: _land(150, 164, 200), 34: _land(44, 98, 210), 50: _land(38, 84, 190), 63: _land(112, 116, 160)}
 _CROPS = [
-    (86, 142, 58, 240),
-    (118, 160, 66, 236),
-    (66, 120, 56, 226),
-    (146, 168, 78, 230),
-    (104, 150, 72, 228),
-    (200, 180, 98, 208),
-    (156, 124, 84, 164),
-    (182, 162, 106, 194),
+    _land(86, 142, 240),
+    _land(118, 160, 236),
+    _land(66, 120, 226),
+    _land(146, 168, 230),
+    _land(104, 150, 228),
+    _land(200, 180, 208),
+    _land(156, 124, 164),
+    _land(182, 162, 194),
 ]
 _CLOUD = int.from_bytes((250, 252, 255, 240), "little")
 _CLOUD_IN_SHADE = int.from_bytes((170, 180, 200, 170), "little")
+_FLAT = 0x0080008000800080
+"""A noise sample whose bands are all at level 0."""
 _DARK = int.from_bytes((6, 8, 16, 4), "little")
 
 
@@ -65,7 +82,9 @@ def _render(grid: Grid, time_s: float, *, cloudy: bool) -> Words:
     xs = int(lon * unit), int(grid.lon_per_column * unit), int(grid.lon_per_row * unit)
     ys = int(lat * unit), int(grid.lat_per_column * unit), int(grid.lat_per_row * unit)
     out = blank(grid)
-    _draw(out, xs, ys, int(time_s), cloudy)
+    draw_land(out, xs, ys)
+    is_fine = abs(grid.lat_per_row) + abs(grid.lat_per_column) < FINE_PIXEL_DEG
+    _draw(out, xs, ys, int(time_s), cloudy, is_fine)
     return out
 
 
@@ -94,37 +113,68 @@ _PALETTE = _palette()
 
 
 @njit(cache=True)
-def _draw(out: Words, xs: tuple[int, int, int], ys: tuple[int, int, int], time_s: int, cloudy: bool) -> None:
-    """Render the terrain into `out`.
-
-    `xs` and `ys` each hold the first pixel's coordinate, its step per column and its step per row, all times 2**16.
-    """
+def _draw(out: Words, xs: Axis, ys: Axis, time_s: int, cloudy: bool, is_fine: bool) -> None:
+    """Render the terrain into `out`, which holds what `draw_land` put there."""
     for row in range(out.shape[0]):
-        for column in range(out.shape[1]):
-            x = xs[0] + column * xs[1] + row * xs[2] >> 16
-            y = (ys[0] + column * ys[1] + row * ys[2]) * 5 >> 18  # true to shape at 37 degrees
-            region = sample(3 * x + y >> 12, x - 3 * y >> 12)
-            cover = (level(region, BILLOW) >> 1) - (52 if cloudy else 1000)
-            ground = _ground(region, x, y, time_s)
-            out[row, column] = gather(_under_clouds(ground, cover, x - WIND * time_s, y + 97 * time_s))
+        # Each loop is compiled for its own level of detail.
+        if is_fine:
+            for column in range(out.shape[1]):
+                out[row, column] = _pixel(out[row, column], xs, ys, column, row, time_s, cloudy, True)
+        else:
+            for column in range(out.shape[1]):
+                out[row, column] = _pixel(out[row, column], xs, ys, column, row, time_s, cloudy, False)
 
 
 @njit(cache=True, inline="always")
-def _ground(region: int, x: int, y: int, time_s: int) -> int:
+def _pixel(
+    land: int, xs: Axis, ys: Axis, column: int, row: int, time_s: int, cloudy: bool, is_fine: bool
+) -> int:
+    x = xs[0] + column * xs[1] + row * xs[2] >> 16
+    y = (ys[0] + column * ys[1] + row * ys[2]) * 5 >> 18  # true to shape at 37 degrees
+    region = sample(3 * x + y >> 12, x - 3 * y >> 12)
+    cover = (level(region, BILLOW) >> 1) - (52 if cloudy else 1000)
+    ground = _ground(land, region, x, y, time_s, is_fine)
+    word: int = gather(_under_clouds(ground, cover, x - WIND * time_s, y + 97 * time_s))
+    return word
+
+
+@njit(cache=True, inline="always")
+def _ground(land: int, region: int, x: int, y: int, time_s: int, is_fine: bool) -> int:
     local = sample(x >> 7, -y >> 7)
-    height = 2 * level(region, HEIGHT) + level(local, HEIGHT) + 64
-    moisture = level(region, MOISTURE) + level(local, MOISTURE)
+    close = sample(x + y >> 4, x - y >> 4) if is_fine else _FLAT
+    hills = level(local, HEIGHT) + (level(close, HEIGHT) >> 3)
+    inland = abs(2 * level(region, HEIGHT) + hills + 48) + 16
+    coves = (level(local, MOISTURE) + (level(close, HEIGHT) >> 3)) * land * (256 - land) >> 13
+    height = min(inland, (max(land, 32) - 128) * (2 + (land > 128)) + (hills >> 1) + coves)
+    moisture = level(region, MOISTURE) + level(local, MOISTURE) + (level(close, MOISTURE) >> 3)
     wild = _PALETTE[64 * clamp(16 + (moisture >> 3), 0, 31) + clamp(32 + (height >> 3), 0, 63)]
 
     # Fields lie in strips that bend with the lie of the land.
-    strip = 4 * y + x + (level(region, HEIGHT) << 11) >> 19
-    field = scramble(4 * x - y + (strip & 3) * 200_000 >> 19 & 0x1FFF, strip & 0x1FFF)
+    across = 4 * y + x + (level(region, HEIGHT) << 11)
+    along = 4 * x - y + (across >> 19 & 3) * 200_000
+    field = scramble(along >> 19 & 0x1FFF, across >> 19 & 0x1FFF)
     crop = _PALETTE[64 * 32 + (scramble(field, time_s + (field >> 9) >> CROP_LOG2_S) & 7)]
     farmed = (height > 12) & (height < 130) & (moisture > -50) & (moisture < 24)
 
     shade = clamp(24 - (level(local, SLOPE) * clamp(height, 40, 200) >> 8), 0, 128) * (height >= 0)
+    if is_fine:
+        grain = level(sample(x >> 1, y >> 1), SLOPE)
+        relief = (grain + level(close, SLOPE)) * (clamp(moisture + 40, 32, 72) if height >= 0 else 24) >> 7
+        shade = clamp(
+            shade + (_furrows(along, across, field) + (grain >> 4) if farmed else 8 - relief), 0, 150
+        )
     colour: int = mix(mix(spread(wild), spread(crop), 208 * farmed), spread(_DARK), shade)
     return colour
+
+
+@njit(cache=True, inline="always")
+def _furrows(along: int, across: int, field: int) -> int:
+    """Return the shade of a place in a field, which hedges divide into plots that are each ploughed their own way."""
+    long, wide = 17 - (field & 1), 16 + (field & 1)
+    plot = scramble(along >> long & 0x7FFF, across >> wide & 0x7FFF)
+    is_hedge = (along & (1 << long) - 1 < 4500) | (across & (1 << wide) - 1 < 4500)
+    furrow = abs(((along if plot & 1 else across) >> 9 & 31) - 16) >> 1
+    return int((plot >> 8 & 31) - 20 + furrow + 56 * is_hedge * (plot & 6 != 0))
 
 
 @njit(cache=True, inline="always")

@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from overfly.model.errors import OverflyError
+from overfly.processes.cache import cache_folder
 
 PACKAGE = "etcd-server"
 TESTED = {(3, 4): 23, (3, 5): 16}
@@ -33,9 +34,8 @@ def find_etcd() -> Path:
     on_path = shutil.which("etcd")
     if on_path and not _flaw(Path(on_path)):
         return Path(on_path).absolute()
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute() / "overfly"
     try:
-        return _cached(cache)
+        return _cached(cache_folder())
     except (OSError, subprocess.TimeoutExpired, OverflyError) as error:
         found = f"{on_path} {_flaw(Path(on_path))}" if on_path else "etcd is not on PATH"
         raise OverflyError(f"{found}, and unpacking {PACKAGE} failed: {error}. {ADVICE}") from error

@@ -1,0 +1,92 @@
+"""Finds cloud in a raster of red, green, blue and near infrared.
+
+Over clear land, blue stays close to half of red, whatever grows there. Haze and cloud add to blue beyond that, and the
+excess is the *haze index* (the "haze optimized transform" of Zhang, Guindon and Cihlar, 2002). Its level over clear
+land depends on the air and on the product's calibration, so each scene is judged against its own clearest land.
+
+The thresholds were tuned on real labelled scenes, and `python -m benchmarks cloud_mask` holds them to others. They are
+in a raster's counts, of which `raster.FULL_REFLECTANCE` make a reflectance of 1.
+"""
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from overfly.imaging.packed import band
+from overfly.imaging.raster import Raster, Words
+
+WATER_INFRARED = 42
+"""A pixel with no more near infrared than this is water or deep shadow, however blue it is."""
+DARKEST_BLUE, BRIGHTEST_GROUND_BLUE = 68, 144
+"""A pixel with less blue than the first is never cloud, and one with more than the second always is."""
+CLEAREST_PERCENT = 5
+"""The share of a scene's land that gives the haze index of clear ground."""
+HAZE_MARGIN, MOST_HAZE = 7, 56
+"""A pixel is cloud if its haze index exceeds that of clear ground by the margin, or exceeds `MOST_HAZE`."""
+
+_SAMPLES = 1024
+"""About how many pixels are read to find the haze index of clear ground."""
+
+
+def is_cloud(raster: Raster) -> NDArray[np.bool_]:
+    """Return which pixels are cloud, by row and column."""
+    found: NDArray[np.bool_] = _find(raster.words)
+    return found
+
+
+def cloud_percent(raster: Raster) -> float:
+    """Return the share of the raster's data that is cloud, from 0 to 100."""
+    return 100 * int(is_cloud(raster).sum()) / max(int(raster.has_data.sum()), 1)
+
+
+def without_clouds(raster: Raster) -> Words:
+    """Return the raster with no data where it has cloud, and next to that."""
+    clear: Words = _erase(raster.words, _find(raster.words))
+    return clear
+
+
+@njit(cache=True)
+def _haze(word: int) -> int:
+    return int(band(word, 2) - (band(word, 0) >> 1))
+
+
+@njit(cache=True)
+def _haze_limit(scene: Words) -> int:
+    flat, counts, land = scene.ravel(), np.zeros(384, np.int32), 0
+    for i in range(0, len(flat), len(flat) // _SAMPLES | 1):
+        if band(flat[i], 3) > WATER_INFRARED:
+            counts[_haze(flat[i]) + 128] += 1
+            land += 1
+    clearer = 0
+    for haze in range(-128, MOST_HAZE - HAZE_MARGIN):
+        clearer += counts[haze + 128]
+        if 100 * clearer > CLEAREST_PERCENT * land:
+            return haze + HAZE_MARGIN
+    return MOST_HAZE
+
+
+@njit(cache=True)
+def _find(scene: Words) -> NDArray[np.bool_]:
+    flat, limit = scene.ravel(), _haze_limit(scene)
+    cloud = np.empty(len(flat), np.bool_)
+    for i in range(len(flat)):
+        word = flat[i]
+        blue = band(word, 2)
+        is_hazy = (blue >= DARKEST_BLUE) & (_haze(word) > limit)
+        cloud[i] = (band(word, 3) > WATER_INFRARED) & (is_hazy | (blue > BRIGHTEST_GROUND_BLUE))
+    return cloud.reshape(scene.shape)
+
+
+@njit(cache=True)
+def _erase(scene: Words, cloud: NDArray[np.bool_]) -> Words:
+    height, width = scene.shape
+    clear = np.empty((height, width), np.uint32)
+    padded = np.zeros(width + 2, np.bool_)
+    for row in range(height):
+        above, below = cloud[max(row - 1, 0)], cloud[min(row + 1, height - 1)]
+        for i in range(width):
+            padded[i + 1] = cloud[row, i]
+        for i in range(width):
+            near = above[i] | below[i] | padded[i] | padded[i + 1] | padded[i + 2]
+            clear[row, i] = scene[row, i] * (not near)
+    return clear

@@ -1,5 +1,6 @@
 """The fleets that tests share. Each is loaded, and its contacts planned, once per process."""
 
+import json
 from functools import cache
 from pathlib import Path
 
@@ -10,6 +11,9 @@ from overfly.model.fleet_file import load_fleet, parse_fleet
 EXAMPLES = Path(__file__).parent.parent / "examples"
 KESTREL = EXAMPLES / "kestrel.toml"
 SMALL = EXAMPLES / "small.toml"
+JOB = json.loads((EXAMPLES / "job.json").read_text())
+"""The example job, without its wait for daylight. The fleets' clocks start at midnight."""
+del JOB["start"], JOB["steps"][0]["min_sun_elevation_deg"]
 
 
 @cache

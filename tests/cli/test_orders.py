@@ -97,6 +97,13 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         (("submit", JOB), (409, {"reason": "refused: no access", "earliest_deadline_s": 9000}), 3, "9000"),
         (("submit", JOB), (422, {"reason": "`lat` is missing"}), 2, "`lat` is missing"),
         (ORDER, (201, record("accepted")), 0, "accepted"),
+        ((*ORDER, "--window", "tomorrow"), None, 2, "two times with a slash"),
+        (
+            (*ORDER, "--window", "2027-01-05T09:00/2027-01-05T12:00Z"),
+            (201, record("accepted")),
+            0,
+            "accepted",
+        ),
         ((*ORDER, "--dry-run"), (200, QUOTE), 0, "a-007"),
         ((*ORDER, "--dry-run"), (409, {"reason": "refused: no access"}), 3, "no access"),
         (("order", "mosaic", "--aoi", JOB), None, 2, "job.json: area: is not a GeoJSON"),

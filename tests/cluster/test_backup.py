@@ -35,9 +35,9 @@ from tests.cluster.fleets import (
     survivors,
     three_site_fleet,
 )
-from tests.fleets import EXAMPLES
+from tests.fleets import JOB as ANY_LIGHT_JOB
 
-JOB = json.loads((EXAMPLES / "job.json").read_text()) | {"deadline_s": 30_000}
+JOB = ANY_LIGHT_JOB | {"deadline_s": 30_000}
 OUTAGE = PlannedOutage("a-001", 1e7, 600)
 SPEED = 300
 

@@ -24,9 +24,9 @@ from overfly.client import Client
 from overfly.model.principal import Principal
 from overfly.runtime.launch.local import raise_file_limit
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, family, overfly, three_site_fleet
-from tests.fleets import EXAMPLES
+from tests.fleets import JOB as ANY_LIGHT_JOB
 
-JOB = json.loads((EXAMPLES / "job.json").read_text()) | {"deadline_s": 86_400}
+JOB = ANY_LIGHT_JOB | {"deadline_s": 86_400}
 SEARCH = "/v1/stapi/products/mosaic/opportunities"
 DAYS = "2027-01-04T00:00:00Z/2027-01-09T00:00:00Z"
 SITE = "svalbard"

@@ -19,9 +19,8 @@ from overfly.workloads.generate import make_workload
 from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly
 from tests.cluster.hosts import NAMES, Hosts, command, hosts_in
-from tests.fleets import EXAMPLES
+from tests.fleets import JOB
 
-JOB = json.loads((EXAMPLES / "job.json").read_text())
 SPEED = 150
 
 

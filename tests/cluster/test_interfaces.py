@@ -16,6 +16,8 @@ from tests.fleets import EXAMPLES
 AREA = json.loads((EXAMPLES / "port.geojson").read_text())["geometry"]
 ASKED = {"datetime": "2027-01-04T00:00:00Z/2027-01-07T00:00:00Z", "geometry": AREA}
 DAYLIGHT = {"op": ">=", "args": [{"property": "view:sun_elevation"}, 10]}
+ANY_LIGHT = {"op": ">=", "args": [{"property": "view:sun_elevation"}, -90]}
+STEEP = {"op": "and", "args": [DAYLIGHT, {"op": "<=", "args": [{"property": "view:off_nadir"}, 45]}]}
 MOSAIC = "/v1/stapi/products/mosaic"
 
 
@@ -48,7 +50,7 @@ def test_a_stapi_client_searches_orders_and_follows_its_order(site: httpx.Client
         "change",
     ]
 
-    page = ask(site, "POST", f"{MOSAIC}/opportunities", ASKED | {"filter": DAYLIGHT, "limit": 2}).json()
+    page = ask(site, "POST", f"{MOSAIC}/opportunities", ASKED | {"limit": 2}).json()
     [more] = [link for link in page["links"] if link["rel"] == "next"]
     found = page["features"] + ask(site, "POST", more["href"], more["body"]).json()["features"]
     captures = [opportunity["properties"]["first_capture"] for opportunity in found]
@@ -58,8 +60,14 @@ def test_a_stapi_client_searches_orders_and_follows_its_order(site: httpx.Client
     later = ask(site, "POST", link["href"], link["body"] | {"order_parameters": {"key": "later"}}).json()
     assert later["properties"]["search_parameters"]["filter"] == DAYLIGHT
     ask(site, "DELETE", "/v1/jobs/later").raise_for_status()
+    steep = ask(
+        site, "POST", f"{MOSAIC}/orders", ASKED | {"filter": STEEP, "order_parameters": {"key": "steep"}}
+    )
+    terms = steep.json()["properties"]["search_parameters"]
+    assert terms["filter"] == STEEP and terms["datetime"] > "2027-01-04T06"
+    ask(site, "DELETE", "/v1/jobs/steep").raise_for_status()
 
-    order = ASKED | {"order_parameters": {"key": "a/b.c"}}
+    order = ASKED | {"filter": ANY_LIGHT, "order_parameters": {"key": "a/b.c"}}
     placed, again = (ask(site, "POST", f"{MOSAIC}/orders", order) for _ in range(2))
     assert (placed.status_code, again.json()["id"]) == (201, placed.json()["id"])
     assert ask(site, "POST", "/v1/stapi/products/change/orders", order).status_code == 409
@@ -72,7 +80,10 @@ def test_a_stapi_client_searches_orders_and_follows_its_order(site: httpx.Client
     assert len(ask(site, "GET", assets["product"]["href"]).content) == assets["product"]["file:size"]
 
     orders = ask(site, "GET", "/v1/stapi/orders").json()["features"]
-    assert [o["properties"]["status"]["status_code"] for o in orders] == ["completed", "user_cancelled"]
+    assert [o["properties"]["status"]["status_code"] for o in orders] == [
+        "completed",
+        *["user_cancelled"] * 2,
+    ]
     token = ask(site, "POST", "/v1/tokens", {"name": "eve", "role": "analyst"}).json()["token"]
     eve = {"Authorization": f"Bearer {token}"}
     assert ask(site, "GET", "/v1/stapi/orders", headers=eve).json()["features"] == []

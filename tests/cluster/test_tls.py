@@ -16,9 +16,7 @@ from overfly.model.errors import InputError, NoAnswer
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from tests.cluster.fleets import events, eventually, family, overfly, three_site_fleet
-from tests.fleets import EXAMPLES
-
-JOB = json.loads((EXAMPLES / "job.json").read_text())
+from tests.fleets import JOB
 
 
 def knock(port: int, tls: ssl.SSLContext | None) -> None:

@@ -26,9 +26,8 @@ from tests.cluster.fleets import (
     survivors,
     three_site_fleet,
 )
-from tests.fleets import EXAMPLES, SMALL
+from tests.fleets import JOB, SMALL
 
-JOB = json.loads((EXAMPLES / "job.json").read_text())
 ODD_VALUES = [
     None,
     True,

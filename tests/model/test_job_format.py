@@ -21,6 +21,7 @@ from overfly.model.job_format import (
 from tests.fleets import EXAMPLES
 
 FLEET = load_fleet(EXAMPLES / "kestrel.toml")
+WINDOW = ["2027-01-04T09:00:00+01:00", "2027-01-04T12:00:00Z"]
 
 
 def diamond(**changes):
@@ -56,6 +57,19 @@ def test_a_job_survives_its_json_form():
     job = parse_job(raw, FLEET)
     assert (job.priority, job.deadline_s, job.not_before_s) == ("urgent", 43200, 60)
     assert job.step["cap"].min_sun_elevation_deg == 0
+    assert parse_job(json.loads(json.dumps(job_to_json(job))), FLEET) == job
+
+
+def test_a_captures_terms_survive_its_json_form():
+    terms = {"window": WINDOW, "max_off_nadir_deg": 20, "max_cloud_percent": 0}
+    raw = diamond(start="when_possible", if_cloudy="deliver_best", cap=terms, right={"inputs": ["left"]})
+    job = parse_job(raw, FLEET)
+    assert job.step["cap"].window_s(FLEET.epoch) == (8 * 3600, 12 * 3600)
+    assert (job.start, job.if_cloudy, job.step["cap"].max_cloud_percent) == (
+        "when_possible",
+        "deliver_best",
+        0,
+    )
     assert parse_job(json.loads(json.dumps(job_to_json(job))), FLEET) == job
 
 
@@ -112,6 +126,14 @@ def test_any_reasonable_text_is_a_key(key):
         (diamond(cap={"lon": None}), "`lon` is missing"),
         (diamond(cap={"size_mb": -3}), "`size_mb` must be"),
         (diamond(cap={"min_sun_elevation_deg": 91}), "`min_sun_elevation_deg` must be"),
+        (diamond(cap={"max_off_nadir_deg": 0}), "`max_off_nadir_deg` must be"),
+        (diamond(cap={"window": "2027-01-04T09:00:00Z"}), "`window` must be two times"),
+        (diamond(cap={"window": ["2027-01-04T09:00:00", WINDOW[1]]}), "`window` must be two times"),
+        (diamond(cap={"window": ["0001-01-01T00:00:00+02:00", WINDOW[1]]}), "`window` must be two times"),
+        (diamond(cap={"window": WINDOW[::-1]}), "must end after it begins"),
+        (diamond(cap={"max_cloud_percent": 101}), "`max_cloud_percent` must be"),
+        (diamond(cap={"max_cloud_percent": 20}), "no other step may read the capture"),
+        (diamond(start="tomorrow"), "`start` 'tomorrow' is unknown"),
         (diamond(cap={"inputs": ["left"]}), "a capture takes no `inputs`"),
         (diamond(left={"op": "cloudmask"}), "did you mean 'cloud_mask'"),
         (diamond(left={"lat": 3}), "no field 'lat'"),

@@ -17,3 +17,12 @@ def test_a_recipe_writes_a_valid_job_on_the_terms_given(recipe, side_deg, count)
     captures = [(s.lat, s.lon, s.size_mb, s.min_sun_elevation_deg) for s in job.steps if s.op == "capture"]
     assert captures == [(*tile, 200, 10) for tile in tiles_of(area)] and len(captures) == count
     assert {step.op for step in job.steps} == RECIPES[recipe].ops | {"capture", "downlink"}
+
+
+def test_an_order_waits_for_daylight_unless_told_otherwise():
+    area = {"type": "Point", "coordinates": [4, 52]}
+    usual, hasty = (
+        write_job("mosaic", area, t) for t in (Terms(), Terms(start="now", min_sun_elevation_deg=None))
+    )
+    assert (usual.start, usual.steps[0].min_sun_elevation_deg) == ("when_possible", 10)
+    assert (hasty.start, hasty.steps[0].min_sun_elevation_deg) == ("now", None)

@@ -135,7 +135,7 @@ def test_a_capture_waits_for_daylight() -> None:
     capture = Step("c", "capture", lat=41, lon=12, size_mb=500, min_sun_elevation_deg=10)
     bench, job = Bench(), Job("lit", (capture, Step("out", "downlink", ("c",))))
     answer = refusal(bench.submit(job))
-    assert "pass over its targets" in answer.reason and answer.earliest_deadline_s
+    assert "daylight" in answer.reason and answer.earliest_deadline_s
     assert bench.admit(replace(job, deadline_s=answer.earliest_deadline_s)).tasks[0].start_s > 7 * HOUR_S
     polar_night = replace(job, steps=(replace(capture, lat=80), job.steps[1]))
     assert "daylight" in refusal(bench.submit(polar_night)).reason

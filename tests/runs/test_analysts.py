@@ -15,14 +15,14 @@ from overfly.model.job_format import parse_job, product_file
 from overfly.runs.analysts import Analysts
 from overfly.runs.record import Record
 from overfly.workloads.workload import Submission, write_workload
-from tests.fleets import EXAMPLES
+from tests.fleets import EXAMPLES, JOB
 
 FLEET = load_fleet(EXAMPLES / "kestrel.toml")
 TAKES_S = 3000
 
 
 def job(key, **fields):
-    return json.loads((EXAMPLES / "job.json").read_text()) | {"key": key, **fields}
+    return JOB | {"key": key, **fields}
 
 
 class World:

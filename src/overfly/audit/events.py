@@ -90,6 +90,8 @@ class Booked(JobEvent):
     """The interval in which the plan uses each node. The field is optional in a record."""
     uplink_s: float | None = None
     """When the plan's commands are to leave the ground, if they are held back."""
+    start_s: float | None = None
+    """The job's start, if it waits until its captures are possible."""
 
 
 class Ordered(JobEvent):

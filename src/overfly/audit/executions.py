@@ -19,6 +19,8 @@ from overfly.model.job import CAPTURE, Job, Step
 _SUN_MODEL_DEG = 0.05
 """The tolerance on the Sun's elevation. Two correct formulas for the Sun's position differ by less than this."""
 _SAMPLE_S = 10
+_LAST_LIGHT_S = 2 * 3600 + 600
+"""A job may wait for the next morning if it has two hours of daylight left. The rest allows for the Sun's model."""
 
 
 class _Run(NamedTuple):
@@ -33,9 +35,13 @@ class Executions:
     def __init__(self, audit: Audit) -> None:
         self._audit = audit
         self._captures: list[tuple[Captured, Step]] = []
+        self._waited: list[tuple[JobLog, Job]] = []
+        """The jobs whose start was put off until their captures would be possible."""
         self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
 
     def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
+        if log.start_s > log.earliest_start_s + self._audit.tolerance.act_s:
+            self._waited.append((log, job))
         commanded_s = {command.node: command.t for command in reversed(log.all(Ordered))}
         for event in log.all(Captured) + log.all(Computed):
             step = job.step[event.step]
@@ -68,6 +74,27 @@ class Executions:
                     self._audit.flag(rule, f"{_named(later.event)} overlaps {_named(earlier.event)}")
         if self._captures:
             self._check_geometry(orbits)
+        for log, job in self._waited:
+            self._check_start(log, job, orbits)
+
+    def _check_start(self, log: JobLog, job: Job, orbits: Orbits) -> None:
+        """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures."""
+        fleet, step_s = self._audit.fleet, 60
+        time_s = np.arange(log.earliest_start_s, log.start_s - step_s, step_s)
+        # The last daylight of the day of the order may be passed over, and so may that at the opening of a window.
+        for step in (step for step in job.steps if step.op == CAPTURE):
+            from_s, until_s = step.window_s(fleet.epoch)
+            _, up = ground_points(np.full(len(time_s), step.lat), np.full(len(time_s), step.lon))
+            least_deg = (
+                -90 if step.min_sun_elevation_deg is None else step.min_sun_elevation_deg + _SUN_MODEL_DEG
+            )
+            is_lit = 90 - angle_deg(orbits.sun(time_s), up) >= least_deg
+            allowed_s = time_s[is_lit & (from_s <= time_s) & (time_s <= until_s)]
+            if (allowed_s > max(from_s, log.earliest_start_s) + _LAST_LIGHT_S).any():
+                return self._audit.flag(
+                    Rule.LATE,
+                    f"job {log.key}: starts at {log.start_s:.1f} s, but {step.id} was possible at {allowed_s[0]:.1f} s",
+                )
 
     def _capture(self, event: Captured, step: Step, log: JobLog, commanded_s: float | None) -> str | None:
         """Return what is wrong with a capture, or None. Its geometry is checked later."""
@@ -80,6 +107,9 @@ class Executions:
             return "starts before a command has reached that satellite"
         if event.start < log.start_s - SKEW_S:
             return f"starts before its job does, at {log.start_s:.1f} s"
+        from_s, until_s = step.window_s(self._audit.fleet.epoch)
+        if event.start < from_s - SKEW_S or end_s > until_s + SKEW_S:
+            return f"is not within its window, from {from_s:.1f} to {until_s:.1f} s"
         for outage in self._audit.outages.during(event.node, event.start + SKEW_S, end_s - SKEW_S, STOPS):
             return f"was spoiled by {outage}"
         return None
@@ -129,6 +159,8 @@ class Executions:
                 wrong = "has its target on the far side of the Earth"
             elif off_nadir_deg[i] > fleet.satellite.max_off_nadir_deg:
                 wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over {fleet.satellite.max_off_nadir_deg:g}"
+            elif off_nadir_deg[i] > (step.max_off_nadir_deg or 90):
+                wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over its own {step.max_off_nadir_deg:g}"
             elif (least := step.min_sun_elevation_deg) is not None and sun_deg[i] < least - _SUN_MODEL_DEG:
                 wrong = f"has the Sun at {sun_deg[i]:.2f}°, under {least:g}"
             else:

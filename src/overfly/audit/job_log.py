@@ -6,7 +6,17 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple, TypeVar
 
-from overfly.audit.events import Call, Captured, Computed, Delivered, Failed, JobEvent, Output, OutputEvent
+from overfly.audit.events import (
+    Booked,
+    Call,
+    Captured,
+    Computed,
+    Delivered,
+    Failed,
+    JobEvent,
+    Output,
+    OutputEvent,
+)
 from overfly.audit.record import Record
 from overfly.audit.tolerance import SKEW_S
 from overfly.model.errors import InputError
@@ -97,8 +107,14 @@ class JobLog:
         return next(sent_s, self.line.at_s if self.line else 0.0)
 
     @property
-    def start_s(self) -> float:
+    def earliest_start_s(self) -> float:
         return self.submitted_s + (self.job.not_before_s if self.job else 0)
+
+    @cached_property
+    def start_s(self) -> float:
+        """The job's start. If it has left that to ground control, `executions.py` checks the choice."""
+        chosen_s = (plan.start_s for plan in self.all(Booked) if self.job and self.job.start != "now")
+        return max(self.earliest_start_s, next(chosen_s, None) or 0)
 
     @property
     def due_s(self) -> float:

@@ -16,6 +16,8 @@ EXAMPLES = Path(__file__).parents[3] / "examples"
 KESTREL_CORES = 16
 KESTREL_MEMORY_GB = 16
 QUICKLOOKS = 24
+CANDIDATES = 20
+"""So many jobs are drawn for each that is played, since most are for places where it is night."""
 CHURN_TAIL_HOURS = 1.5
 """How long churn continues after the last order, so that the last jobs also meet faults."""
 
@@ -55,7 +57,7 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     from overfly.model.fleet_file import load_fleet
     from overfly.runtime.launch.run import run
     from overfly.workloads.faults import write_faults
-    from overfly.workloads.generate import make_churn, make_workload
+    from overfly.workloads.generate import in_daylight, make_churn, make_workload
     from overfly.workloads.scenario import Scenario
     from overfly.workloads.workload import write_workload
 
@@ -65,14 +67,15 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
         raise InputError(f"{fleet_path} is missing; run `make demo` in a checkout of Overfly")
     fleet = load_fleet(fleet_path)
     workload_path, faults_path, products = out / "workload.jsonl", out / "churn.jsonl", out / "products"
-    workload = make_workload(
+    anywhere = make_workload(
         seed,
-        preset.jobs,
+        CANDIDATES * preset.jobs,
         preset.hours,
         max_tiles=preset.max_tiles,
         max_lat_deg=preset.max_lat_deg,
         deadline_s=preset.deadline_s,
     )
+    workload = in_daylight(anywhere, fleet, preset.jobs)
     faults = make_churn(fleet, seed, preset.hours + CHURN_TAIL_HOURS)
     write_workload(workload_path, workload)
     write_faults(faults_path, faults)
@@ -82,8 +85,8 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     print(
         f"{fleet.name}: {len(fleet.satellites)} satellites and {len(fleet.stations)} stations, "
         f"each its own process, at {preset.speed:g} times real time.\n"
-        f"{preset.jobs} jobs arrive in {preset.hours:g} hours, and {len(faults)} satellites reboot or drop out. "
-        "This takes about three minutes.\n",
+        f"{len(workload)} jobs for places in daylight arrive in {preset.hours:g} hours, "
+        f"and {len(faults)} satellites reboot or drop out. This takes about three minutes.\n",
         flush=True,
     )
     scenario = Scenario(fleet_path, workload_path, faults_path, out / "record", products)

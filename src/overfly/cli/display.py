@@ -76,6 +76,8 @@ def job_line(job: JobRecord) -> str:
         detail = f": {job.reason}" if job.reason else ""
     else:
         detail = f", expected {minutes(job.expected_s - job.start_s)} after its start"
+        if job.status == "accepted" and job.submitted_s and job.start_s >= job.submitted_s + 60:
+            detail += f", which is {minutes(job.start_s - job.submitted_s)} after it was ordered"
     setback = " (set back: `overfly explain` says why)" if job.setback and not job.reason else ""
     return f"{job.key}: {job.status}{detail}{setback}"
 

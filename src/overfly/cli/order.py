@@ -1,5 +1,6 @@
 """`overfly order`: orders a product of a GeoJSON area, without the user having to write a job file."""
 
+from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -10,10 +11,11 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_json
 from overfly.cli.options import AsJson, positive
 from overfly.model.errors import InputError
-from overfly.model.job_format import job_to_json
+from overfly.model.job_format import DAYLIGHT_DEG, job_to_json
 from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, Terms, write_job
 
 RecipeName = StrEnum("RecipeName", list(RECIPES))  # type: ignore[misc]
+_WINDOW = "2027-01-05T09:00Z/2027-01-05T12:00Z"
 _RECIPES_HELP = " ".join(f"{name}: {recipe.description}" for name, recipe in RECIPES.items())
 
 
@@ -31,24 +33,57 @@ def order(
         float,
         typer.Option(callback=positive, help="Mission seconds from its start to its delivery, at most."),
     ] = DEFAULT_TERMS.deadline_s,
-    not_before: Annotated[float, typer.Option(min=0, help="Start this many mission seconds from now.")] = 0,
+    not_before: Annotated[float, typer.Option(min=0, help="Wait at least this many mission seconds.")] = 0,
     urgent: Annotated[bool, typer.Option("--urgent", help="Go ahead of routine jobs.")] = False,
     min_sun: Annotated[
-        float | None, typer.Option(min=-90, max=90, help="Capture only with the sun this many degrees high.")
+        float, typer.Option(min=-90, max=90, help="Capture only with the Sun this many degrees high.")
+    ] = DAYLIGHT_DEG,
+    any_light: Annotated[
+        bool, typer.Option("--any-light", help="Capture by night as well as by day.")
+    ] = False,
+    now: Annotated[
+        bool, typer.Option("--now", help="Start now, and not at the next daylight or when --window opens.")
+    ] = False,
+    window: Annotated[
+        str | None,
+        typer.Option(metavar="FROM/UNTIL", help=f"Capture only between two times, such as {_WINDOW}."),
     ] = None,
+    max_off_nadir: Annotated[
+        float | None, typer.Option(min=0.1, max=90, help="The steepest view, in degrees from straight down.")
+    ] = None,
+    max_cloud: Annotated[
+        float | None,
+        typer.Option(min=0, max=100, help="Capture a tile again if it has more cloud, in per cent."),
+    ] = None,
+    best_effort: Annotated[
+        bool,
+        typer.Option(
+            "--or-best", help="If --max-cloud cannot be met in time, deliver the clearest captures."
+        ),
+    ] = False,
     tile_mb: Annotated[
         float, typer.Option(callback=positive, help="The size of each capture.")
     ] = DEFAULT_TERMS.tile_mb,
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
-    """Order a product of an area. The area is cut into tiles of 20 km, and the steps come from a recipe."""
+    """Order a product of an area. The area is cut into tiles of 20 km, and the steps come from a recipe.
+
+    It is captured in daylight, and its deadline counts from the next daylight.
+    """
+    if best_effort and max_cloud is None:
+        raise InputError("--or-best applies to a limit on cloud; give --max-cloud too")
     terms = Terms(
         key=key,
         priority="urgent" if urgent else "routine",
         deadline_s=deadline,
         not_before_s=not_before,
-        min_sun_elevation_deg=min_sun,
+        start="now" if now else "when_possible",
+        min_sun_elevation_deg=None if any_light else min_sun,
+        window=None if window is None else _times(window),
+        max_off_nadir_deg=max_off_nadir,
+        max_cloud_percent=max_cloud,
+        if_cloudy="deliver_best" if best_effort else "fail",
         tile_mb=tile_mb,
     )
     area = read_json(aoi, "examples/port.geojson")
@@ -58,3 +93,12 @@ def order(
         raise InputError(f"{aoi}: {error}") from None
     with address.connect() as client:
         place(client, job_to_json(job), dry_run, then_wait, download, timeout, as_json)
+
+
+def _times(window: str) -> tuple[datetime, datetime]:
+    """Return the two times of `--window`. One without a zone is in UTC."""
+    try:
+        opens, closes = map(datetime.fromisoformat, window.split("/"))
+    except ValueError:
+        raise InputError(f"--window must be two times with a slash between them, such as {_WINDOW}") from None
+    return opens.replace(tzinfo=opens.tzinfo or UTC), closes.replace(tzinfo=closes.tzinfo or UTC)

@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from overfly.model.artifact import Artifact
-from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table
+from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table, Text
 from overfly.model.policy import Policy
 
 GROUND = "ground"
@@ -111,6 +111,31 @@ class Ground(Table, frozen=True):
     """The most job data that a station's line carries to other stations, and also the most from them."""
 
 
+FULL_LIGHT_DEG = 5
+"""With the Sun at least this high, a capture is not dimmed."""
+
+
+class Weather(Table, frozen=True):
+    """The light and cloud that captures meet, and how well the cloud is forecast: the optional `[weather]` table."""
+
+    dark: bool = False
+    """Whether a capture that is taken at night comes out dark."""
+    seed: Annotated[int, Meta(ge=0, le=2**31)] | None = None
+    """The seed from which moving weather is made up."""
+    grib: Text | None = None
+    """In place of `seed`, a GRIB file with the total cloud cover. The loader makes the path absolute."""
+    forecast_skill: Annotated[float, Meta(ge=0, le=0.99)] = 0.7
+    """The correlation between the forecast and the true cloud cover, one day ahead. At 0 there is no forecast."""
+
+    def __post_init__(self) -> None:
+        if self.seed is not None and self.grib is not None:
+            raise ValueError("the cloud comes from `seed` or from `grib`; remove one of them")
+
+    @property
+    def has_cloud(self) -> bool:
+        return self.seed is not None or self.grib is not None
+
+
 class OpCost(Table, frozen=True):
     mb_per_s: Annotated[float, Meta(ge=0.001, le=LARGEST)]
     output_ratio: Positive
@@ -204,6 +229,7 @@ class Fleet(Struct, frozen=True, dict=True):
     ops: dict[str, OpCost]
     settings: Settings = Settings()
     policy: Policy = Policy()
+    weather: Weather | None = None
     ground: Ground | None = None
     """Without this, every step runs in orbit and the lines between stations are not limited."""
 

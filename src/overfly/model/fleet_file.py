@@ -29,6 +29,7 @@ from overfly.model.fleet import (
     OpCost,
     Settings,
     Station,
+    Weather,
 )
 from overfly.model.job import CAPTURE, DOWNLINK
 from overfly.model.policy import Policy
@@ -75,6 +76,7 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     ops: dict[str, OpCost] = field(name="op")
     settings: Settings = field(name="overfly", default=Settings())
     policy: Policy = Policy()
+    weather: Weather | None = None
 
     def __post_init__(self) -> None:
         if not 1957 <= self.epoch.year <= 2200:

@@ -1,6 +1,8 @@
 """A job as an analyst submits it, and the record that ground control keeps of it."""
 
+import math
 from collections.abc import Container, Mapping, Sequence
+from datetime import datetime
 from functools import cached_property
 from typing import Literal
 
@@ -8,6 +10,7 @@ from msgspec import Struct
 
 CAPTURE = "capture"
 DOWNLINK = "downlink"
+CLOUD_MASK = "cloud_mask"
 
 Status = Literal["accepted", "capturing", "processing", "downlinking", "delivered", "failed", "cancelled"]
 UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlinking")
@@ -17,6 +20,10 @@ A job moves through them only in this order, and then ends as delivered, failed 
 """
 Limit = Literal["jobs", "capture_gb", "fair_share", "queue"]
 """The names of the per-analyst limits for which a job can be refused."""
+Start = Literal["now", "when_possible"]
+"""Whether a job starts `not_before_s` after its submission, or then waits for its captures' daylight and window."""
+IfCloudy = Literal["fail", "deliver_best"]
+"""What becomes of a job when a tile has been too cloudy, and there is no time left to capture it again."""
 
 
 class Step(Struct, frozen=True, omit_defaults=True):
@@ -27,6 +34,17 @@ class Step(Struct, frozen=True, omit_defaults=True):
     lon: float = 0.0
     size_mb: float = 0.0
     min_sun_elevation_deg: float | None = None
+    window: tuple[datetime, datetime] | None = None
+    """The times between which a capture must begin and end."""
+    max_off_nadir_deg: float | None = None
+    max_cloud_percent: float | None = None
+    """The most cloud that the mask on board may find in a capture. One with more is taken again."""
+
+    def window_s(self, epoch: datetime) -> tuple[float, float]:
+        """Return `window` in mission seconds. Without one, it is all of time."""
+        if self.window is None:
+            return -math.inf, math.inf
+        return (self.window[0] - epoch).total_seconds(), (self.window[1] - epoch).total_seconds()
 
 
 class Job(Struct, frozen=True, dict=True):
@@ -37,6 +55,8 @@ class Job(Struct, frozen=True, dict=True):
     priority: Literal["routine", "urgent"] = "routine"
     deadline_s: float = 10800
     not_before_s: float = 0
+    start: Start = "now"
+    if_cloudy: IfCloudy = "fail"
 
     @cached_property
     def step(self) -> dict[str, Step]:

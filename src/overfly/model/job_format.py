@@ -7,6 +7,7 @@ beyond what any fleet could serve. They only keep absurd input away from the pla
 import hashlib
 from collections import Counter
 from collections.abc import Callable, Mapping
+from datetime import UTC, datetime
 from itertools import accumulate
 from typing import Annotated, Literal
 from urllib.parse import quote
@@ -20,13 +21,14 @@ from overfly.model.fields import (
     Latitude,
     Longitude,
     Table,
+    ZonedTime,
     convert,
     is_name,
     shown,
     suggestion,
 )
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
+from overfly.model.fleet import FULL_LIGHT_DEG, Fleet
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
 
 MAX_STEPS = 500
 MAX_SIZE_MB = 1e12
@@ -34,8 +36,11 @@ _MIN_SIZE_MB = 1e-12
 MAX_DEADLINE_S = 366 * 86_400
 MAX_NOT_BEFORE_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 10_800.0
+DAYLIGHT_DEG = 10.0
+"""How high the Sun must be at the captures of an order that does not say."""
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
+_WINDOW = 'two times with their zones, such as ["2027-01-04T09:00:00Z", "2027-01-04T12:00:00Z"]'
 _STEP_COUNT = Meta(min_length=1, max_length=MAX_STEPS)
 
 
@@ -45,6 +50,8 @@ class _JobJson(Table, frozen=True):
     priority: Literal["routine", "urgent"] = "routine"
     deadline_s: Annotated[float, Meta(gt=0, le=MAX_DEADLINE_S)] = DEFAULT_DEADLINE_S
     not_before_s: Annotated[float, Meta(ge=0, le=MAX_NOT_BEFORE_S)] = 0.0
+    start: Start = "now"
+    if_cloudy: IfCloudy = "fail"
 
     def __post_init__(self) -> None:
         if not is_name(self.key):
@@ -71,6 +78,9 @@ class _CaptureJson(Table, frozen=True):
     lon: Longitude
     size_mb: Annotated[float, Meta(gt=0, le=MAX_SIZE_MB)]
     min_sun_elevation_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
+    window: Annotated[tuple[str, str], Meta(description=_WINDOW)] | None = None
+    max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)] | None = None
+    max_cloud_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
 
     def __post_init__(self) -> None:
@@ -103,7 +113,13 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
         step = _parse_step(raw_step, f"steps[{position}]", fleet)
         if steps.setdefault(step.id, step) is not step:
             raise InputError(f"steps[{position}]: `id` {step.id!r} is repeated; give each step its own")
-    return Job(job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s)
+    parsed = Job(
+        job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
+    )
+    for step in parsed.steps:
+        if step.max_cloud_percent is not None:
+            _check_cloud_limit(parsed, step, fleet)
+    return parsed
 
 
 def key_of(raw: object) -> str | None:
@@ -113,11 +129,14 @@ def key_of(raw: object) -> str | None:
 
 
 def job_to_json(job: Job) -> dict[str, object]:
+    """Return the job's JSON form. The newer fields are left out at their defaults, so that old fingerprints hold."""
     return {
         "key": job.key,
         "priority": job.priority,
         "deadline_s": float(job.deadline_s),
         "not_before_s": float(job.not_before_s),
+        **({} if job.start == "now" else {"start": job.start}),
+        **({} if job.if_cloudy == "fail" else {"if_cloudy": job.if_cloudy}),
         "steps": [_step_to_json(step) for step in job.steps],
     }
 
@@ -193,7 +212,36 @@ def _parse_step(raw: object, place: str, fleet: Fleet) -> Step:
     if step.op not in ops:
         raise InputError(f"{place}: `op` {shown(step.op)} is unknown; {suggestion(step.op, ops)}")
     kind: type[Table] = _CaptureJson if step.op == CAPTURE else _OperationJson
-    return Step(**msgspec.structs.asdict(convert(raw, kind, place)))
+    fields = msgspec.structs.asdict(convert(raw, kind, place))
+    if window := fields.get("window"):
+        fields["window"] = _parse_window(window, place)
+    return Step(**fields)
+
+
+def _parse_window(raw: tuple[str, str], place: str) -> tuple[datetime, datetime]:
+    try:
+        opens, closes = (msgspec.convert(time, ZonedTime).astimezone(UTC) for time in raw)
+    except (ValueError, OverflowError):
+        raise InputError(f"{place}: `window` must be {_WINDOW}, not {shown(list(raw))}") from None
+    if opens >= closes:
+        raise InputError(f"{place}: `window` must end after it begins; give the earlier time first")
+    return opens, closes
+
+
+def _check_cloud_limit(job: Job, capture: Step, fleet: Fleet) -> None:
+    """Raise `InputError` unless the mask can judge `capture` before any other step uses it."""
+    place, readers = f"step {capture.id!r}", [job.step[name] for name in job.readers[capture.id]]
+    if [(step.op, step.inputs) for step in readers] != [(CLOUD_MASK, (capture.id,))]:
+        raise InputError(
+            f"{place}: `max_cloud_percent` needs one {CLOUD_MASK} step that reads only this capture, and no other step "
+            "may read the capture; add that step, and let the others read its output"
+        )
+    sun_deg = capture.min_sun_elevation_deg
+    if fleet.weather and fleet.weather.dark and (sun_deg is None or sun_deg < FULL_LIGHT_DEG):
+        raise InputError(
+            f"{place}: the mask finds no cloud in the dark; with `max_cloud_percent`, give a "
+            f"`min_sun_elevation_deg` of {FULL_LIGHT_DEG} or more"
+        )
 
 
 def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
@@ -231,10 +279,10 @@ def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
 def _step_to_json(step: Step) -> dict[str, object]:
     if step.op != CAPTURE:
         return {"id": step.id, "op": step.op, "inputs": list(step.inputs)}
-    place = {"lat": float(step.lat), "lon": float(step.lon), "size_mb": float(step.size_mb)}
-    if step.min_sun_elevation_deg is not None:
-        place["min_sun_elevation_deg"] = float(step.min_sun_elevation_deg)
-    return {"id": step.id, "op": step.op, **place}
+    names = "lat", "lon", "size_mb", "min_sun_elevation_deg", "max_off_nadir_deg", "max_cloud_percent"
+    numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
+    window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
+    return {"id": step.id, "op": step.op, **numbers, **window}
 
 
 def product_file(key: str) -> str:

@@ -13,9 +13,10 @@ import numpy as np
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Step
-from overfly.orbits.earth import daylight, ground_point
+from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Orbit, Propagator
 from overfly.orbits.kernel import Floats, Ints
+from overfly.orbits.light import allowed_spans
 from overfly.orbits.lru import LruCache
 from overfly.orbits.windows import Sight, Windows, screen, windows
 
@@ -77,10 +78,11 @@ class Sky:
             if screened is None:
                 screened = screen(ephemeris, point, within_km, self._sight, start_s, end_s)
                 screens.append((point.km, screened))
-            found_windows = windows(ephemeris, screened, point, self._sight, start_s, end_s)
-            if target.min_sun_elevation_deg is not None:
-                lit = daylight(point.up, self._fleet.epoch, start_s, end_s, target.min_sun_elevation_deg)
-                found_windows = _cut(found_windows, lit)
+            steepest_deg = min(self._sight.max_off_nadir_deg, target.max_off_nadir_deg or 90)
+            sight = self._sight._replace(max_off_nadir_deg=steepest_deg)
+            found_windows = windows(ephemeris, screened, point, sight, start_s, end_s)
+            if target.min_sun_elevation_deg is not None or target.window:
+                found_windows = cut(found_windows, allowed_spans(target, self._fleet.epoch, start_s, end_s))
             found.append(found_windows)
         return found
 
@@ -103,7 +105,8 @@ class Sky:
         return self._all.ephemeris(hour * _HOUR_S, (hour + 1) * _HOUR_S)
 
 
-def _cut(found_windows: AccessWindows, spans_s: Floats) -> AccessWindows:
+def cut(found_windows: AccessWindows, spans_s: Floats) -> AccessWindows:
+    """Return the parts of the access windows that lie in `spans_s`, which has rows of (start_s, end_s)."""
     start_s = np.maximum(found_windows.start_s, spans_s[:, :1])
     end_s = np.minimum(found_windows.end_s, spans_s[:, 1:])
     kept = start_s < end_s

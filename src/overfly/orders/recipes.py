@@ -5,17 +5,19 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 
 import secrets
 from collections.abc import Iterable
+from datetime import datetime
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
-from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
-from overfly.model.job_format import DEFAULT_DEADLINE_S
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
+from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 
 TILE_MB = 3000.0
-_FOR_EACH_TILE = {"mask": "cloud_mask", "ortho": "orthorectify"}
+_FOR_EACH_TILE = {"mask": CLOUD_MASK, "ortho": "orthorectify"}
 
 
 class Recipe(Struct, frozen=True):
@@ -43,7 +45,13 @@ class Terms(Struct, frozen=True, kw_only=True):
     priority: Literal["routine", "urgent"] = "routine"
     deadline_s: float = DEFAULT_DEADLINE_S
     not_before_s: float = 0
-    min_sun_elevation_deg: float | None = None
+    start: Start = "when_possible"
+    min_sun_elevation_deg: float | None = DAYLIGHT_DEG
+    """With None, captures are taken by night as well."""
+    window: tuple[datetime, datetime] | None = None
+    max_off_nadir_deg: float | None = None
+    max_cloud_percent: float | None = None
+    if_cloudy: IfCloudy = "fail"
     tile_mb: float = TILE_MB
 
 
@@ -65,8 +73,17 @@ def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
 def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) -> Job:
     """Return the job for a recipe and a list of tiles, each of which is a latitude and a longitude."""
     steps, ends = [], []
+    capture = Step(
+        "",
+        CAPTURE,
+        size_mb=terms.tile_mb,
+        min_sun_elevation_deg=terms.min_sun_elevation_deg,
+        window=terms.window,
+        max_off_nadir_deg=terms.max_off_nadir_deg,
+        max_cloud_percent=terms.max_cloud_percent,
+    )
     for number, (lat, lon) in enumerate(tiles):
-        steps.append(Step(f"cap{number}", CAPTURE, (), lat, lon, terms.tile_mb, terms.min_sun_elevation_deg))
+        steps.append(replace(capture, id=f"cap{number}", lat=lat, lon=lon))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)
@@ -74,7 +91,9 @@ def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) ->
         steps.append(Step(op, op, tuple(ends)))
         ends = [op]
     key = f"{recipe}-{secrets.token_hex(5)}" if terms.key is None else terms.key
-    return Job(key, tuple(steps), terms.priority, terms.deadline_s, terms.not_before_s)
+    return Job(
+        key, tuple(steps), terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy
+    )
 
 
 def recipe_of(job: Job) -> str | None:

@@ -19,6 +19,10 @@ _SHORTAGE = {
     PASSES: "the passes over ground stations cannot bring its product down in time",
 }
 FEW_OVERFLIGHTS = "too few satellites pass over its targets before the deadline"
+TOO_EARLY = (
+    "the daylight or the time window that its captures ask for comes too late; "
+    'with `"start": "when_possible"` its deadline would count from then'
+)
 RESERVED = (
     "it could meet its deadline only on camera time, processor time or storage "
     "that is kept for urgent jobs, smaller jobs and repairs"
@@ -65,9 +69,11 @@ def breakdown(job: Job, plan: Plan, start_s: float) -> Breakdown:
 
 
 def no_access(capture: Step) -> str:
-    light = capture.min_sun_elevation_deg
-    daylight = "" if light is None else f" in daylight (the sun {light:g} degrees high)"
-    return f"no satellite can be commanded in time to image '{capture.id}'{daylight} before the deadline"
+    light, view = capture.min_sun_elevation_deg, capture.max_off_nadir_deg
+    terms = "" if light is None else f" in daylight (the sun {light:g} degrees high)"
+    terms += "" if view is None else f" at most {view:g} degrees off nadir"
+    terms += " within its window and" if capture.window else ""
+    return f"no satellite can be commanded in time to image '{capture.id}'{terms} before the deadline"
 
 
 def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
@@ -104,15 +110,15 @@ def no_plan(shortages: Ints) -> str:
     return _SHORTAGE[int(shortages.argmax())] if shortages.any() else FEW_OVERFLIGHTS
 
 
-def too_slow(parts: Breakdown, first_access_s: float, shortages: Ints) -> str:
+def too_slow(parts: Breakdown, barred_s: float, first_access_s: float, shortages: Ints) -> str:
     """Return the reason why a plan is late, which is the cause of the longest delay in `parts`.
 
-    Any wait for a capture beyond `first_access_s` is blamed on whichever of processors, cameras and storage ran short
-    most often.
+    For the first `barred_s` a capture's own terms do not allow it. Any wait for a capture beyond `first_access_s` is
+    blamed on whichever of processors, cameras and storage ran short most often.
     """
     passed_over = max((PROCESSORS, CAMERAS, STORAGE), key=lambda kind: shortages[kind])
     delays_s = dict.fromkeys([FEW_OVERFLIGHTS, *_SHORTAGE.values()], 0.0)
-    delays_s[FEW_OVERFLIGHTS] = first_access_s
+    delays_s[TOO_EARLY], delays_s[FEW_OVERFLIGHTS] = barred_s, first_access_s - barred_s
     delays_s[_SHORTAGE[passed_over] if shortages[passed_over] else FEW_OVERFLIGHTS] += (
         parts.capture_s - first_access_s
     )

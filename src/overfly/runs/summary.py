@@ -1,6 +1,7 @@
 """Computes the summary figures of a run from what the clients and nodes logged.
 
-Valid submissions with the same key count as one job. A job starts `not_before_s` after it is first submitted, and its
+Valid submissions with the same key count as one job. A job starts `not_before_s` after it is first submitted, or at
+the `start_s` of its `delivered` event if it has waited for daylight or for a time window. Its
 latency is the time from that start to its first `delivered` event. A job that was not delivered has infinite latency,
 which is written as None. A refused key may be submitted again, so if several workload lines share a key, the first line
 that was admitted defines the job.
@@ -92,21 +93,21 @@ def summarize(
         jobs.setdefault(line.job.key, line)
 
     delivered_s: dict[str, float] = {}
+    starts_s = {key: line.sent_s + line.job.not_before_s for key, line in jobs.items()}
     failed = {call.key for call in history if call.status == "failed"}
     plan_ms = []
     for event in events:
         if event["event"] == "delivered":
             delivered_s[event["job"]] = min(event["t"], delivered_s.get(event["job"], math.inf))
+            if "start_s" in event:
+                starts_s[event["job"]] = event["start_s"]
         elif event["event"] == "failed":
             failed.add(event["job"])
         elif not event.get("repair"):
             plan_ms.append(event["ms"])
     plan_ms.sort()
 
-    waits_s = {
-        key: delivered_s.get(key, math.inf) - line.sent_s - line.job.not_before_s
-        for key, line in jobs.items()
-    }
+    waits_s = {key: delivered_s.get(key, math.inf) - starts_s[key] for key in jobs}
     ordered_s = sorted(waits_s.values())
     admitted = {call.key for call in history if call.code in (200, 201)} | delivered_s.keys() | failed
     return Summary(

@@ -16,6 +16,7 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
 from overfly.model.job_format import parse_job
 from overfly.model.variation import Variation
+from overfly.orbits.light import start_of
 from overfly.studies.study import Generator
 from overfly.workloads.faults import read_faults, write_faults
 from overfly.workloads.generate import make_paired_churn, make_workload
@@ -70,7 +71,9 @@ class Inputs(Struct, frozen=True, dict=True):
             workload = resample(original, self.jobs, self.hours, self.seed)
         write_workload(folder / WORKLOAD, workload)
         if self.churn:
-            dues_s = (s.at_s + job.not_before_s + job.deadline_s for s, job in valid_jobs(workload, fleet))
+            dues_s = (
+                start_of(job, fleet.epoch, s.at_s) + job.deadline_s for s, job in valid_jobs(workload, fleet)
+            )
             hours = max(dues_s, default=self.hours * 3600) / 3600
             write_faults(folder / FAULTS, make_paired_churn(fleet, self.seed, hours, self.churn))
         faults = folder / FAULTS if self.churn or FAULTS in self.files else None

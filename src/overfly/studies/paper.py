@@ -14,6 +14,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
 from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
+from overfly.orbits.light import start_of
 from overfly.planning.moves import Proposer
 from overfly.runs.summary import nearest_rank
 from overfly.studies.figures import Figures
@@ -61,7 +62,7 @@ def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission
         now_s = submission.at_s
         for key in [key for key, outcome in under_way.items() if outcome.ends_s <= now_s]:
             proposer.ledger.apply([Reservations(under_way.pop(key).job.key)])
-        start_s, began_s = now_s + job.not_before_s, time.process_time()
+        start_s, began_s = start_of(job, fleet.epoch, now_s), time.process_time()
         request = PlanRequest(job, now_s, start_s, start_s + job.deadline_s)
         proposal = (
             _with_moves(proposer, fleet, request, under_way)

@@ -14,7 +14,9 @@ from msgspec import Struct
 
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
-from overfly.model.job_format import DEFAULT_DEADLINE_S
+from overfly.model.job import CAPTURE, Step
+from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+from overfly.orbits.light import allowed_spans
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 
@@ -97,6 +99,22 @@ def make_workload(
         )
         for number, at_s in enumerate(times_s)
     ]
+
+
+def in_daylight(workload: list[Submission], fleet: Fleet, most: int) -> list[Submission]:
+    """Return up to `most` of the jobs whose places have the Sun up from their submission to their deadline.
+
+    They are picked evenly, and their captures ask for that daylight.
+    """
+    lit = []
+    for line in workload:
+        asks = {"min_sun_elevation_deg": DAYLIGHT_DEG}
+        steps = [step | asks if step["op"] == CAPTURE else step for step in line.job["steps"]]
+        first = next(Step(**step) for step in steps if step["op"] == CAPTURE)
+        span_s = [line.at_s, line.at_s + line.job["deadline_s"]]
+        if allowed_spans(first, fleet.epoch, *span_s).tolist() == [span_s]:
+            lit.append(Submission(line.at_s, line.job | {"steps": steps}))
+    return lit if len(lit) <= most else [lit[i * len(lit) // most] for i in range(most)]
 
 
 def make_churn(fleet: Fleet, seed: int, hours: float, rate: float = 0.05) -> list[Fault]:

@@ -15,6 +15,7 @@ from overfly.model.errors import InputError
 from overfly.model.fields import convert
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import parse_job
+from overfly.orbits.light import start_of
 from overfly.workloads.lines import Seconds, read_timed, write_timed
 
 MAX_TAIL_S = 12 * 3600
@@ -49,12 +50,12 @@ def write_workload(path: Path, workload: Iterable[Submission]) -> None:
 
 def run_limit_s(workload: Iterable[Submission], fleet: Fleet) -> float:
     """Return the mission time at which a run is stopped even if jobs remain: 12 hours after the last job's start."""
-    return max((line.at_s + _not_before_s(line.job, fleet) for line in workload), default=0) + MAX_TAIL_S
+    return max((_start_s(line, fleet) for line in workload), default=0) + MAX_TAIL_S
 
 
-def _not_before_s(job: object, fleet: Fleet) -> float:
-    """Return the job's `not_before_s`, or 0 if it has none or the job is invalid and so will never start."""
-    if isinstance(job, dict) and job.get("not_before_s"):
+def _start_s(line: Submission, fleet: Fleet) -> float:
+    """Return when the line's job starts, or when it is submitted if it is invalid and so will never start."""
+    if isinstance(line.job, dict) and (line.job.get("not_before_s") or line.job.get("start")):
         with suppress(InputError):
-            return parse_job(job, fleet).not_before_s
-    return 0
+            return start_of(parse_job(line.job, fleet), fleet.epoch, line.at_s)
+    return line.at_s

@@ -28,7 +28,8 @@ MAX_POSITIONS = 2000
 """The most positions in a request's geometry. The library checks and re-encodes them on the site's event loop."""
 
 _INTRODUCTION = """An order's `datetime` is the time in which it is to be both captured and delivered, on the fleet's
-clock. Its geometry, in answers, is that of the tiles that cover what was asked for.
+clock. It is captured in daylight, unless its `filter` sets another `view:sun_elevation`; -90 allows any light.
+Its geometry, in answers, is that of the tiles that cover what was asked for.
 
 Orders are also jobs in the [native API](/docs)."""
 _GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]

@@ -14,10 +14,10 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, key_in
 from overfly.api.stapi.geometry import GeometryWorker
-from overfly.api.stapi.requests import Parameters, date_of, failure, job_for, seconds_of, sun_filter, timed
+from overfly.api.stapi.requests import Parameters, date_of, failure, filter_of, job_for, seconds_of, timed
 from overfly.ground.service.jobs import JobService
 from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, UNDER_WAY, Answer
+from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Query, place_of
 from overfly.orders.areas import Tile
@@ -40,9 +40,9 @@ class Orders:
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
     ) -> ResultE[Order[Any]]:
         job = await job_for(router.product.id, asked, asked.order_parameters, request, self._geometry)
-        # A repeated order makes a job with other times, so it is recognised by its steps and priority.
+        # A repeated order makes a job with other times, so it is recognised by its steps and parameters.
         history = await self._history(job.key, request) if asked.order_parameters.key else None
-        if history is None or (history.job.steps, history.job.priority) != (job.steps, job.priority):
+        if history is None or _untimed(history.job) != _untimed(job):
             job = timed(job, self._service, *(seconds_of(self._service, date) for date in asked.datetime))
             answer = await awaited(self._service.submit(job_to_json(job), holder_of(request)))
             if answer.code == 503:
@@ -106,13 +106,16 @@ class Orders:
                 "geometry": geometry,
             },
             "opportunity_properties": {"expected_delivery": date_of(self._service, record.expected_s)},
-            "order_parameters": {"key": record.key, "priority": record.priority},
+            "order_parameters": {
+                "key": record.key,
+                "priority": record.priority,
+                "if_cloudy": history.job.if_cloudy,
+            },
         }
         order = Order[OrderStatus].model_validate(
             {"id": order_id, "geometry": geometry, "properties": properties, "links": links}
         )
-        if (min_sun_deg := captures[0].min_sun_elevation_deg) is not None:
-            order.properties.search_parameters.filter = sun_filter(min_sun_deg)
+        order.properties.search_parameters.filter = filter_of(captures[0])
         return order
 
     def _statuses(self, history: JobHistory) -> list[OrderStatus]:
@@ -141,3 +144,7 @@ class Orders:
             ending, when = _ENDINGS[record.status], date_of(self._service, latest_s)
             statuses.append(OrderStatus(timestamp=when, status_code=ending, reason_text=record.reason))
         return statuses
+
+
+def _untimed(job: Job) -> tuple[object, ...]:
+    return job.steps, job.priority, job.if_cloudy

@@ -1,7 +1,8 @@
 """Converts a STAPI request to a job, and converts between dates and mission seconds."""
 
+import json
 from datetime import datetime, timedelta
-from typing import Literal
+from typing import Any, Literal, NamedTuple
 
 from fastapi import HTTPException, Request
 from msgspec.structs import replace
@@ -11,43 +12,85 @@ from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Qu
 from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
-from overfly.model.job import Answer, Job
-from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S
+from overfly.model.job import Answer, IfCloudy, Job, Step
+from overfly.model.job_format import DAYLIGHT_DEG, MAX_DEADLINE_S, MAX_NOT_BEFORE_S
+from overfly.orbits.light import start_of
 from overfly.orders.recipes import Terms, job_over
 
-SUN = "view:sun_elevation"
 FILTER = "stapi filter"
 """The ASGI scope key under which a request's CQL2 filter is kept."""
 
 
+class _Limit(NamedTuple):
+    """A property that a filter may limit: the comparison that it takes, its range, and the capture's field for it."""
+
+    op: str
+    least: float
+    most: float
+    field: str
+
+
+_LIMITS = {
+    "view:sun_elevation": _Limit(">=", -90, 90, "min_sun_elevation_deg"),
+    "view:off_nadir": _Limit("<=", 0.1, 90, "max_off_nadir_deg"),
+    "eo:cloud_cover": _Limit("<=", 0, 100, "max_cloud_percent"),
+}
+
+
+def _queryable(name: str, default: float) -> Any:
+    limit = _LIMITS[name]
+    description = f"At every capture. Only `{limit.op}` is taken."
+    return Field(alias=name, default=default, ge=limit.least, le=limit.most, description=description)
+
+
 class Constraints(Queryables):
-    sun_elevation: float = Field(
-        alias="view:sun_elevation",
-        default=-90,
-        ge=-90,
-        le=90,
-        description="At every capture. Only `>=` is taken.",
-    )
+    sun_elevation: float = _queryable("view:sun_elevation", DAYLIGHT_DEG)
+    off_nadir: float = _queryable("view:off_nadir", 90)
+    cloud_cover: float = _queryable("eo:cloud_cover", 100)
 
 
 class Parameters(OrderParameters):
     key: str | None = Field(None, description="The order's id. With one, sending an order again is safe.")
     priority: Literal["routine", "urgent"] = "routine"
+    if_cloudy: IfCloudy = Field(
+        default="fail", description="What is done if `eo:cloud_cover` cannot be met in time."
+    )
 
 
-def _min_sun_deg(cql2: object) -> float | None:
+def _limits_in(cql2: object) -> dict[str, Any]:
+    """Return the fields of `Terms` that a CQL2 filter sets. It is one comparison, or an `and` of several."""
     match cql2:
-        case {"op": ">=", "args": [{"property": name}, float(least) | int(least)]} if (
-            name == SUN and -90 <= least <= 90 and cql2 == sun_filter(least)
-        ):
-            return least
-        case _ if cql2 in (None, {}):
-            return None
-    raise HTTPException(422, f"the only `filter` that is understood has the form {sun_filter(10)}")
+        case {"op": "and", "args": [*comparisons]} if len(comparisons) <= len(_LIMITS):
+            limits = dict(map(_limit_in, comparisons))
+            if len(limits) == len(comparisons):
+                return limits
+            raise HTTPException(422, "the `filter` limits one property twice; keep the stricter limit")
+        case _:
+            return {} if cql2 in (None, {}) else dict([_limit_in(cql2)])
 
 
-def sun_filter(min_deg: float) -> dict[str, object]:
-    return {"op": ">=", "args": [{"property": SUN}, min_deg]}
+def _limit_in(cql2: object) -> tuple[str, float]:
+    match cql2:
+        case {"args": [{"property": str(name)}, float(value) | int(value)]} if name in _LIMITS:
+            limit = _LIMITS[name]
+            if limit.least <= value <= limit.most and cql2 == _comparison(name, value):
+                return limit.field, value
+    known = ", ".join(f"{name} {it.op} {it.least:g} to {it.most:g}" for name, it in _LIMITS.items())
+    example = json.dumps(_comparison("eo:cloud_cover", 20))
+    raise HTTPException(
+        422, f"a `filter` is a comparison such as {example}, or an `and` of them, out of: {known}"
+    )
+
+
+def _comparison(name: str, value: float) -> dict[str, object]:
+    return {"op": _LIMITS[name].op, "args": [{"property": name}, value]}
+
+
+def filter_of(capture: Step) -> dict[str, object] | None:
+    """Return the CQL2 filter that says on what terms `capture` was ordered, or None if it has none."""
+    values = ((name, getattr(capture, limit.field)) for name, limit in _LIMITS.items())
+    comparisons = [_comparison(name, value) for name, value in values if value is not None]
+    return {"op": "and", "args": comparisons} if len(comparisons) > 1 else next(iter(comparisons), None)
 
 
 async def job_for(
@@ -62,12 +105,13 @@ async def job_for(
     The job's start and deadline are left for `timed` to set, because they count from the moment of submission.
     """
     asked.filter = request.scope[FILTER]
-    terms = Terms(key=how.key, priority=how.priority, min_sun_elevation_deg=_min_sun_deg(asked.filter))
+    terms = Terms(key=how.key, priority=how.priority, if_cloudy=how.if_cloudy, **_limits_in(asked.filter))
     with as_http_errors():
         return job_over(await geometry.tiles_of(asked.geometry.model_dump(mode="json")), recipe, terms)
 
 
 def timed(job: Job, service: JobService, from_s: float, until_s: float) -> Job:
+    """Return `job` with the start and deadline that fit it between two times. It starts at the first daylight there."""
     now_s = service.now()
     start_s = max(from_s, now_s)
     if until_s <= start_s or start_s - now_s > MAX_NOT_BEFORE_S:
@@ -76,7 +120,14 @@ def timed(job: Job, service: JobService, from_s: float, until_s: float) -> Job:
             f"`datetime` must take in some of the next {MAX_NOT_BEFORE_S // 86_400} days, "
             f"and by this fleet's clock it is {date_of(service, now_s).isoformat()}",
         )
-    return replace(job, not_before_s=start_s - now_s, deadline_s=min(until_s - start_s, MAX_DEADLINE_S))
+    lit_s = start_of(replace(job, not_before_s=start_s - now_s), service.fleet.epoch, now_s)
+    start_s = lit_s if lit_s < until_s else start_s
+    return replace(
+        job,
+        start="now",
+        not_before_s=min(start_s - now_s, MAX_NOT_BEFORE_S),
+        deadline_s=min(until_s - start_s, MAX_DEADLINE_S),
+    )
 
 
 def date_of(service: JobService, time_s: float) -> datetime:

@@ -27,6 +27,7 @@ from overfly.model.job_format import fingerprint
 from overfly.model.plan import PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
+from overfly.orbits.light import start_of
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
 
@@ -50,7 +51,7 @@ class Admissions:
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         """Answer with what the job would get if it were submitted now."""
-        start_s = received_s + job.not_before_s
+        start_s = start_of(job, self._state.fleet.epoch, received_s)
         try:
             return await self._limits.dry_run(who, job, start_s, partial(self._quote, job, start_s))
         except OverLimit as over:
@@ -59,16 +60,20 @@ class Admissions:
     async def _decide(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         if record := await self._registry.shown(job.key):
             return answer_repeat(record, job, who)
-        admit = partial(self._admit, job, first_s, received_s, who)
+        # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
+        start_s = start_of(job, self._state.fleet.epoch, received_s)
+        admit = partial(self._admit, job, first_s, received_s, start_s, who)
         try:
-            return await self._limits.submission(who, job, received_s + job.not_before_s, admit)
+            return await self._limits.submission(who, job, start_s, admit)
         except OverLimit as over:
             return await self._refuse(job, over)
 
-    async def _admit(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
-        due_s = first_s + job.not_before_s + job.deadline_s
-        # Count `not_before_s` from this try: the client may have received the first try's refusal and submitted anew.
-        start_s = received_s + job.not_before_s if job.not_before_s else first_s
+    async def _admit(
+        self, job: Job, first_s: float, received_s: float, start_s: float, who: Principal
+    ) -> Answer:
+        waits_for_captures = start_s > received_s + job.not_before_s
+        due_s = (start_s if waits_for_captures else first_s + job.not_before_s) + job.deadline_s
+        start_s = start_s if start_s > received_s else first_s
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
         change = await self._plan(priority, job, start_s, due_s)
         if isinstance(change, Refusal):

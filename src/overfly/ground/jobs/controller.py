@@ -346,10 +346,10 @@ class JobController:
             "revision": plan.revision,
             "expected_s": plan.delivery_s,
             "spans": plan.spans(self.live.revisions[-1].at_s),
+            **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
+            **self._chosen_start(),
         }
-        self._actions.append(
-            act.Log("booked", fields | ({"uplink_s": plan.uplink_s} if plan.uplink_s else {}))
-        )
+        self._actions.append(act.Log("booked", fields))
         # Commands that are held back are sent by whichever site leads by then.
         senders = fleet.sites if plan.uplink_s else (self.live.planned_by,)
         self.telemetry.command_paths[plan.revision] = {
@@ -357,6 +357,10 @@ class JobController:
             for node, way in plan.command_routes.items()
         }
         self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
+
+    def _chosen_start(self) -> dict[str, float]:
+        """Return the job's start as a field of an event, if the job has left it to ground control."""
+        return {} if self.live.job.start == "now" else {"start_s": self.record.start_s}
 
     def _follow(self) -> None:
         """Carry on with the plan: repeat unanswered commands, free surplus copies, and update the job's status."""
@@ -417,6 +421,7 @@ class JobController:
                 "sha256": delivery.sha256,
                 "priority": record.priority,
                 "wait_s": wait_s,
+                **self._chosen_start(),
             }
         self._actions += act.Log(record.status, fields), act.AnswerCancellations()
         self._actions += (

@@ -102,7 +102,7 @@ class Scene:
 
 
 def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list[Scene]:
-    """Group a job's tile pipelines into scenes: tiles that lie close together and need the same sun elevation."""
+    """Group a job's tile pipelines into scenes: tiles that lie close together and are ordered on the same terms."""
     groups: list[list[TilePipeline]] = []
     within_deg = problem.policy.search.scene_deg
     for pipeline in pipelines:
@@ -118,5 +118,8 @@ def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list
 
 def _near(a: Step, b: Step, within_deg: float) -> bool:
     east_deg = ((a.lon - b.lon + 180) % 360 - 180) * math.cos(math.radians(a.lat))
-    same_light = a.min_sun_elevation_deg == b.min_sun_elevation_deg
-    return same_light and math.hypot(a.lat - b.lat, east_deg) <= within_deg
+    return _terms(a) == _terms(b) and math.hypot(a.lat - b.lat, east_deg) <= within_deg
+
+
+def _terms(capture: Step) -> tuple[object, ...]:
+    return capture.min_sun_elevation_deg, capture.window, capture.max_off_nadir_deg, capture.max_cloud_percent

@@ -1,0 +1,47 @@
+"""Works out when a capture's own terms allow it to be taken, whatever satellites there are, and when a job starts."""
+
+from datetime import datetime
+
+import numpy as np
+
+from overfly.model.job import CAPTURE, Job, Step
+from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.orbits.earth import daylight, ground_point
+from overfly.orbits.kernel import Floats
+
+LAST_LIGHT_S = 2 * 3600
+"""A job does not start with less daylight left than this, which could be too little for an overflight."""
+_LOOK_AHEAD_S = 2 * 86_400
+
+
+def allowed_spans(capture: Step, epoch: datetime, start_s: float, end_s: float) -> Floats:
+    """Return rows of (start_s, end_s) that lie in the capture's time window, and have the daylight that it asks for."""
+    from_s, until_s = capture.window_s(epoch)
+    start_s, end_s = max(start_s, from_s), min(end_s, until_s)
+    if start_s >= end_s:
+        return np.empty((0, 2))
+    if capture.min_sun_elevation_deg is None:
+        return np.array([[start_s, end_s]], np.float64)
+    up = ground_point(capture.lat, capture.lon).up
+    lit = daylight(up, epoch, start_s, end_s, capture.min_sun_elevation_deg).clip(start_s, end_s)
+    return lit[lit[:, 0] < lit[:, 1]]
+
+
+def start_of(job: Job, epoch: datetime, submitted_s: float) -> float:
+    """Return the start of a job that is submitted at `submitted_s`, from which its deadline and its latency count.
+
+    A job whose captures never become possible, as in the polar night, starts at once and is refused.
+    """
+    from_s = submitted_s + job.not_before_s
+    if job.start == "now":
+        return from_s
+    start_s = min(_opening_s(step, epoch, from_s) for step in job.steps if step.op == CAPTURE)
+    return start_s if start_s <= submitted_s + MAX_NOT_BEFORE_S else from_s
+
+
+def _opening_s(capture: Step, epoch: datetime, from_s: float) -> float:
+    from_s = max(from_s, capture.window_s(epoch)[0])
+    spans = allowed_spans(capture, epoch, from_s, from_s + _LOOK_AHEAD_S).tolist()
+    if len(spans) > 1 and spans[0][0] == from_s and spans[0][1] < from_s + LAST_LIGHT_S:
+        del spans[0]
+    return float(spans[0][0]) if spans else np.inf

@@ -1,0 +1,82 @@
+"""A capture keeps to its daylight, time window and steepest view, and a job can wait for them before it starts."""
+
+import json
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule
+from overfly.workloads.workload import Submission, run_limit_s, write_workload
+from tests.simulation.stage import SUBMITTED_S, Stage, chain
+from tests.swarm.fleets import fleet_of
+from tests.swarm.jobs import Json
+
+HOUR_S = 3600
+FLEET = fleet_of("five-sites")
+NIGHT_LON, DUSK_LON = 30, -95
+"""At the fleet's epoch it is 02:00 at the first longitude, and at the second the Sun will be too low in ten minutes."""
+
+
+def asking(job: Json, **terms: object) -> Json:
+    return job | {"steps": [step | terms if step["op"] == "capture" else step for step in job["steps"]]}
+
+
+def window(from_h: float, until_h: float) -> list[str]:
+    return [(FLEET.epoch + timedelta(hours=hours)).isoformat() for hours in (from_h, until_h)]
+
+
+def rules_broken_if_it_had_asked(stage: Stage, folder: Path, job: Json) -> set[Rule]:
+    stage.keeps_every_promise()
+    write_workload(folder / "record/workload.jsonl", [Submission(SUBMITTED_S, job)])
+    return {violation.rule for violation in check(folder / "record").violations}
+
+
+@pytest.mark.parametrize(("lon", "dawn_h"), [(NIGHT_LON, 4.3), (DUSK_LON, 12.7)])
+def test_a_job_that_waits_for_daylight_has_its_whole_deadline_from_the_next_morning(
+    tmp_path: Path, lon: float, dawn_h: float
+) -> None:
+    waits = asking(chain(lon=lon, deadline_s=7200, start="when_possible"), min_sun_elevation_deg=10)
+    stage = Stage(tmp_path, waits)
+    stage.busy_until_s = dawn_h * HOUR_S
+    stage.keeps_every_promise()
+    record = stage.record("a")
+    assert (record.status, record.start_s) == ("delivered", pytest.approx(dawn_h * HOUR_S, abs=900))
+    summary = json.loads((tmp_path / "record/summary.json").read_text())
+    assert summary["late"] == 0 and summary["wait_p50_s"] < 7200
+    assert run_limit_s([Submission(SUBMITTED_S, waits)], FLEET) == pytest.approx(record.start_s + 12 * HOUR_S)
+
+
+def test_the_check_finds_a_start_that_was_put_off_for_no_reason(tmp_path: Path) -> None:
+    job = chain(lon=NIGHT_LON, start="when_possible")
+    stage = Stage(tmp_path, asking(job, min_sun_elevation_deg=10))
+    assert rules_broken_if_it_had_asked(stage, tmp_path, job) == {Rule.LATE}
+
+
+def test_a_capture_and_the_one_that_replaces_it_keep_to_their_window(tmp_path: Path) -> None:
+    job = chain(start="when_possible")
+    stage = Stage(tmp_path, asking(job, window=window(1, 3)))
+    stage.strike("dropout", stage.until("captured")["node"], for_s=HOUR_S)
+    assert rules_broken_if_it_had_asked(stage, tmp_path, asking(job, window=window(1, 1.01))) == {
+        Rule.CAPTURE
+    }
+    starts_s = [event["start"] for event in stage.all("captured")]
+    assert len(starts_s) == 2 and HOUR_S <= min(starts_s) <= max(starts_s) <= 3 * HOUR_S
+
+
+def test_a_capture_waits_for_a_view_that_is_steep_enough(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, asking(chain(deadline_s=6 * HOUR_S), max_off_nadir_deg=25))
+    assert rules_broken_if_it_had_asked(stage, tmp_path, asking(chain(), max_off_nadir_deg=5)) >= {
+        Rule.CAPTURE
+    }
+    assert 5 < stage.all("captured")[0]["off_nadir_deg"] <= 25
+
+
+@pytest.mark.parametrize(
+    ("terms", "reason"),
+    [({"window": window(-2, -1)}, "within its window"), ({"min_sun_elevation_deg": 10}, "when_possible")],
+)
+def test_a_refusal_names_the_terms_that_cannot_be_met(tmp_path: Path, terms: Json, reason: str) -> None:
+    stage = Stage(tmp_path, asking(chain(lon=NIGHT_LON), **terms))
+    assert reason in stage.until("refused")["reason"]

@@ -27,7 +27,7 @@ def check_commands(audit: Audit, logs: Sequence[JobLog]) -> None:
             issued_s = _issued_s(audit, log, command)
             if issued_s is None:
                 audit.flag(Rule.ORDER, f"{_named(command)}, before any `booked`")
-            else:
+            elif command.node not in audit.stations:
                 commands.append((command, issued_s))
     departures_s = _latest_departures_s(audit, [(command.node, command.t) for command, _ in commands])
     for (command, issued_s), latest_s in zip(commands, departures_s, strict=True):

@@ -56,9 +56,18 @@ class Audit:
         """Return the real size of each of the job's outputs."""
         return output_sizes_mb(job, self.fleet, self.record.variation.size_factor)
 
-    def step_s(self, job: Job, step: Step, sizes_mb: dict[str, float]) -> float:
-        """Return how long a processing step really takes, given the real sizes of the job's outputs."""
-        return duration_s(step, sizes_mb, self.fleet) * self.record.variation.time_factor(job.key, step.id)
+    def step_s(self, job: Job, step: Step, sizes_mb: dict[str, float], node: str) -> float:
+        """Return how long a processing step really takes on `node`, given the real sizes of the job's outputs."""
+        return self.declared_s(step, sizes_mb, node) * self.record.variation.time_factor(job.key, step.id)
+
+    def declared_s(self, step: Step, sizes_mb: dict[str, float], node: str) -> float:
+        """Return how long a processing step takes on `node` by the fleet file."""
+        speedup = self.fleet.ground.speedup if self.fleet.ground and node in self.stations else 1
+        return duration_s(step, sizes_mb, self.fleet) / speedup
+
+    def processors(self, node: str) -> int:
+        """Return how many steps the node may run at once."""
+        return self.fleet.capabilities[node].processors
 
     @cached_property
     def jobs(self) -> dict[str | None, Job]:

@@ -1,7 +1,7 @@
 """Checks that each piece came from a node that held it, within one working contact with enough capacity.
 
-Time for which the sender was paused is not airtime. Between stations there are no contacts and no rates, but nothing
-crosses a partition.
+Time for which the sender was paused is not airtime. Between stations there are no contacts, but nothing crosses a
+partition, and `lines.py` checks the rates.
 """
 
 import math
@@ -11,6 +11,7 @@ from collections import defaultdict
 from overfly.audit.context import Audit
 from overfly.audit.events import Stored
 from overfly.audit.holdings import Traces, piece_named
+from overfly.audit.lines import Lines
 from overfly.audit.outages import NO_CONTACT, Outage
 from overfly.audit.record import Contact
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
@@ -33,6 +34,7 @@ class Crossings:
         self._arrived_s: defaultdict[Contact, list[float]] = defaultdict(list)
         """The times at which pieces arrived over each contact, leaving out pieces that may have used another contact.
         """
+        self.lines = Lines(audit)
         self.moved_mb = {"crosslinks": 0.0, "passes": 0.0, "ground": 0.0}
 
     def add(self, traces: Traces) -> None:
@@ -66,8 +68,10 @@ class Crossings:
             for event, since_s, until_s in sorted(arrivals, key=lambda arrival: arrival[0].t):
                 if on_ground == 2:
                     self._check_terrestrial(event, ends, until_s)
+                    self.lines.add(event, since_s)
                 else:
                     self._fit(event, ends, between[ends], since_s, until_s)
+        self.lines.finish()
         for contact in audit.record.contacts:
             self._check_volume(contact)
         for miss in audit.outages.all:

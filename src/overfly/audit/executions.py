@@ -1,7 +1,8 @@
-"""Checks that each capture and step ran as its job describes: in full, one at a time, and with its inputs present."""
+"""Checks that each capture and step ran as its job describes: in full, with its inputs present, and on a
+camera or a processor that was free.
+"""
 
 from collections import defaultdict
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -48,14 +49,16 @@ class Executions:
             rule = Rule.CAPTURE if isinstance(event, Captured) else Rule.STEP
             if log.made[event.output] is not event:
                 wrong: str | None = f"repeats the attempt of {log.made[event.output].t:.1f} s"
-            elif event.node in self._audit.stations:
+            elif isinstance(event, Captured) and event.node in self._audit.stations:
                 wrong = "is not in orbit"
+            elif isinstance(event, Computed) and not self._audit.processors(event.node):
+                wrong = "is on a node that has no processor"
             elif isinstance(event, Captured) != (step.op == CAPTURE):
                 wrong = f"is the wrong kind of event for a {step.op}"
             elif isinstance(event, Captured):
                 wrong = self._capture(event, step, log, commanded_s.get(event.node))
             else:
-                wrong = self._step(event, step, self._audit.step_s(job, step, sizes_mb), traces)
+                wrong = self._step(event, step, self._audit.step_s(job, step, sizes_mb, event.node), traces)
             if wrong:
                 self._audit.flag(rule, f"{_named(event)} {wrong}")
         for stored in log.all(Stored):
@@ -68,10 +71,15 @@ class Executions:
                 self._audit.flag(Rule.STEP, f"{piece_named(kept)} is of an output that nothing made")
 
     def finish(self, orbits: Orbits) -> None:
-        for (_, rule), runs in self._runs.items():
-            for earlier, later in pairwise(sorted(runs, key=lambda run: run.start_s)):
-                if later.start_s < earlier.end_s - SKEW_S:
-                    self._audit.flag(rule, f"{_named(later.event)} overlaps {_named(earlier.event)}")
+        for (node, rule), runs in self._runs.items():
+            most = self._audit.processors(node) if rule is Rule.STEP else 1
+            running: list[_Run] = []
+            for run in sorted(runs, key=lambda run: run.start_s):
+                running = [earlier for earlier in running if run.start_s < earlier.end_s - SKEW_S]
+                if len(running) >= most:
+                    others = " and ".join(_named(earlier.event) for earlier in running[-most:])
+                    self._audit.flag(rule, f"{_named(run.event)} overlaps {others}")
+                running.append(run)
         if self._captures:
             self._check_geometry(orbits)
         for log, job in self._waited:

@@ -12,7 +12,7 @@ from overfly.audit.events import Failure, Kept, Ordered, Released, Stored
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import CAPTURE, Job
-from overfly.model.job_format import duration_s, output_sizes_mb
+from overfly.model.job_format import output_sizes_mb
 
 KINDS = frozenset({"slow_step", "large_output", "slow_contact"})
 
@@ -55,12 +55,14 @@ def _untruth(audit: Audit, failure: Failure) -> str | None:
     if failure.kind == "large_output":
         is_worse = audit.sizes_mb(job)[step.id] > booked_mb[step.id]
     else:
-        is_worse = _takes_s(audit, job, step.id) > duration_s(step, booked_mb, audit.fleet)
+        is_worse = _takes_s(audit, job, step.id, failure.node) > audit.declared_s(
+            step, booked_mb, failure.node
+        )
     return None if is_worse else f"names step {step.id} of job {job.key}, which kept to its figure"
 
 
-def _takes_s(audit: Audit, job: Job, step: str) -> float:
-    return audit.step_s(job, job.step[step], audit.sizes_mb(job))
+def _takes_s(audit: Audit, job: Job, step: str, node: str) -> float:
+    return audit.step_s(job, job.step[step], audit.sizes_mb(job), node)
 
 
 def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
@@ -80,7 +82,7 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
             isinstance(e, Ordered) and e.t <= failure.start + SKEW_S for e in events
         ):
             return never
-        return failure.start, failure.start + _takes_s(audit, job, str(failure.step))
+        return failure.start, failure.start + _takes_s(audit, job, str(failure.step), node)
     held = [e for e in events if isinstance(e, Stored | Kept | Released) and e.step == failure.step]
     if not held:
         return never

@@ -24,6 +24,7 @@ class Rule(StrEnum):
     STORAGE = "world.storage"
     CROSSING = "world.crossing"
     VOLUME = "world.volume"
+    LINE = "world.line"
     OUTAGE = "world.outage"
     ANSWER = "promise-1.answer"
     VANISHED = "promise-1.vanished"

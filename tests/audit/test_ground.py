@@ -1,0 +1,119 @@
+"""The rules for processing on the ground, each broken as little as possible."""
+
+import copy
+
+import pytest
+
+from overfly.audit.verdict import Rule
+from tests.audit.records import WORKER, Draft
+
+
+def with_ground(
+    draft: Draft, *, processors: int = 1, speedup: float = 5, backhaul_mbps: float = 1000
+) -> None:
+    draft.fleet = draft.fleet.replace("control = true", f"control = true, processors = {processors}", 1)
+    draft.fleet += f"\n[ground]\nspeedup = {speedup}\nbackhaul_mbps = {backhaul_mbps}\n"
+
+
+def mask_at_alpha(draft: Draft) -> None:
+    """The capture goes down in place of the product, and alpha masks it in 5 s. In orbit that takes 25."""
+    for event in ("computed", "stored", "released"):
+        draft.drop(event, node=WORKER, step="mask")
+    draft.drop("stored", node="alpha")
+    draft.log(11, "alpha", "ordered", job="j")
+    draft.stored(319, "alpha", "cap", WORKER)
+    draft.output(324, "alpha", "computed", "mask", start=319, inputs={"cap": 1})
+    draft.stored(324, "alpha", "mask")
+    draft.event("stored", node="beta")["t"] = 325
+
+
+def mask_again(draft: Draft, attempt: int, start_s: float) -> None:
+    draft.output(start_s + 5, "alpha", "computed", "mask", attempt=attempt, start=start_s, inputs={"cap": 1})
+
+
+def test_a_station_with_a_processor_may_run_a_step(draft: Draft) -> None:
+    with_ground(draft)
+    mask_at_alpha(draft)
+    draft.passes()
+
+
+@pytest.mark.parametrize("has_table", [False, True])
+def test_a_station_without_one_may_not(draft: Draft, has_table: bool) -> None:
+    if has_table:
+        with_ground(draft, processors=0)
+    mask_at_alpha(draft)
+    draft.breaks(Rule.STEP, "has no processor")
+
+
+def test_a_station_is_no_faster_than_its_speedup(draft: Draft) -> None:
+    with_ground(draft, speedup=3)
+    mask_at_alpha(draft)
+    draft.breaks(Rule.STEP, "takes 8.3 s, but ran for 5.0")
+
+
+def test_a_satellite_gains_nothing_from_the_speedup(draft: Draft) -> None:
+    with_ground(draft)
+    draft.event("computed")["start"] = 230
+    draft.breaks(Rule.STEP, "takes 25.0 s")
+
+
+def test_a_station_runs_no_more_steps_at_once_than_it_has_processors(draft: Draft) -> None:
+    with_ground(draft, processors=2)
+    mask_at_alpha(draft)
+    mask_again(draft, 2, 320)
+    mask_again(draft, 3, 323)
+    draft.passes()
+    mask_again(draft, 4, 321)
+    draft.breaks(Rule.STEP, "overlaps")
+
+
+def test_a_step_needs_its_inputs_at_its_own_station(draft: Draft) -> None:
+    with_ground(draft)
+    mask_at_alpha(draft)
+    draft.event("stored", node="alpha", step="cap")["size_mb"] = 500
+    draft.breaks(Rule.STEP, "is not in its store throughout")
+
+
+def test_a_station_cannot_capture(draft: Draft) -> None:
+    with_ground(draft)
+    draft.events.append(copy.copy(draft.event("captured")) | {"node": "alpha", "attempt": 2})
+    draft.breaks(Rule.CAPTURE, "is not in orbit")
+
+
+def test_a_piece_crosses_no_faster_than_the_line(draft: Draft) -> None:
+    """600 MB have 15 s at most: the second between the two events, and the tolerances."""
+    with_ground(draft, backhaul_mbps=321)
+    draft.passes()
+    draft.fleet = draft.fleet.replace("321", "319")
+    draft.breaks(Rule.LINE, "more than the line out of alpha")
+
+
+def test_all_that_leaves_a_station_shares_its_line(draft: Draft) -> None:
+    with_ground(draft, backhaul_mbps=400)
+    draft.stored(330, "gamma", "mask", "alpha")
+    draft.passes()
+    draft.events[-1]["t"] = 329
+    draft.breaks(Rule.LINE, "50.0 MB more than the line out of alpha")
+
+
+def test_all_that_comes_to_a_station_shares_its_line(draft: Draft) -> None:
+    with_ground(draft, backhaul_mbps=400)
+    draft.event("stored", node="beta")["t"] = 324
+    draft.stored(340, "gamma", "mask", "beta")
+    draft.stored(340, "gamma", "mask", "beta", size_mb=300)
+    draft.stored(340, "gamma", "mask", "alpha", size_mb=600)
+    draft.passes()
+    draft.stored(340, "gamma", "mask", "alpha", size_mb=300)
+    draft.breaks(Rule.LINE, "100.0 MB more than the line into gamma")
+
+
+def test_a_frozen_station_sends_nothing(draft: Draft) -> None:
+    with_ground(draft, backhaul_mbps=100)
+    draft.event("stored", node="beta")["t"] = 365
+    draft.event("delivered")["t"] = 370
+    draft.summary |= dict.fromkeys(("wait_p50_s", "wait_p95_s", "wait_p99_s"), 360)
+    for released in (line for line in draft.events if line["event"] == "released"):
+        released["t"] = 380
+    draft.passes()
+    draft.fault(330, "pause", "alpha", for_s=20)
+    draft.breaks(Rule.LINE, "out of alpha")

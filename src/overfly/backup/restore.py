@@ -225,7 +225,9 @@ class _Sites:
     def _put_product(self, record: JobRecord) -> None:
         if record.delivery is None or (path := self._backup.product(record.delivery)) is None:
             return
-        for site in product_sites_in_order(record.key, self._fleet.sites, self._fleet.sites)[:2]:
+        for site in product_sites_in_order(
+            record.key, self._fleet.sites, self._fleet.sites, record.delivery.sites
+        )[:2]:
             with path.open("rb") as file:
                 if not put_product(self._disks[site], record.key, record.delivery, file.read):
                     name = product_name(record.delivery)

@@ -101,7 +101,8 @@ class Custody:
         self._on_ground = fleet.is_station(host.name)
         self._storage_mb = fleet.capabilities[host.name].storage_mb
         self._boot_s = host.now()
-        self._sequence = 0
+        self.sequence = 0
+        """The number of the last data bundle that was sent."""
         self._waiting: list[Transit] = []
         self._first_opens_s = math.inf
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
@@ -139,7 +140,8 @@ class Custody:
 
         Pieces that were already handed to the radio are not recalled.
         """
-        for transit in self._waiting:
+        on_line = (t for t in self._unconfirmed.values() if t.hop.to in self._links.on_line)
+        for transit in (*self._waiting, *on_line):
             held, source_route = transit.held, transit.source_route
             if held.job == job and source_route.origin == self._host.name and unwanted(held, source_route):
                 self._retire(transit)
@@ -231,6 +233,12 @@ class Custody:
         hops = (transit.hop for transit in self._waiting if self._is_current(transit))
         return any((hop.to, hop.opens_s) == (contact.peer, contact.start_s) for hop in hops)
 
+    def awaits(self, sequence: int) -> bool:
+        """Return whether a data bundle that was sent is still to be confirmed. One that was cancelled is forgotten."""
+        if sequence in self._unconfirmed and not self._is_current(self._unconfirmed[sequence]):
+            del self._unconfirmed[sequence]
+        return sequence in self._unconfirmed
+
     def link_down(self, peer: str) -> set[str]:
         """Reroute the pieces that were to be sent to `peer`, whose contact has ended or failed.
 
@@ -267,9 +275,9 @@ class Custody:
         if is_intact(piece, data) and self._owner.wants(piece.output.job) and self._has_room(data_bundle):
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer))
         if held is None:
-            self._host.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
+            self._links.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return
-        self._host.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
+        self._links.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
         if detour:
             journey = piece.output, piece.index, detour.destination, detour.issued_s
             self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
@@ -404,10 +412,10 @@ class Custody:
         held = transit.held
         read = partial(self._host.disk.get, PIECES, held.key) if self._is_large(held) else None
         if (data := b"" if read else self._store.read(held)) is not None:
-            self._sequence += 1
-            self._unconfirmed[self._sequence] = transit
-            data_bundle = DataBundle(held.piece, transit.source_route, data, self._sequence, read)
-            self._host.transmit(transit.hop.to, data_bundle)
+            self.sequence += 1
+            self._unconfirmed[self.sequence] = transit
+            data_bundle = DataBundle(held.piece, transit.source_route, data, self.sequence, read)
+            self._links.transmit(transit.hop.to, data_bundle)
 
     def _confirm(self, transit: Transit, peer: str) -> None:
         held, source_route = transit.held, transit.source_route
@@ -417,7 +425,7 @@ class Custody:
         elif not self._origin_holds(source_route, peer):
             self._rest(held)
             self._owner.kept(held)
-        elif not held.source_routes and source_route.destination == GROUND:
+        elif not held.source_routes and self._fleet.is_on_ground(source_route.destination):
             self._store.release([held])
         elif not held.source_routes:
             self.spare_storage.add_to_trail(held, source_route)
@@ -452,7 +460,7 @@ class Custody:
         lateness is at most the estimated round trip to ground control.
         """
         late_s = route[-1].end_s - source_route.needed_s
-        if source_route.destination == GROUND or late_s <= LATE_DETOUR_S:
+        if self._fleet.is_on_ground(source_route.destination) or late_s <= LATE_DETOUR_S:
             return True
         down = self._links.find(GROUND, self._host.now(), 0.0, ())
         return down is None or late_s <= 2 * (down[-1].end_s - self._host.now())
@@ -470,7 +478,9 @@ class Custody:
             avoid = (*old.avoid, old.route[0].to)
             route = None
             if old.detours < MAX_DETOURS:
-                route = self._links.find(old.destination, leave_s, held.piece.size_mb, (*avoid, old.origin))
+                # Any station will do, since it passes the piece on to the one that it is meant for.
+                goal = GROUND if self._fleet.is_on_ground(old.destination) else old.destination
+                route = self._links.find(goal, leave_s, held.piece.size_mb, (*avoid, old.origin))
             if route is not None and not self._is_worthwhile(old, route):
                 route = None
             self._retire(transit)

@@ -1,10 +1,11 @@
 """The state of a node's own contacts, and the search for another route when one of them fails."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
+from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.plan import Hop, Route
 from overfly.model.ports import Host
@@ -26,6 +27,15 @@ class Links:
         self.missed_s: dict[str, float] = {}
         """When a contact with each peer last failed."""
         self._opened_s: dict[str, float] = {}
+        self.on_line: Collection[str] = ()
+        """The peers that are reached over a line, and not by radio."""
+
+    def add_line(self, stations: Collection[str], transmit: Callable[[str, Bundle], None]) -> None:
+        """Give a station its line to the other `stations`. That is always open, and `transmit` sends over it."""
+        self.on_line, self._transmit_on_line = stations, transmit
+
+    def transmit(self, peer: str, bundle: Bundle) -> None:
+        (self._transmit_on_line if peer in self.on_line else self._host.transmit)(peer, bundle)
 
     def opened(self, contact: Contact) -> None:
         self.up[contact.peer] = contact
@@ -47,7 +57,7 @@ class Links:
 
     def is_open(self, hop: Hop) -> bool:
         contact = self.up.get(hop.to)
-        return contact is not None and contact.start_s == hop.opens_s
+        return hop.to in self.on_line if contact is None else contact.start_s == hop.opens_s
 
     def is_gone(self, hop: Hop) -> bool:
         """Return whether the hop's contact has ended or failed, or is a booked pass that began without this node."""

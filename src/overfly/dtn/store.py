@@ -55,13 +55,16 @@ def cut(
     expires_s: float,
     *,
     is_oversize: bool = False,
+    is_product: bool = False,
 ) -> list[tuple[Piece, bytes]]:
     """Split an output's `data` into `count` equal pieces, and return each piece's metadata with its bytes."""
     parts = []
     for i in range(count):
         part = data[len(data) * i // count : len(data) * (i + 1) // count]
         crc32c = google_crc32c.value(part)
-        parts.append((Piece(output, i, count, size_mb, lineage, crc32c, expires_s, is_oversize), part))
+        parts.append(
+            (Piece(output, i, count, size_mb, lineage, crc32c, expires_s, is_oversize, is_product), part)
+        )
     return parts
 
 

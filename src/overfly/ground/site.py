@@ -5,6 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.computing import ComputingStation
 from overfly.ground.election import Election
 from overfly.ground.leader.leader import Leader
 from overfly.ground.network import messages as msg
@@ -22,7 +23,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
-from overfly.model.ports import SiteHost
+from overfly.model.ports import SiteHost, StationHost
 
 
 class SiteCore(StationCore):
@@ -37,7 +38,7 @@ class SiteCore(StationCore):
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue
         )
         self.operators = OperatorService(host, fleet, self.calls)
-        self.scrubber = Scrubber(host, fleet, self.membership, self.products, self.archive, self._report)
+        self.scrubber = Scrubber(host, fleet, self.membership, self.products, self.archive, self._raise_alarm)
         make_leader = partial(
             Leader, host, fleet, contacts, self.router, self.membership, self.registry, self.tell
         )
@@ -86,7 +87,11 @@ class SiteCore(StationCore):
     def start(self) -> None:
         super().start()
         spawn(self._election.run())
-        spawn(Archiver(self.host, self.fleet, self.membership, self.calls, self.archive, self._report).work())
+        spawn(
+            Archiver(
+                self.host, self.fleet, self.membership, self.calls, self.archive, self._raise_alarm
+            ).work()
+        )
         spawn(self.scrubber.work())
 
     def jobs(self) -> list[str]:
@@ -114,7 +119,7 @@ class SiteCore(StationCore):
         term, detector = self.leader.writer.term, self.leader.state.detector
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 
-    def _report(self, alarm: msg.Alarm) -> None:
+    def _raise_alarm(self, alarm: msg.Alarm) -> None:
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)
         self._tell_leader(alarm)
 
@@ -124,3 +129,17 @@ class SiteCore(StationCore):
         except Unavailable:
             return self.calls.reply(request, UNSURE)
         self.calls.reply(request, Answer(200))
+
+
+class ComputingSite(SiteCore, ComputingStation):
+    """A control site of a fleet that may process on the ground."""
+
+
+def site_core(host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> SiteCore:
+    """Return the core of a control site, of the kind that `fleet` has."""
+    return (ComputingSite if fleet.ground else SiteCore)(host, fleet, contacts)
+
+
+def station_core(host: StationHost, fleet: Fleet, contacts: ContactPlan) -> StationCore:
+    """Return the core of any other station."""
+    return (ComputingStation if fleet.ground else StationCore)(host, fleet, contacts)

@@ -181,15 +181,19 @@ class StationCore(Agent):
             self._reported_s.pop(output.job, None)
 
     def _report_holdings(self, job: str) -> None:
-        if (leader := self.membership.leader) is None or job not in self.store.jobs:
+        if (leader := self.membership.leader) is None or not (products := self._products_of(job)):
             return
         self._reported_s[job] = self.host.now()
         arrivals = []
-        for output, pieces in list(self.store.jobs[job].items()):
+        for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.count
             whole = self._whole(output)
             arrivals.append(msg.Arrival(output, tuple(sorted(pieces)), count, whole))
         self.tell(leader, msg.StationReport(self.host.name, job, self.host.now(), tuple(arrivals)))
+
+    def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
+        """Return the job's pieces that are to go to its product sites, by output."""
+        return self.store.jobs.get(job, {})
 
     def _whole(self, output: Output) -> Delivery | None:
         """Return the `Delivery` for `output` if this is a product site with all its pieces, or else None."""
@@ -227,7 +231,7 @@ class StationCore(Agent):
         if membership.leader is not None:
             self._held_up.clear()
         elif not membership.has_just_woken and self.host.now() > listened_s:
-            whole = {job for job, outputs in self.store.jobs.items() if any(map(self.store.label, outputs))}
+            whole = {job for job in self.store.jobs if any(map(self.store.label, self._products_of(job)))}
             if jobs := sorted(whole - self._held_up):
                 self._held_up.update(jobs)
                 unreachable = {site for site in self.fleet.sites if not membership.hears(site)}

@@ -7,9 +7,10 @@ from overfly.contacts.routes import Router
 from overfly.dtn.forwarding import address
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.network.messages import Message, Uplink
+from overfly.ground.network.membership import BEAT_WALL_S
+from overfly.ground.network.messages import Message, Order, Uplink
 from overfly.model.fleet import GROUND
-from overfly.model.messages import Telecommand
+from overfly.model.messages import ON_TIME_S, Telecommand
 from overfly.model.plan import CommandRoute
 
 
@@ -26,7 +27,12 @@ class CommandRouter:
         self._router, self._state = router, state
 
     def route(self, satellite: str, also_avoid: Iterable[str] = ()) -> CommandRoute | None:
-        """Return the quickest route that avoids suspected nodes, and planned outages too if that is possible."""
+        """Return the quickest route that avoids suspected nodes, and planned outages too if that is possible.
+
+        A station's route has no hops, as it takes its telecommands over the terrestrial network.
+        """
+        if self._state.fleet.is_station(satellite):
+            return CommandRoute(satellite, ()) if self._state.membership.hears(satellite) else None
         now_s, avoid = self._state.now_s, self._state.to_avoid().union(also_avoid) - {satellite}
         quickest = way = self._router.to_satellite(satellite, now_s, avoid)
         while way is not None and (crossed := self._state.outages.crossing_route(way, now_s)):
@@ -40,6 +46,8 @@ class CommandRouter:
         If there is no route there or back, the due time is that of the next retry.
         """
         policy = self._state.fleet.policy.detection
+        if way and not way.route:
+            return Awaited(self._state.now_s + max(ON_TIME_S, self._state.wall(BEAT_WALL_S)))
         back = way and self._router.route(satellite, GROUND, way.route[-1].end_s + policy.answer_slack_s / 3)
         if not way or not back:
             return Awaited(self._state.now_s + policy.no_route_retry_s)
@@ -60,7 +68,10 @@ class Uplinks:
 
         Return the route used, or None.
         """
-        if way := way or self.router.route(satellite):
+        way = way or self.router.route(satellite)
+        if way and not way.route:
+            self.tell(way.station, Order(telecommand))
+        elif way:
             body = self.signer.sign(satellite, telecommand)
             self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))
         return way

@@ -1,4 +1,4 @@
-"""A satellite's on-board computer, as both drivers supply it. It alone knows how long a step will take, and its size.
+"""A node's computer, as both drivers supply it. It alone knows how long a step will take, and its size.
 
 A step's output is computed when the step starts, so that the computation overlaps the step's duration. If it were
 computed at the end, each step would finish late, and the delays would add up along a chain of steps.
@@ -26,8 +26,11 @@ class ComputerHost(Host, Protocol):
 class OnBoardComputer:
     """Implements the `Computer` port in a world that varies by `variation`."""
 
-    def __init__(self, host: ComputerHost, fleet: Fleet, variation: Variation) -> None:
-        self._host = host
+    def __init__(
+        self, host: ComputerHost, fleet: Fleet, variation: Variation, *, apart: bool = False
+    ) -> None:
+        """With `apart`, the built-in operations run outside the node's own process, as plug-ins always do."""
+        self._host, self._apart = host, apart
         self._ops = fleet.capabilities[host.name].operations
         self._imager = Imager(fleet)
         self._variation = variation
@@ -38,7 +41,7 @@ class OnBoardComputer:
         takes_s *= self._variation.time_factor(*name)
         size_mb = limited_mb(call.input_mb * cost.output_ratio * self._variation.size_factor(*name))
         work = Countdown(host, takes_s, call.start_s)
-        if self._imager.is_plug_in(call.op):
+        if self._apart or self._imager.is_plug_in(call.op):
             plug_in = host.plug_ins.run(PlugInCall(call.op, call.inputs, size_mb, call.product), work.end_s)
             step = _Step(host, plug_in.result, size_mb, plug_in)
         else:

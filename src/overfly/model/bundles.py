@@ -22,6 +22,8 @@ class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
     """When satellites may discard the piece, which is six hours after its job's deadline."""
     is_oversize: bool = False
     """Whether the output is larger than its plan booked. It has as many pieces as planned, so each is larger too."""
+    is_product: bool = False
+    """Whether the output is its job's product. It is set only where stations receive other outputs by plan."""
 
     @property
     def size_mb(self) -> float:
@@ -34,7 +36,7 @@ class SourceRoute(Struct, frozen=True, array_like=True):
     origin: str
     """The holder that sent the piece, and that keeps its own copy for as long as it is needed."""
     destination: str
-    """A satellite, or GROUND."""
+    """The address of a node: see `Fleet.address`."""
     route: Route
     """The hops still to go. In a data bundle, the first is the one being crossed."""
     needed_s: float

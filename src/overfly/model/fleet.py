@@ -303,8 +303,15 @@ class Fleet(Struct, frozen=True, dict=True):
         """How long before a booked pass its two ends should have word of it, and turn towards each other."""
         return max(self.ground_link.repoint_s, self.settings.command_guard_s, _LEAST_POINTING_S)
 
+    def line_s(self, size_mb: float) -> float:
+        """Return how long job data takes from one station to another. That is 0 where lines are not limited."""
+        return size_mb * 8 / self.ground.backhaul_mbps if self.ground else 0.0
+
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)
+
+    def is_on_ground(self, address: str) -> bool:
+        return address == GROUND or self.is_station(address)
 
     def address(self, name: str) -> str:
         """Return the address under which a node holds data.

@@ -109,6 +109,13 @@ class Delivery(Struct, frozen=True, omit_defaults=True):
     sha256: str
     size_mb: float
     parts: Parts | None = None
+    sites: tuple[str, ...] = ()
+    """Where lines are limited: the sites to which it was delivered. It belongs at them for as long as they are up."""
+
+    @property
+    def part_mb(self) -> float:
+        """The size of one part, or of the whole product if it is not stored in parts."""
+        return self.size_mb / (self.parts.count if self.parts else 1)
 
 
 class JobRecord(Struct, frozen=True, omit_defaults=True):

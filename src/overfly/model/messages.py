@@ -14,6 +14,9 @@ from overfly.model.plan import Output, Task, Transfer
 ON_TIME_S = 10
 """A task may start, or a piece become ready, up to this many seconds late and still count as on plan."""
 
+REPORT_PIECES_S = 30
+"""A station that takes commands reports an output as soon as it is whole, and any other pieces within this time."""
+
 EXPIRY_S = 6 * 3600
 """Satellites may discard all of a job's data and commands this long after its deadline."""
 

@@ -316,17 +316,19 @@ class StepRun(Protocol):
 
 
 class Computer(Protocol):
-    """A satellite's on-board computer, which runs the processing steps."""
+    """A satellite's or a station's computer, which runs the processing steps."""
 
     def start(self, call: StepCall) -> StepRun: ...
 
 
-class SatelliteHost(Host, Protocol):
+class WorkerHost(Host, Protocol):
+    """The host of a node that may run steps."""
+
     @property
     def computer(self) -> Computer: ...
 
 
-class StationHost(Host, Protocol):
+class StationHost(WorkerHost, Protocol):
     def tell(self, station: str, message: bytes) -> None:
         """Send a message to any station, even this one. It may be lost, but the call never blocks."""
 

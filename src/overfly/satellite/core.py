@@ -37,7 +37,7 @@ from overfly.model.messages import (
     Telemetry,
 )
 from overfly.model.plan import Output, Task, Transfer
-from overfly.model.ports import SatelliteHost
+from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.eviction import evictable
@@ -68,7 +68,7 @@ _ROUNDING = 1e-12
 class Worker(Agent):
     """A node that runs the steps and sends the pieces that its commands list, and reports how that goes."""
 
-    def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
+    def __init__(self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         count = fleet.capabilities[host.name].processors
         self._processors = Processors(host, Processor(host, fleet, self.store, self), count)
@@ -217,13 +217,18 @@ class Worker(Agent):
         count = self.fleet.artifact(task.size_mb).piece_count
         lineage = {**lineage, output.step: output.attempt}
         expires_s = self._command_of(task).expires_s
-        self._keep(task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s, is_oversize))
+        is_product = self.is_product(task) and self.fleet.ground is not None
+        self._keep(
+            task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s, is_oversize, is_product)
+        )
 
     def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
         """Store a task's output, in pieces that differ from `label` only in their number and checksum."""
         assert isinstance(data, bytes)
         described = label.count, label.output_mb, label.lineage, label.expires_s
-        self.store.add(cut(task.output, data, *described, is_oversize=label.is_oversize))
+        self.store.add(
+            cut(task.output, data, *described, is_oversize=label.is_oversize, is_product=label.is_product)
+        )
         self._stored(task, self._assignments[task.output.job])
 
     def _stored(self, task: Task, assignment: Assignment) -> None:
@@ -483,7 +488,7 @@ class Worker(Agent):
 class SatelliteCore(Worker):
     """A worker with a camera, which hears of the ground, and reaches it, only through contacts."""
 
-    def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
+    def __init__(self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self._copies = CopyKeeper(host, fleet, contacts, self.links, self.store, self.custody)
         self._signer = Signer(host, on_ground=False)

@@ -15,7 +15,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
 from overfly.model.plan import Task
-from overfly.model.ports import Host, SatelliteHost, StepCall, start_early
+from overfly.model.ports import Host, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
 from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
@@ -136,7 +136,7 @@ class Camera:
 
 
 class Processor:
-    def __init__(self, host: SatelliteHost, fleet: Fleet, store: Store, owner: Owner) -> None:
+    def __init__(self, host: WorkerHost, fleet: Fleet, store: Store, owner: Owner) -> None:
         self._host = host
         self._ops = fleet.capabilities[host.name].operations
         self._store = store

@@ -5,8 +5,7 @@ from functools import partial
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.service.jobs import JobService
-from overfly.ground.site import SiteCore
-from overfly.ground.station import StationCore
+from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
@@ -103,15 +102,15 @@ class World:
         point = partial(self.radios.point, name)
         machine = Machine(name, disk, self.timeline, self.events, point=point, transmit=transmit, tell=tell)
         self.machines[name] = machine
+        machine.plug_ins = self.plug_ins
+        machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
             machine.planners = SimulatedPlanners(machine, self.fleet, self.replicas, self.plan_ms)
-            machine.core = SiteCore(machine, self.fleet, self.contacts)
+            machine.core = site_core(machine, self.fleet, self.contacts)
         elif self.fleet.is_station(name):
-            machine.core = StationCore(machine, self.fleet, self.contacts)
+            machine.core = station_core(machine, self.fleet, self.contacts)
         else:
-            machine.plug_ins = self.plug_ins
-            machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
             machine.core = SatelliteCore(machine, self.fleet, self.contacts)
         return machine
 

@@ -61,12 +61,14 @@ class FleetState:
             )  # Other stations send heartbeats only once they know the new leader.
         return silent
 
+    def silent_since_s(self) -> dict[str, float]:
+        """Return the unreachable stations, and since when they have been."""
+        since_s, heard_s = self.term.since_s, self.membership.heard_s
+        return {name: max(since_s, heard_s(name)) for name in sorted(self.unreachable_stations())}
+
     def down(self) -> dict[str, float]:
         """Return the nodes that are down or unreachable, and since when."""
-        since_s, heard_s = self.term.since_s, self.membership.heard_s
-        return {
-            name: max(since_s, heard_s(name)) for name in self.unreachable_stations()
-        } | self.detector.down
+        return self.silent_since_s() | self.detector.down
 
     def to_avoid(self) -> frozenset[str]:
         """Return the nodes that no new plan or route should rely on."""

@@ -13,8 +13,9 @@ from collections.abc import Collection, Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
+from overfly.ground.network.membership import SILENT_WALL_S
 from overfly.model.fleet import GROUND
-from overfly.model.messages import ON_TIME_S, Detour
+from overfly.model.messages import ON_TIME_S, REPORT_PIECES_S, Detour
 from overfly.model.plan import Copy, Hop, Output, Plan, Progress, Task, Transfer
 
 _DETECTION_S = 300
@@ -32,8 +33,14 @@ class JobEstimate:
     ) -> None:
         """Estimate the job's state as of now, assuming that the nodes in `leaving` go down at the times given."""
         self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
+        self._unreachable = state.unreachable_stations()
+        if state.fleet.ground and self._unreachable:
+            # Stations then have steps and data of their own, which are out of reach while they are silent.
+            leaving = (leaving or {}) | state.silent_since_s()
         self._detector = state.detector.supposing(leaving) if leaving else state.detector
-        self._on_ground, self._unreachable = telemetry.on_ground(state), state.unreachable_stations()
+        self._on_ground = {} if state.fleet.ground else telemetry.on_ground(state)
+        self._reported_by_s = state.now_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
+        """A station that takes commands has reported each piece that it had by this time."""
         self._contacts, self._allowance_s = state.contacts, state.allowance_s
         self._counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
         self._product = plan.tasks[-1].output
@@ -56,11 +63,23 @@ class JobEstimate:
 
     @property
     def delivery_s(self) -> float:
-        """When the whole product will be on the ground without a repair. It is infinite if it will not be."""
-        ready_s = self._detours_s.copy()
-        for piece, time_s in self._surviving(self._product).get(GROUND, {}).items():
-            ready_s[piece] = min(time_s, ready_s.get(piece, math.inf))
-        return max(ready_s.values()) if len(ready_s) == self._counts[self._product] else math.inf
+        """When the whole product will be on the ground without a repair. It is infinite if it will not be.
+
+        If the plan has sites, the product must be at those. What is at another station gets there in idle time.
+        """
+        landed_s, surviving = self._detours_s.copy(), self._surviving(self._product)
+        for node in filter(self._fleet.is_on_ground, surviving):
+            for piece, time_s in surviving[node].items():
+                landed_s[piece] = min(time_s, landed_s.get(piece, math.inf))
+        if len(landed_s) < self._counts[self._product]:
+            return math.inf
+        line_s = len(self._plan.sites) * self._fleet.line_s(self._plan.tasks[-1].size_mb)
+        at_sites_s = (
+            surviving.get(site, {}).get(piece, time_s + line_s)
+            for site in self._plan.sites
+            for piece, time_s in landed_s.items()
+        )
+        return max(at_sites_s, default=max(landed_s.values()))
 
     @property
     def is_delayed(self) -> bool:
@@ -166,7 +185,7 @@ class JobEstimate:
         """
         policy = self._fleet.policy.detection
         for detour in self._telemetry.detours.values():
-            is_going_down = (detour.output, detour.destination) == (self._product, GROUND)
+            is_going_down = detour.output == self._product and self._fleet.is_on_ground(detour.destination)
             if is_going_down and detour.arrival_s is not None and self._can_leave(detour):
                 arrival_s = detour.arrival_s + policy.detour_slack_s
                 if self._now_s <= arrival_s + policy.unreported_s:
@@ -291,7 +310,7 @@ class JobEstimate:
             self._supplied.append(transfer)
         is_clear = self._is_clear(transfer)
         on_its_way = is_clear and is_supplied
-        if not is_clear and destination == GROUND and self._now_s > transfer.needed_s:
+        if not is_clear and self._fleet.is_on_ground(destination) and self._now_s > transfer.needed_s:
             # A broken route down does not explain why nobody has reported making the product either.
             self._blame_unconfirmed(output)
         if not on_its_way or not self._telemetry.freed_at(destination, output).isdisjoint(transfer.pieces):
@@ -370,6 +389,10 @@ class JobEstimate:
         if node == GROUND:
             if self._now_s > due_s:
                 expected = self._on_ground.get(output, set()).intersection(pieces)
+        elif output == self._product and self._fleet.is_station(node) and self._reported_by_s > due_s:
+            # A site need have no command, and then says nothing unless the product comes.
+            report = self._telemetry.satellites.get(node)
+            expected = set(report.held.get(output, ()) if report else ()).intersection(pieces)
         elif (report := self._telemetry.satellites.get(node)) and (
             report.at_s > due_s or report.boot_s > ready_s
         ):

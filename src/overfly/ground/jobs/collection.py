@@ -2,11 +2,15 @@
 
 import math
 
+from msgspec.structs import replace
+
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery, Job
+from overfly.model.messages import ON_TIME_S
+from overfly.model.plan import Plan
 
 CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
@@ -16,6 +20,7 @@ class Collection:
     def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
         self._key, self._product = job.key, job.product
         self._state, self._reports, self._actions = state, telemetry.stations, actions
+        self._detours = telemetry.detours
         self.resend_s: float | None = None
         """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
         self._confirm_after_s = -math.inf
@@ -48,14 +53,30 @@ class Collection:
             if r.at_s >= max(since_s, state.detector.troubled_s(r.station), state.blamed_s.get(r.station, 0))
         )
         # Stations also hold spare copies of other steps' outputs.
-        confirmed = [a.whole for r in fresh for a in r.arrivals if a.whole and a.output.step == self._product]
-        needed = min(2, len(state.fleet.product_sites))
-        return next((delivery for delivery in confirmed if confirmed.count(delivery) >= needed), None)
+        confirmed = [
+            (r.station, a.whole)
+            for r in fresh
+            for a in r.arrivals
+            if a.whole and a.output.step == self._product
+        ]
+        for _, delivery in confirmed:
+            sites = tuple(site for site, other in confirmed if other == delivery)
+            if len(sites) >= min(2, len(state.fleet.product_sites)):
+                return replace(delivery, sites=sites) if state.fleet.ground else delivery
+        return None
 
-    def pursue(self) -> None:
+    def pursue(self, plan: Plan) -> None:
         """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time."""
         now_s = self._state.now_s
         if self.resend_s is not None and now_s >= self.resend_s:
-            self._actions += (SendToStation(station, Resend(self._key)) for station in self._reports)
+            resend = Resend(self._key, self._sites_to_send_to(plan))
+            self._actions += (SendToStation(station, resend) for station in self._reports)
         if self.resend_s is None or now_s >= self.resend_s:
             self.resend_s = now_s + self._state.wall(CONFIRMATION_WALL_S)
+
+    def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
+        """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots."""
+        state = self._state
+        sites = tuple(state.membership.product_sites(self._key, plan.sites)[:2])
+        is_on_plan = set(sites) == set(plan.sites) and not (plan.is_repaired or self._detours)
+        return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites

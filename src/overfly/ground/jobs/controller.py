@@ -256,7 +256,7 @@ class JobController:
         elif state.now_s > self.record.due_s + grace_s:
             self._decide(GiveUp(f"still not delivered {grace_s / 3600:.0f} hours after its deadline"))
         elif is_on_ground:
-            self._collection.pursue()
+            self._collection.pursue(plan)
             self._wait()
         elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
             self._setbacks.log("plug_in_failed", [failed.node], self.live)
@@ -355,7 +355,7 @@ class JobController:
         self.telemetry.command_paths[plan.revision] = {
             node: (*senders, way.station, *(hop.to for hop in way.route))
             for node, way in plan.command_routes.items()
-        }
+        } | {task.node: (self.live.planned_by,) for task in plan.tasks if fleet.is_station(task.node)}
         self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
 
     def _chosen_start(self) -> dict[str, float]:
@@ -424,11 +424,13 @@ class JobController:
                 **self._chosen_start(),
             }
         self._actions += act.Log(record.status, fields), act.AnswerCancellations()
-        self._actions += (
-            act.SendToStation(station, Ended(record.key, delivery)) for station in self.telemetry.stations
-        )
         holders = {*self._commands.latest, *self.telemetry.satellites, *(copy.node for copy in plan.copies)}
         holders.update(transfer.destination for transfer in plan.transfers)
+        working = sorted(filter(state.fleet.is_station, holders)) if state.fleet.ground else ()
+        self._actions += (
+            act.SendToStation(station, Ended(record.key, delivery))
+            for station in dict.fromkeys((*self.telemetry.stations, *working))
+        )
         told_s = state.now_s
         for node in sorted(holders & state.fleet.index.keys()):
             if not state.fleet.is_station(node) and node not in state.detector.down:

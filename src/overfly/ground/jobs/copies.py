@@ -90,7 +90,9 @@ class Copies:
         """
         if 0 < plan.delivery_s - self._state.now_s < self._policy.spare_retry_s:
             return {}
-        reports, unneeded = dict(self._reports()), self._unneeded(plan)
+        # A station has room enough, and keeps all that it has until the job ends.
+        reports = {node: report for node, report in self._reports() if not self._state.fleet.is_station(node)}
+        unneeded = self._unneeded(plan)
         holders: dict[Output, list[str]] = {}
         for node, report in reports.items():
             for output in report.held:

@@ -86,10 +86,13 @@ class Setbacks:
             # A leader that was paused or is new cannot tell when the product arrived, so it assumes the planned time.
             was_away = was_frozen or state.term.since_s > planned_s
             self._down_since_s = planned_s if was_away else now_s
-        if now_s > max(self._down_since_s, planned_s) + max(SLIP_S, state.wall(SLIP_WALL_S)):
-            stations = frozenset(
-                (*self._telemetry.stations, *state.membership.product_sites(self._key)[:2], self._state.site)
-            )
+        # A product that has come down late has lost its slots on the lines, and must still cross them to two sites.
+        late_s = self._down_since_s + 2 * state.fleet.line_s(live.plan.tasks[-1].size_mb)
+        if now_s > (late_s if self._down_since_s > planned_s else planned_s) + max(
+            SLIP_S, state.wall(SLIP_WALL_S)
+        ):
+            sites = *live.plan.sites, *state.membership.product_sites(self._key, live.plan.sites)[:2]
+            stations = frozenset((*self._telemetry.stations, *sites, self._state.site))
             self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
         return len(self._logged) > entries
 

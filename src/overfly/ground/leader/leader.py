@@ -110,6 +110,8 @@ class Leader:
             case msg.Downlinked():
                 if (telemetry := self._uplinks.signer.open_telemetry(message.body)) is not None:
                     self._take_telemetry(telemetry)
+            case msg.StationTelemetry():
+                self._take_station_telemetry(message.telemetry)
             case msg.MissedPass():
                 for node in self._suspect(message.station, message.missed_contact):
                     self._node_changed(node)
@@ -195,6 +197,18 @@ class Leader:
         if unknown:
             self.term.spawn(partial(self._tell_satellite_if_ended, node, unknown))
 
+    def _take_station_telemetry(self, telemetry: Telemetry) -> None:
+        """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
+        station = telemetry.node
+        has_restarted = self._hear(station, telemetry.boot_s, -math.inf)
+        for report in telemetry.reports:
+            if controller := self.jobs.under_way(report.job):
+                self.jobs.reported(controller, telemetry, report)
+            else:
+                self.term.spawn(partial(self._tell_station_if_ended, station, report.job))
+        if has_restarted:
+            self._node_changed(station)
+
     async def _tell_satellite_if_ended(self, satellite: str, jobs: list[str]) -> None:
         """Tell a satellite which of `jobs` have ended, according to the replicated records.
 
@@ -248,6 +262,8 @@ class Leader:
                 self._host.log("failure", kind="station_silent", about=[station], jobs=[])
                 self.incidents.node_failure("station_silent", station, state.site, state.now_s)
                 self._node_changed(station)
+            for station in sorted(before - unreachable) if state.fleet.ground else ():
+                self._node_changed(station)  # It may be back with data, or owed a command.
             for station in unreachable:
                 state.membership.missed(station)
             now_s = state.now_s

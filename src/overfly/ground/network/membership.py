@@ -86,12 +86,12 @@ class Membership:
         """Return the product sites that are up, and when each started."""
         return {site: self._boot_s[site] for site in self._product_sites if self.hears(site)}
 
-    def product_sites(self, job: str) -> list[str]:
+    def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
 
-        The first two should hold its product.
+        The first two should hold its product. The sites that its plan has `chosen` for that come first.
         """
-        return product_sites_in_order(job, self.live_product_sites(), self._sites)
+        return product_sites_in_order(job, self.live_product_sites(), self._sites, chosen)
 
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""
@@ -101,15 +101,17 @@ class Membership:
         return self._host.now() - time_s < SILENT_WALL_S * self._host.speed
 
 
-def product_sites_in_order(job: str, product_sites: Iterable[str], sites: Sequence[str]) -> list[str]:
-    """Order the product sites for one job, by rendezvous hashing (Thaler and Ravishankar, 1998).
+def product_sites_in_order(
+    job: str, product_sites: Iterable[str], sites: Sequence[str], chosen: Sequence[str] = ()
+) -> list[str]:
+    """Order the product sites for one job, by rendezvous hashing (Thaler and Ravishankar, 1998) after those `chosen`.
 
     The first control site comes after the other control sites. It is usually the leader, which should be spared a disk
     sync for every piece.
     """
 
-    def rank(product_site: str) -> tuple[bool, bool, bytes]:
+    def rank(product_site: str) -> tuple[bool, bool, bool, bytes]:
         weight = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
-        return product_site not in sites, product_site == sites[0], weight
+        return product_site not in chosen, product_site not in sites, product_site == sites[0], weight
 
     return sorted(product_sites, key=rank)

@@ -1,10 +1,12 @@
 """The messages that stations send each other over the terrestrial network. Any of them may be lost."""
 
+from typing import Literal
+
 from msgspec import Struct, msgpack
 
-from overfly.model.bundles import ControlBundle, Piece
+from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
 from overfly.model.job import Answer, Delivery, Job
-from overfly.model.messages import MissedContact
+from overfly.model.messages import MissedContact, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
 from overfly.model.principal import Principal
@@ -72,6 +74,56 @@ class Downlinked(_Message, frozen=True):
     body: bytes
 
 
+class Order(_Message, frozen=True):
+    """A telecommand for the receiving station itself."""
+
+    telecommand: Telecommand
+
+
+class StationTelemetry(_Message, frozen=True):
+    """The telemetry of a station that takes commands, for the leader."""
+
+    telemetry: Telemetry
+
+
+class AskTurn(_Message, frozen=True):
+    """Asks for time on the receiver's line, in which to send it job data: see `line.py`."""
+
+    station: str
+    turn_id: str
+    start_s: float
+    duration_s: float
+    is_reserved: bool
+    piece: tuple[Output, int] | None
+    """The piece that is to come, if there is no need to send it to a station that has it."""
+
+
+class TurnAnswer(_Message, frozen=True):
+    """Says that a turn is granted, that the line is busy, or that the piece is held already."""
+
+    turn_id: str
+    verdict: Literal["granted", "busy", "held"]
+    until_s: float = 0
+    """When the turn that is granted ends, or when the line will be free."""
+
+
+class LinePiece(_Message, frozen=True):
+    """A data bundle that has had its time on the line."""
+
+    station: str
+    piece: Piece
+    source_route: SourceRoute
+    data: bytes
+    sequence: int
+
+
+class LineSignal(_Message, frozen=True):
+    """The custody signal for a `LinePiece`."""
+
+    station: str
+    signal: CustodySignal
+
+
 class MissedPass(_Message, frozen=True):
     station: str
     missed_contact: MissedContact
@@ -136,6 +188,8 @@ class Resend(_Message, frozen=True):
     """Asks a station to forward a job's pieces again, because the product is not yet at two sites."""
 
     job: str
+    sites: tuple[str, ...] = ()
+    """Where lines are limited: the sites to send them to. With none, the station only reports what it has."""
 
 
 class Ended(_Message, frozen=True):
@@ -166,6 +220,8 @@ class Fetch(Request, frozen=True):
     delivery: Delivery
     part: int = 0
     """The part that is wanted, if the product is large."""
+    within_s: float = 0
+    """If the caller is to keep the product and lines are limited, how long it will wait for line time. Otherwise 0."""
 
 
 class ReplicateProduct(Request, frozen=True):
@@ -230,6 +286,12 @@ Message = (
     | BookedPasses
     | Uplink
     | Downlinked
+    | Order
+    | StationTelemetry
+    | AskTurn
+    | TurnAnswer
+    | LinePiece
+    | LineSignal
     | MissedPass
     | Alarm
     | Forward

@@ -1,6 +1,7 @@
 """The scrubber: a control site's background check and repair of the products that belong at it.
 
-A product belongs at the first two product sites that are up, in an order that is hashed from its job's key. Each
+A product belongs at the first two product sites that are up, in an order that is hashed from its job's key.
+Where lines are limited, the sites to which it was delivered come first, so that it need not move. Each
 control site verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced
 without any list of copies to maintain. A fleet's only control site also does this for the plain stations, which cannot
 read the records.
@@ -202,7 +203,11 @@ class Scrubber:
 
         Without `reading`, a copy that is already on this site's disk is not verified against its checksum.
         """
-        name, product_sites, secured = self._host.name, self._membership.product_sites(key)[:2], True
+        name, product_sites, secured = (
+            self._host.name,
+            self._membership.product_sites(key, delivery.sites)[:2],
+            True,
+        )
         was_here = self._products.has(key)
         for site in product_sites:
             if site not in self._fleet.sites or (site == name and (reading or not was_here)):
@@ -214,7 +219,7 @@ class Scrubber:
         else:
             self.missing.pop(key, None)
         # A site that only stands in for both of a product's usual sites has lost nothing, and need not wait for them.
-        if absence is not None and absence.unreachable and name in self._usual_sites(key):
+        if absence is not None and absence.unreachable and name in self._usual_sites(key, delivery):
             self._out_of_reach.add(key)
         else:
             self._out_of_reach.discard(key)
@@ -224,6 +229,6 @@ class Scrubber:
         self._is_complete &= is_done
         return is_done
 
-    def _usual_sites(self, key: str) -> list[str]:
+    def _usual_sites(self, key: str, delivery: Delivery) -> list[str]:
         """Return the two sites at which the product of job `key` belongs while all are up."""
-        return product_sites_in_order(key, self._fleet.product_sites, self._fleet.sites)[:2]
+        return product_sites_in_order(key, self._fleet.product_sites, self._fleet.sites, delivery.sites)[:2]

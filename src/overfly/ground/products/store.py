@@ -12,6 +12,7 @@ import hashlib
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import google_crc32c
@@ -23,12 +24,14 @@ from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
 from overfly.ground.products.large_transfer import PIECE_WALL_S
 from overfly.model.fleet import Fleet
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
 
 FETCH_WALL_S = 2.0
+LINE_WAIT_S, LINE_SHARE = 600, 0.25
+"""A copy over a limited line is given this long, and the time that it would take with this share of the line."""
 VERIFIED_WALL_S = 60.0
 """A large product that was verified this recently is assumed intact. Rereading it takes longer than callers wait."""
 
@@ -135,12 +138,19 @@ class ProductStore:
         self._on_damage("A product did not match its checksum. It will be copied again from another site.")
         return None
 
-    async def fetch(self, key: str, delivery: Delivery, part: int = 0) -> tuple[str, bytes] | None:
-        """Fetch a small product, or one part of a large one, from another site. Return that site and the bytes."""
-        limit_wall_s = PIECE_WALL_S if delivery.parts else FETCH_WALL_S
-        for site in self._membership.product_sites(key):
+    async def fetch(
+        self, key: str, delivery: Delivery, part: int = 0, *, to_keep: bool = False
+    ) -> tuple[str, bytes] | None:
+        """Fetch a small product, or one part of a large one, from another site. Return that site and the bytes.
+
+        Where lines are limited, a copy that this station is `to_keep` has to wait for idle time on them.
+        """
+        line_s = self._fleet.line_s(delivery.part_mb) if to_keep else 0
+        within_s = LINE_WAIT_S + line_s / LINE_SHARE if line_s else 0
+        limit_wall_s = (PIECE_WALL_S if delivery.parts else FETCH_WALL_S) + within_s / self._host.speed
+        for site in self._membership.product_sites(key, delivery.sites):
             if site != self._host.name:
-                data = (await self._calls.ask(site, limit_wall_s, Fetch, key, delivery, part)).body
+                data = (await self._calls.ask(site, limit_wall_s, Fetch, key, delivery, part, within_s)).body
                 if data is not None and (delivery.parts or _matches(data, delivery)):
                     return site, data
         return None
@@ -165,7 +175,20 @@ class ProductStore:
             return await self._secure_large(key, delivery, range(delivery.parts.count))
         if self.read(key, delivery) is not None:
             return True
-        if (fetched := await self.fetch(key, delivery)) is not None:
+        if self._fleet.ground is None:
+            return await self._copy_small(key, delivery)
+        # The copy takes a while, and those who ask again meanwhile must not start another.
+        if key not in self._securing:
+            self._securing[key] = copying = spawn(self._copy_small(key, delivery))
+            copying.when_done(partial(self._forget_copy, key))
+            return await copying
+        return await self._securing[key]
+
+    def _forget_copy(self, key: str) -> None:
+        del self._securing[key]
+
+    async def _copy_small(self, key: str, delivery: Delivery) -> bool:
+        if (fetched := await self.fetch(key, delivery, to_keep=True)) is not None:
             self._keep(key, delivery, fetched[1])
             self._log("stored", key, delivery, **{"from": fetched[0]})
         return fetched is not None
@@ -181,7 +204,8 @@ class ProductStore:
 
         Return whether both now have an intact copy.
         """
-        kept = [await self.secure_at(site, key, delivery) for site in self._membership.product_sites(key)[:2]]
+        sites = self._membership.product_sites(key, delivery.sites)[:2]
+        kept = [await self.secure_at(site, key, delivery) for site in sites]
         return sum(kept) >= min(2, len(self._fleet.product_sites))
 
     async def _secure_large(self, key: str, delivery: Delivery, parts: range) -> bool:
@@ -210,7 +234,7 @@ class ProductStore:
     async def _copy(self, key: str, delivery: Delivery, parts: range) -> bool:
         digest = hashlib.sha256()
         for index in parts:
-            fetched = await self.fetch(key, delivery, index)
+            fetched = await self.fetch(key, delivery, index, to_keep=True)
             if fetched is None or self.has(key):
                 return self.has(key)
             source, data = fetched

@@ -11,7 +11,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Clock, Planners, Records
+from overfly.model.ports import Clock, Planners, PlugIns, Records
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk
@@ -120,8 +120,10 @@ class SatelliteProcessHost(ProcessHost):
 
 
 class StationProcessHost(ProcessHost):
-    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
+    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts)
+        self.plug_ins = steps
+        self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation, apart=True)
         self.network = Terrestrial(
             name, deployment.layout.addresses("terrestrial"), self.link_faults.cut, self.identity
         )

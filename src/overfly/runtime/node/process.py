@@ -20,7 +20,7 @@ from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.planner_queue import workers_wanted
-from overfly.ground.site import SiteCore
+from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.planning.moves import Proposer
@@ -38,6 +38,7 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.node.records_proxy import RecordsProxy
+from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
@@ -67,6 +68,8 @@ class NodeProcess:
     def run(self, planner: Proposer, *, founding: bool) -> None:
         """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
+        if self._fleet.is_station(self._name):
+            self._step_connections = fork_step_processes(self._fleet, self._name)
         if self._name in self._fleet.sites:
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
@@ -82,8 +85,11 @@ class NodeProcess:
         await _or_crash(host, self._live(host, SatelliteCore(host, self._fleet, self._contacts)))
 
     async def _as_station(self) -> None:
-        host = StationProcessHost(self._deployment, self._name, self._contacts)
-        await _or_crash(host, self._live(host, StationCore(host, self._fleet, self._contacts)))
+        steps = await StepProcesses.open(self._step_connections)
+        host = StationProcessHost(self._deployment, self._name, self._contacts, steps)
+        await _or_crash(
+            host, steps.collect(), self._live(host, station_core(host, self._fleet, self._contacts))
+        )
 
     def _fork_api_process(self, founding: bool) -> tuple[socket.socket, socket.socket]:
         """Fork the API process. Return the connection to it, and the listener to which it relays requests."""
@@ -106,7 +112,8 @@ class NodeProcess:
         self, fork_server: socket.socket, api_process: socket.socket, relay: socket.socket
     ) -> None:
         deployment, name = self._deployment, self._name
-        host = SiteProcessHost(deployment, name, self._contacts)
+        steps = await StepProcesses.open(self._step_connections)
+        host = SiteProcessHost(deployment, name, self._contacts, steps)
         host.records = proxy = RecordsProxy(await asyncio.open_unix_connection(sock=api_process))
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
@@ -116,6 +123,7 @@ class NodeProcess:
         await _or_crash(
             host,
             proxy.run(host.log),
+            steps.collect(),
             pool.run(deployment.planner_workers),
             self._control(host, pool, relay),
         )
@@ -132,7 +140,7 @@ class NodeProcess:
                 break
             except Unavailable:
                 await asyncio.sleep(0.05)
-        core = SiteCore(host, self._fleet, self._contacts)
+        core = site_core(host, self._fleet, self._contacts)
         metrics = Metrics(core)
         host.listeners.append(metrics.note)
         await self._start(host, core)

@@ -1,0 +1,199 @@
+"""A station of a fleet that may process on the ground: besides all that any station does, it is a `Worker`.
+
+It takes commands and sends telemetry as a satellite does, but over the terrestrial network. If it has processors, it
+runs steps. With or without them, it sends pieces to other stations by the same custody transfer, over its `Line`.
+
+Line time is scarce, so a piece goes only where its route, a command or the leader sends it. Storage is not, so a
+station keeps every piece that passes through it until the job has ended, and a repair can start from there.
+"""
+
+from collections.abc import Container, Iterable
+from functools import partial
+
+from msgspec.structs import replace
+
+from overfly.contacts.plan import ContactPlan
+from overfly.dtn.store import Held
+from overfly.ground.network import messages as msg
+from overfly.ground.network.line import Crossing, Line
+from overfly.ground.station import StationCore
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
+from overfly.model.fleet import Fleet
+from overfly.model.messages import REPORT_PIECES_S, Holding, Telemetry
+from overfly.model.plan import Hop, Output, Task
+from overfly.model.ports import StationHost
+from overfly.satellite.assignment import Assignment
+from overfly.satellite.core import Worker
+
+
+class ComputingStation(StationCore, Worker):
+    """A station that takes commands, and whose line to the others is limited."""
+
+    def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
+        super().__init__(host, fleet, contacts)
+        self.line = Line(host, fleet, self.tell)
+        self.links.add_line({station.name for station in fleet.stations}, self._transmit)
+        # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.
+        self.custody.sequence = round(1000 * self.boot_s) << 20
+        self._unreported: set[str] = set()
+
+    def handle(self, message: msg.Message) -> None:
+        match message:
+            case msg.Order():
+                self.obey(message.telecommand)
+            case msg.AskTurn():
+                self._answer_turn(message)
+            case msg.TurnAnswer():
+                if held_there := self.line.answered(message):
+                    peer = held_there.source_route.route[0].to
+                    self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
+            case msg.LinePiece():
+                bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
+                self.custody.receive(message.station, bundle)
+                self._pass_on(bundle)
+            case msg.LineSignal():
+                self.custody.signal(message.station, message.signal)
+            case msg.Resend():
+                self._spread(self._product_pieces(message.job), message.sites)
+                self._report_holdings(message.job)
+            case msg.Ended():
+                self._stop(message.job)
+                self.store.release(h for h in self.store.of_job(message.job) if not h.piece.is_product)
+                super().handle(message)
+            case msg.Fetch() if message.within_s:
+                self._serve_copy(message)
+            case _:
+                super().handle(message)
+
+    # Commands and telemetry
+
+    def send_to_ground(self, telemetry: Telemetry) -> None:
+        self._tell_leader(msg.StationTelemetry(telemetry))
+
+    def leader_changed(self) -> None:
+        super().leader_changed()
+        for job in Worker.jobs(self):
+            self._report_soon(job)
+
+    def _stop(self, job: str) -> None:
+        super()._stop(job)
+        for held in self.store.of_job(job):
+            held.source_routes = []
+
+    def _end(self, job: str) -> None:
+        """Stop a job that has expired. Its pieces stay until the leader says that it has ended, so ask that."""
+        self._stop(job)
+        if job in self.store.jobs:
+            self._report_soon(job)
+
+    def _report_pieces(self, job: str) -> None:
+        self._unreported.discard(job)
+        if job in self.store.jobs:
+            self._report_soon(job)
+
+    # Pieces
+
+    def wants(self, job: str) -> bool:
+        """Take even an ended job's pieces, which a satellite would otherwise try to bring to another station."""
+        return True
+
+    def receive(self, peer: str, bundle: Bundle) -> None:
+        super().receive(peer, bundle)
+        if isinstance(bundle, DataBundle):
+            self._pass_on(bundle)
+
+    def arrived(self, held: Held) -> None:
+        Worker.arrived(self, held)
+        self._note_stored(held.piece.output)
+
+    def corrupted(self, held: Held) -> None:
+        StationCore.corrupted(self, held)
+        Worker.corrupted(self, held)
+
+    def _stored(self, task: Task, assignment: Assignment) -> None:
+        super()._stored(task, assignment)
+        self._note_stored(task.output)
+
+    def _note_stored(self, output: Output) -> None:
+        if self.store.label(output) is not None:
+            self._report_soon(output.job)
+        elif output.job not in self._unreported:
+            self._unreported.add(output.job)
+            self.host.at(self.host.now() + REPORT_PIECES_S, partial(self._report_pieces, output.job))
+        if output in self._products_of(output.job):
+            self._piece_stored(output)
+
+    def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
+        outputs = super()._products_of(job).items()
+        return {output: held for output, held in outputs if next(iter(held.values())).piece.is_product}
+
+    def _product_pieces(self, job: str) -> list[Held]:
+        return [held for pieces in self._products_of(job).values() for held in pieces.values()]
+
+    def _forward(self, pieces: list[Held]) -> None:
+        """Send nothing unasked: the plan has booked the product's way to its sites."""
+
+    def _pass_on(self, bundle: DataBundle) -> None:
+        """Send a piece that has just come along the rest of its route, or on to its destination after a detour."""
+        route, held = bundle.source_route, self.store.pieces(bundle.piece.output).get(bundle.piece.index)
+        if held is None or route.destination == self.host.name:
+            return
+        if len(route.route) == 1:
+            self._spread([held], [route.destination])
+        elif (onward := replace(route, route=route.route[1:])) not in held.source_routes:
+            self.custody.send([(held, onward)])
+
+    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
+        for holding in holdings:
+            sites = [
+                site for site in self.membership.product_sites(holding.output.job) if site != self.host.name
+            ]
+            pieces = self.store.pieces(holding.output).items()
+            self._spread((held for index, held in pieces if index in holding.pieces), sites[:1])
+
+    def _spread(self, pieces: Iterable[Held], stations: Iterable[str]) -> None:
+        """Send `pieces` to each of `stations` in idle time, unless they are on their way there already."""
+        name, now_s = self.host.name, self.host.now()
+        routes = [
+            SourceRoute(name, to, (Hop(to, now_s, now_s, now_s),), now_s, now_s, 1)
+            for to in stations
+            if to != name
+        ]
+        self.custody.send(
+            [
+                (held, route)
+                for held in pieces
+                for route in routes
+                if not any(r.detours and r.destination == route.destination for r in held.source_routes)
+            ]
+        )
+
+    # The line
+
+    def _transmit(self, peer: str, bundle: Bundle) -> None:
+        if isinstance(bundle, DataBundle):
+            route, is_wanted = bundle.source_route, partial(self.custody.awaits, bundle.sequence)
+            crossing = Crossing(
+                peer, bundle.piece.size_mb, is_wanted, partial(self._send_piece, peer, bundle), bundle
+            )
+            self.line.carry(crossing, None if route.detours else route.route[0])
+        elif isinstance(bundle, CustodySignal) and bundle.accepted:
+            # A refusal is not signalled. There is no other way to this station, so the sender just tries again.
+            self.tell(peer, msg.LineSignal(self.host.name, bundle))
+
+    def _send_piece(self, peer: str, bundle: DataBundle) -> None:
+        described = bundle.piece, bundle.source_route, bundle.loaded().data, bundle.sequence
+        self.tell(peer, msg.LinePiece(self.host.name, *described))
+
+    def _answer_turn(self, asked: msg.AskTurn) -> None:
+        held = self.store.pieces(asked.piece[0]).get(asked.piece[1]) if asked.piece else None
+        is_here = held is not None and self.store.read(held) is not None
+        self.tell(asked.station, msg.TurnAnswer(asked.turn_id, "held") if is_here else self.line.grant(asked))
+
+    def _serve_copy(self, request: msg.Fetch) -> None:
+        """Send a product, or a part of one, to a site that is to keep it, once it has had its time on the line."""
+        delivery, until_s = request.delivery, self.host.now() + request.within_s
+        reply = partial(super().handle, request)
+        if self.products.read(request.key, delivery, request.part) is None:
+            return reply()
+        self.line.carry(Crossing(request.caller, delivery.part_mb, lambda: self.host.now() < until_s, reply))

@@ -1,0 +1,214 @@
+"""A station's line to the others, where the fleet limits how fast job data may go out of a station and into it.
+
+Job data crosses in *turns*. A turn takes up the sender's line outwards and the receiver's inwards, at the full rate.
+The sender asks for each turn as it begins, and the receiver grants it if its own line is free. The bytes themselves are
+sent when the last turn is over, so a station that fails meanwhile has sent or received nothing.
+
+A piece with a reserved slot takes one turn, in that slot. Plans never book a line twice, so its turn is granted. All
+else gets idle time, in turns so short that they cannot make a piece miss its slot. A turn that is refused, or that has
+no answer, is asked for again.
+
+Messages other than job data are small, and do not come this way.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import count
+
+from overfly.dtn.hold_ups import log_hold_up
+from overfly.ground.network import messages as msg
+from overfly.ground.network.membership import SILENT_WALL_S
+from overfly.model.bundles import DataBundle
+from overfly.model.fleet import Fleet
+from overfly.model.messages import ON_TIME_S
+from overfly.model.plan import Hop
+from overfly.model.ports import Host
+
+IDLE_TURN_S = 2.0
+"""The longest turn of data that has no slot."""
+IDLE_WAIT_S = 0.5
+"""How long such a turn may wait for the receiver's line. A turn in a reserved slot may wait for `ON_TIME_S`."""
+CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
+"""A turn counts from when it was due if it is asked for no later than this, so that late timers do not add up."""
+ANSWER_S, ANSWER_WALL_S = 2.0, 0.25
+"""How long a station waits for an answer. Here and above, the longer of the two times applies."""
+
+_ROUNDING_S = 1e-6
+
+
+@dataclass(slots=True, eq=False)
+class Crossing:
+    """Some job data that is to cross the line."""
+
+    peer: str
+    size_mb: float
+    is_wanted: Callable[[], bool]
+    """Returns whether the data is still to go. It is dropped if not."""
+    send: Callable[[], None]
+    """Sends the bytes, once they have had their turns."""
+    bundle: DataBundle | None = None
+    """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
+
+
+@dataclass(slots=True, eq=False)
+class _Queued:
+    """A crossing, and how far it has come."""
+
+    crossing: Crossing
+    slot: Hop | None
+    ready_s: float
+    unasked_s: float
+    uncrossed_s: float
+    """How much of its time on the line has yet to be asked for, and to be had."""
+
+
+@dataclass(slots=True)
+class _Turn:
+    queued: _Queued
+    start_s: float
+    duration_s: float
+    frozen_s: float
+
+
+class Line:
+    """Both directions of one station's line."""
+
+    def __init__(self, host: Host, fleet: Fleet, tell: Callable[[str, msg.Message], None]) -> None:
+        self._host, self._fleet, self._tell = host, fleet, tell
+        self._boot_s, self._serial, self._frozen_s = host.now(), count(), host.frozen_s
+        self.queue: list[_Queued] = []
+        self._turns: dict[str, _Turn] = {}
+        self._out_s = self._in_s = host.now()
+        """Until when the line is taken, outwards and inwards."""
+        self._busy_until_s: dict[str, float] = {}
+        """When each peer that has refused a turn, or not answered, may be asked for idle time again."""
+        self._wake_s = math.inf
+
+    # Sending
+
+    def carry(self, crossing: Crossing, slot: Hop | None = None) -> None:
+        """Queue data, to cross in `slot` if it has one and can keep it, and otherwise in idle time."""
+        duration_s, now_s = self._fleet.line_s(crossing.size_mb), self._host.now()
+        ready_s = max(now_s, slot.start_s) if slot else now_s
+        self.queue.append(_Queued(crossing, slot, ready_s, duration_s, duration_s))
+        self._advance()
+
+    def answered(self, answer: msg.TurnAnswer) -> DataBundle | None:
+        """Take the answer to a turn. If it says that the receiver has the piece already, return that."""
+        if (turn := self._turns.pop(answer.turn_id, None)) is None:
+            return None
+        queued = turn.queued
+        if answer.verdict == "granted":
+            self._out_s = max(self._out_s, answer.until_s)
+            self._host.at(answer.until_s, partial(self._end_turn, turn))
+            return None
+        if self._out_s == turn.start_s + turn.duration_s:
+            self._out_s = turn.start_s
+        if answer.verdict == "busy":
+            self._ask_again(turn, answer.until_s)
+            return None
+        self.queue = [other for other in self.queue if other is not queued]
+        self._advance()
+        return queued.crossing.bundle
+
+    def _advance(self) -> None:
+        """Ask for every turn that is due, and set a timer for the next."""
+        host, now_s = self._host, self._host.now()
+        if host.frozen_s > self._frozen_s:
+            self._frozen_s, self._out_s = host.frozen_s, max(self._out_s, now_s)
+        while self._out_s <= now_s and (queued := self._next(now_s)):
+            start_s = max(self._out_s, queued.ready_s, now_s - self._catch_up_s())
+            if not queued.crossing.is_wanted():
+                self.queue.remove(queued)
+            elif queued.slot and start_s + queued.unasked_s > queued.slot.end_s + ON_TIME_S:
+                self._lose_slot(queued)
+            else:
+                self._ask(queued, start_s)
+        due_s = max(self._out_s, min(map(self._due_s, self.queue), default=math.inf))
+        if due_s < self._wake_s:
+            self._wake_s = due_s
+            host.at(due_s, partial(self._wake, due_s))
+
+    def _wake(self, due_s: float) -> None:
+        if due_s == self._wake_s:
+            self._wake_s = math.inf
+            self._advance()
+
+    def _next(self, now_s: float) -> _Queued | None:
+        """Return what is to have the next turn: the piece whose slot ends first, or else what has waited longest."""
+        due = (queued for queued in self.queue if self._due_s(queued) <= now_s)
+        return min(due, key=lambda queued: queued.slot.end_s if queued.slot else math.inf, default=None)
+
+    def _due_s(self, queued: _Queued) -> float:
+        return queued.ready_s if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0.0)
+
+    def _lose_slot(self, queued: _Queued) -> None:
+        queued.slot = None
+        if (bundle := queued.crossing.bundle) and bundle.piece.is_oversize:
+            output = bundle.piece.output
+            log_hold_up(self._host.log, "large_output", [self._host.name], [output.job], output)
+
+    def _ask(self, queued: _Queued, start_s: float) -> None:
+        host, crossing, turn_id = self._host, queued.crossing, f"{self._boot_s}/{next(self._serial)}"
+        duration_s = queued.unasked_s if queued.slot else min(queued.unasked_s, IDLE_TURN_S)
+        queued.unasked_s -= duration_s
+        if queued.unasked_s <= _ROUNDING_S:
+            self.queue.remove(queued)
+        self._out_s = start_s + duration_s
+        self._turns[turn_id] = _Turn(queued, start_s, duration_s, host.frozen_s)
+        # A receiver that is to pass the piece on needs its route, even if it has the piece.
+        bundle = crossing.bundle
+        piece = (
+            (bundle.piece.output, bundle.piece.index)
+            if bundle and not bundle.source_route.route[1:]
+            else None
+        )
+        self._tell(
+            crossing.peer, msg.AskTurn(host.name, turn_id, start_s, duration_s, bool(queued.slot), piece)
+        )
+        host.at(host.now() + self._answer_s(), partial(self._give_up, turn_id))
+
+    def _give_up(self, turn_id: str) -> None:
+        if turn := self._turns.pop(turn_id, None):
+            self._ask_again(turn, self._host.now() + SILENT_WALL_S * self._host.speed)
+
+    def _ask_again(self, turn: _Turn, at_s: float) -> None:
+        queued = turn.queued
+        if queued.unasked_s <= _ROUNDING_S:
+            self.queue.insert(0, queued)
+        queued.slot, queued.unasked_s = None, queued.unasked_s + turn.duration_s
+        self._busy_until_s[queued.crossing.peer] = at_s
+        self._advance()
+
+    def _end_turn(self, turn: _Turn) -> None:
+        queued, crossing = turn.queued, turn.queued.crossing
+        if self._host.frozen_s > turn.frozen_s + self._catch_up_s():
+            self._ask_again(turn, self._host.now())  # A station sends nothing while it is frozen.
+            return
+        queued.uncrossed_s -= turn.duration_s
+        if queued.uncrossed_s <= _ROUNDING_S and crossing.is_wanted():
+            crossing.send()
+            if crossing.bundle:
+                self._host.at(self._host.now() + self._answer_s(), partial(self._send_again, crossing))
+
+    def _send_again(self, crossing: Crossing) -> None:
+        if crossing.is_wanted():
+            self.carry(crossing)
+
+    # Receiving
+
+    def grant(self, asked: msg.AskTurn) -> msg.TurnAnswer:
+        """Give another station a turn on this line inwards, if it is free soon enough."""
+        start_s = max(self._in_s, asked.start_s, self._host.now() - self._catch_up_s())
+        if start_s > asked.start_s + (ON_TIME_S if asked.is_reserved else IDLE_WAIT_S):
+            return msg.TurnAnswer(asked.turn_id, "busy", start_s)
+        self._in_s = start_s + asked.duration_s
+        return msg.TurnAnswer(asked.turn_id, "granted", self._in_s)
+
+    def _catch_up_s(self) -> float:
+        return max(CATCH_UP_S, CATCH_UP_WALL_S * self._host.speed)
+
+    def _answer_s(self) -> float:
+        return max(ANSWER_S, ANSWER_WALL_S * self._host.speed)

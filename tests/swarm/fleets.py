@@ -29,13 +29,22 @@ class Shape(NamedTuple):
     down_mbps: float = 400
     range_km: float = 8000
     bookable: int = 0
+    processors: tuple[int, ...] = ()
+    """How many the first few stations have. A fleet with none has no `[ground]` table."""
+    speedup: float = 10
+    backhaul_mbps: float = 1000
 
     def text(self) -> str:
         antennas = (
             f"antennas = {1 + self.bookable}, bookable = {self.bookable}" if self.bookable else "antennas = 2"
         )
+        extras = dict(enumerate(f", processors = {count}" for count in self.processors))
+        ground = f"[ground]\nspeedup = {self.speedup}\nbackhaul_mbps = {self.backhaul_mbps}\n\n" * bool(
+            extras
+        )
         stations = ",\n".join(
-            f'  {{ name = "{name}", lat = {lat}, lon = {lon}, {antennas}, control = {str(i < self.sites).lower()} }}'
+            f'  {{ name = "{name}", lat = {lat}, lon = {lon}, {antennas}, control = {str(i < self.sites).lower()}'
+            f"{extras.get(i, '')} }}"
             for i, (name, lat, lon) in enumerate(_PLACES[: self.stations])
         )
         return f"""\
@@ -75,7 +84,7 @@ down_mbps = {self.down_mbps}
 up_mbps = 2
 repoint_s = 30
 
-[op]
+{ground}[op]
 cloud_mask = {{ mb_per_s = 12, output_ratio = 0.6 }}
 orthorectify = {{ mb_per_s = 6, output_ratio = 0.5 }}
 mosaic = {{ mb_per_s = 20, output_ratio = 0.9 }}
@@ -100,7 +109,17 @@ BOOKING_SHAPES = {
     "crowded-slow": Shape(40, 5, sites=5, stations=5, down_mbps=40, bookable=2),
 }
 """Fleets with more satellites in sight than standing antennas, so that products often go down in booked passes."""
-ALL_SHAPES = SHAPES | BOOKING_SHAPES
+GROUND_SHAPES = {
+    "ground": SHAPES["five-sites"]._replace(processors=(2, 2, 2, 2, 2)),
+    "ground-slow-lines": SHAPES["dense"]._replace(processors=(1, 3, 1), backhaul_mbps=60),
+    "ground-outpost": SHAPES["slow"]._replace(processors=(0, 0, 0, 2), speedup=3, backhaul_mbps=300),
+    "ground-one-site": SHAPES["one-site"]._replace(processors=(1, 1, 4), speedup=50, backhaul_mbps=10_000),
+    "ground-crowded": BOOKING_SHAPES["crowded"]._replace(processors=(2, 2, 2), backhaul_mbps=400),
+    "ground-sparse": SHAPES["sparse"]._replace(processors=(1, 1, 1), speedup=1, backhaul_mbps=200),
+    "ground-lines-only": SHAPES["tight"]._replace(processors=(0,), backhaul_mbps=100),
+}
+"""Fleets with limited lines between their stations, most of which have processors on the ground."""
+ALL_SHAPES = SHAPES | BOOKING_SHAPES | GROUND_SHAPES
 
 
 @cache

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from overfly.ground.computing import ComputingStation
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
     HEAD,
@@ -26,7 +27,7 @@ from overfly.model.plan import Reservations
 from overfly.model.ports import PIECES
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import FLAGS, SUNK
-from overfly.satellite.core import SatelliteCore
+from overfly.satellite.core import SatelliteCore, Worker
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
 from overfly.workloads.faults import Fault
@@ -209,8 +210,13 @@ def _memory(machine: Machine) -> dict[str, object]:
         "transits": [*custody._waiting, *custody._unconfirmed],
         "counts of copies": custody._copied,
     }
+    if isinstance(core, Worker):
+        memory["tasks"] = [output for unit in core._units() for output in unit.pending]
+        memory["assignments"] = core._assignments
     if isinstance(core, SatelliteCore):
-        return memory | {"tasks": [output for unit in core._units() for output in unit.pending]}
+        return memory
+    if isinstance(core, ComputingStation):
+        memory["data for its line"] = core.line.queue
     memory["mentions"] = core._reported_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.committer.ledger.timelines

@@ -69,6 +69,8 @@ class Nemesis:
         )
         if any(self._world.contacts.bookable_antennas.values()):
             targets += (self._end_of_a_booked_pass,) * 3 + (self._on_pointing,) * 2
+        if self._fleet.ground:
+            targets += (self._working_station, self._station_at_work, self._end_of_a_line) * 3
         targets = rng.sample(targets, rng.randint(1, 6))
         for _ in range(rng.choice((2, 5, 12, 30))):
             self._world.timeline.at(round(rng.uniform(0, span_s), 1), rng.choice(targets))
@@ -105,6 +107,44 @@ class Nemesis:
     def _end_of_a_booked_pass(self) -> None:
         passes = (booked for plan in self._plans() for booked in plan.booked_passes())
         self._strike_one([node for booked in passes for node in (booked.satellite, booked.station)])
+
+    def _working_station(self) -> None:
+        tasks = (task for plan in self._plans() for task in plan.tasks)
+        self._strike_or_isolate([task.node for task in tasks if self._fleet.is_station(task.node)])
+
+    def _station_at_work(self) -> None:
+        """Strike a station just before, during or just after one of its steps."""
+        tasks = [task for plan in self._plans() for task in plan.tasks if self._fleet.is_station(task.node)]
+        if tasks:
+            task = self._rng.choice(tasks)
+            self._strike_during(task.start_s, task.end_s, [task.node])
+
+    def _end_of_a_line(self) -> None:
+        """Strike one of two stations just as the plan has job data cross from one to the other."""
+        hops = [
+            (hop.start_s, hop.end_s, [sender, hop.to])
+            for plan in self._plans()
+            for transfer in plan.transfers
+            for sender, hop in zip(
+                (transfer.source, *(h.to for h in transfer.route)), transfer.route, strict=False
+            )
+            if self._fleet.is_station(sender)
+        ]
+        if hops:
+            self._strike_during(*self._rng.choice(hops))
+
+    def _strike_during(self, from_s: float, until_s: float, stations: list[str]) -> None:
+        at_s = round(self._rng.uniform(from_s - 3, until_s + 3), 1)
+        if self._trial.now_s <= at_s:
+            self._trial.busy_until_s = max(self._trial.busy_until_s, at_s)
+            self._world.timeline.at(at_s, partial(self._strike_or_isolate, stations))
+
+    def _strike_or_isolate(self, stations: list[str]) -> None:
+        if stations and self._rng.random() < 0.25:
+            side, for_s = (self._rng.choice(stations),), self._rng.choice(DURATIONS_S)
+            self._trial.inject(Fault(self._trial.now_s, "isolate", nodes=side, for_s=for_s))
+        else:
+            self._strike_one(stations)
 
     def _on_pointing(self) -> None:
         self._triggers.append("pointed")

@@ -96,6 +96,9 @@ class Agent(CustodyOwner):
         else:
             self.custody.signal(peer, bundle)
 
+    def timed(self, contact: Contact, rate_share: float) -> None:
+        """Ignore a contact's measured rate. A satellite reports it, and every contact has a satellite at one end."""
+
     @abstractmethod
     def read_control_bundle(self, body: bytes) -> None:
         """Handle the body of a control bundle that is addressed to this node."""

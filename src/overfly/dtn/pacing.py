@@ -46,6 +46,7 @@ class Pacer:
         self._control_bytes_per_s = mbps * 1e6 / 8
         self._data_mb_per_s = mbps * (1 - share) / 8
         self._closes_s = contact.end_s
+        self._untimed: float | None = rate_factor
         self._control: deque[tuple[float, ControlBundle | CustodySignal]] = deque()
         self._control_free_s = -math.inf
         self._waiting: list[_Queued] = []
@@ -123,6 +124,13 @@ class Pacer:
             self._watch.ends(data_bundle, self._on_air[2], self._ends_s)
             self._start_next(self._ends_s)
         return done
+
+    def timed(self, crossed: list[Bundle]) -> float | None:
+        """Return the share of its rate that the contact carries, if `crossed` are the first bundles that show it."""
+        if not crossed:
+            return None
+        rate_share, self._untimed = self._untimed, None
+        return rate_share
 
     def unsent(self) -> list[ControlBundle | DataBundle]:
         control_bundles = [bundle for _, bundle in self._control if isinstance(bundle, ControlBundle)]

@@ -162,7 +162,7 @@ class PlannerQueue:
             request = make_request(
                 asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if others else 0)
             )
-            request = replace(request, avoid=request.avoid | will_be_out)
+            request = replace(request, avoid=request.avoid | will_be_out, performance=self._state.performance)
             request = _with_others(request, others, survey) if others else request
             proposal = await host.planners.plan(request)
             if proposal.in_the_way:
@@ -239,6 +239,6 @@ class PlannerQueue:
 def _with_others(request: PlanRequest, others: OtherJobs, survey: Proposal) -> PlanRequest:
     """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
     if in_the_way := others.requests(survey.in_the_way, request.now_s):
-        in_the_way = tuple(replace(other, avoid=other.avoid | request.avoid) for other in in_the_way)
+        in_the_way = tuple(replace(other, avoid=other.avoid | request.avoid, performance=request.performance) for other in in_the_way)
         return replace(request, in_the_way=in_the_way, unaided_s=survey.delivery_s)
     return replace(request, slack_s=others.slack_s())

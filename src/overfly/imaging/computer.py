@@ -43,10 +43,10 @@ class OnBoardComputer:
         work = Countdown(host, takes_s, call.start_s)
         if self._apart or self._imager.is_plug_in(call.op):
             plug_in = host.plug_ins.run(PlugInCall(call.op, call.inputs, size_mb, call.product), work.end_s)
-            step = _Step(host, plug_in.result, size_mb, plug_in)
+            step = _Step(host, plug_in.result, takes_s, size_mb, plug_in)
         else:
             compute = partial(self._imager.compute, call.op, call.inputs, size_mb, product=call.product)
-            step = _Step(host, start_early(host, compute), size_mb)
+            step = _Step(host, start_early(host, compute), takes_s, size_mb)
         if takes_s > call.booked_s + _ROUNDING_S:
             Countdown(host, call.booked_s, call.start_s).when_over(partial(step.overran.resolve, None))
         work.when_over(partial(step.ended.resolve, None))
@@ -63,10 +63,11 @@ class _Step:
         self,
         host: ComputerHost,
         data: Callable[[], bytes],
+        takes_s: float,
         size_mb: float,
         plug_in: Future[bytes] | None = None,
     ) -> None:
-        self._host, self._data, self._size_mb = host, data, size_mb
+        self._host, self._data, self._takes_s, self._size_mb = host, data, takes_s, size_mb
         self.plug_in = plug_in
         self.overran: Future[None] = Future()
         self.ended: Future[None] = Future()
@@ -74,6 +75,10 @@ class _Step:
     def result(self) -> tuple[bytes, float]:
         assert self.ended.done, "a step's size is not known before it has ended"
         return self._data(), self._size_mb
+
+    def took_s(self) -> float:
+        assert self.ended.done, "a step's time is not known before it has ended"
+        return self._takes_s
 
     def stop(self) -> None:
         if self.plug_in is not None:

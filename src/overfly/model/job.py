@@ -137,6 +137,8 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     owner: str = ""
     """The name on the token that submitted the job."""
     submitted_s: float = 0.0
+    likely_by_s: float | None = None
+    """The time by which nine in ten jobs with such a plan are delivered. It changes with `expected_s`."""
 
     @property
     def ended(self) -> bool:
@@ -158,6 +160,8 @@ class Quote(Struct, frozen=True):
     """The shortest `deadline_s` with which this plan would be admitted."""
     satellites: tuple[str, ...]
     """The satellites that would take the job's images."""
+    likely_by_s: float | None = None
+    """The time by which nine in ten jobs with such a plan are delivered."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):

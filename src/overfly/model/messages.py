@@ -9,6 +9,7 @@ import zlib
 
 from msgspec import Struct, msgpack
 
+from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 
 ON_TIME_S = 10
@@ -168,6 +169,9 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
     """
     found_mb: dict[str, float] = {}
     """How much of that was on the disk when the satellite started. It may have been saved, so it cannot be evicted."""
+    steps: tuple[StepMeasurement, ...] = ()
+    links: tuple[LinkMeasurement, ...] = ()
+    """The latest steps and contacts that the satellite has measured. Each is sent once, since any sample will do."""
 
 
 COMPRESS_FROM_BYTES = 8000

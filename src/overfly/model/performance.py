@@ -1,10 +1,39 @@
 """How the fleet's steps and links have been seen to perform, against the figures that its file declares."""
 
+from functools import cached_property
 from typing import Literal
 
 from msgspec import Struct
 
+from overfly.model.fleet import OpCost
+from overfly.model.job_format import limited_mb
+
 LinkKind = Literal["crosslink", "pass"]
+
+SURE_SAMPLES = 30
+"""A factor is trusted to show the whole of its spread once it rests on this many measurements."""
+_NEARLY_ALWAYS = 3
+"""A quantity is taken to stay within this many standard deviations of its mean."""
+
+
+class StepMeasurement(Struct, frozen=True, array_like=True):
+    """The time and the output's size of one step, each over its declared figure for the inputs that it really had."""
+
+    op: str
+    time: float
+    size: float
+
+    @classmethod
+    def of(cls, op: str, cost: OpCost, input_mb: float, took_s: float, size_mb: float) -> "StepMeasurement":
+        declared_mb = limited_mb(input_mb * cost.output_ratio)
+        return cls(op, took_s / cost.duration_s(declared_mb), size_mb / declared_mb)
+
+
+class LinkMeasurement(Struct, frozen=True, array_like=True):
+    """The rate at which bytes crossed one contact, over its rate in the contact plan."""
+
+    kind: LinkKind
+    rate: float
 
 
 class Factor(Struct, frozen=True):
@@ -12,13 +41,30 @@ class Factor(Struct, frozen=True):
 
     mean: float = 1.0
     deviation: float = 0.0
+    samples: int = 0
+    """How many measurements there have been. With only a few, the mean and deviation are those of all its kind."""
+
+    @property
+    def spread(self) -> float:
+        """The standard deviation, as a share of the mean."""
+        return self.deviation / self.mean
+
+    @property
+    def booked(self) -> float:
+        """The factor by which a plan books a step's time or size.
+
+        That is the mean, but under 1 only as far as nearly every step is. A step that keeps to its declared figure is
+        no fault, so it must not be what makes a job late.
+        """
+        highest = self.mean + _NEARLY_ALWAYS * self.deviation if self.samples >= SURE_SAMPLES else 1.0
+        return max(self.mean, min(highest, 1.0))
 
 
 AS_DECLARED = Factor()
 
 
-class Performance(Struct, frozen=True, omit_defaults=True):
-    """The factors that ground control plans with. Whatever keeps to its figure, or has not been seen, is left out."""
+class Performance(Struct, frozen=True, dict=True):
+    """The factors that ground control plans with. Whatever is not listed counts as keeping to its figure."""
 
     step_time: dict[str, Factor] = {}
     """By op: a step's time, over its declared time for the inputs that it really had."""
@@ -27,8 +73,15 @@ class Performance(Struct, frozen=True, omit_defaults=True):
     link_rate: dict[LinkKind, Factor] = {}
     """By kind of link: the rate that a contact carries, over its rate in the contact plan."""
 
-    @property
+    def factors(self) -> dict[tuple[str, str], Factor]:
+        """Return every factor, by its quantity and its op or kind of link."""
+        return {
+            (quantity, name): factor
+            for quantity in self.__struct_fields__
+            for name, factor in getattr(self, quantity).items()
+        }
+
+    @cached_property
     def spread(self) -> float:
         """The largest standard deviation of any factor, as a share of its mean. It is 0 in an exact world."""
-        factors = (*self.step_time.values(), *self.output_size.values(), *self.link_rate.values())
-        return max((factor.deviation / factor.mean for factor in factors), default=0.0)
+        return max((factor.spread for factor in self.factors().values()), default=0.0)

@@ -193,6 +193,9 @@ class Node(Protocol):
 
     def receive(self, peer: str, bundle: Bundle) -> None: ...
 
+    def timed(self, contact: Contact, rate_share: float) -> None:
+        """Note the share of its planned rate that a contact has carried. It is told once, after bytes have crossed."""
+
 
 class Entry(Struct, frozen=True):
     key: str
@@ -310,6 +313,9 @@ class StepRun(Protocol):
 
     def result(self) -> tuple[bytes, float]:
         """Return the output's bytes and its modelled size in MB, or raise the `OverflyError` of a failed plug-in."""
+
+    def took_s(self) -> float:
+        """Return for how long the step has used the processor. It is known once the step has ended."""
 
     def stop(self) -> None:
         """Give up a step whose output is no longer wanted. Its futures may still resolve."""

@@ -9,6 +9,7 @@ already.
 
 import math
 from abc import abstractmethod
+from collections import deque
 from collections.abc import Container, Iterable
 from functools import partial
 
@@ -21,6 +22,7 @@ from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import Imager
 from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
     EXPIRY_S,
@@ -36,6 +38,7 @@ from overfly.model.messages import (
     Telecommand,
     Telemetry,
 )
+from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
@@ -60,6 +63,8 @@ ERROR_CHARACTERS = 300
 TELEMETRY_DELAY_S = 2
 """Telemetry waits this long, so that events that come together leave in one control bundle."""
 REPEAT_ALARM_S = 6 * 3600
+MEASUREMENTS = 8
+"""Telemetry has at most this many measurements of steps, and as many of contacts."""
 
 _ALARMS = "alarms"
 _ROUNDING = 1e-12
@@ -76,6 +81,8 @@ class Worker(Agent):
         self._ended_s: dict[str, float] = {}
         self._to_report: dict[str, None] = {}
         self._missed_contacts: list[MissedContact] = []
+        self._steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
+        self._contacts: deque[LinkMeasurement] = deque(maxlen=MEASUREMENTS)
         self._telemetry_due = False
         self._damaged_s = -math.inf
         self._spooling: set[Output] = set()
@@ -378,6 +385,9 @@ class Worker(Agent):
     def send_to_ground(self, telemetry: Telemetry) -> None:
         """Send telemetry on its way to ground control."""
 
+    def measured(self, step: StepMeasurement) -> None:
+        self._steps.append(step)
+
     def report_setback(self, job: str) -> None:
         """Record that the job has deviated from its plan on this satellite, and report that in the next telemetry."""
         self._assignment(job).set_back = True
@@ -407,7 +417,11 @@ class Worker(Agent):
             self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
             self._stored_mb(),
             self.store.found_mb(),
+            steps=tuple(self._steps),
+            links=tuple(self._contacts),
         )
+        self._steps.clear()
+        self._contacts.clear()
         self._telemetry_due, self._to_report, self._missed_contacts = False, {}, []
         self.send_to_ground(telemetry)
 
@@ -505,6 +519,10 @@ class SatelliteCore(Worker):
 
     def send_to_ground(self, telemetry: Telemetry) -> None:
         self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
+
+    def timed(self, contact: Contact, rate_share: float) -> None:
+        is_pass = self.fleet.is_station(contact.peer)
+        self._contacts.append(LinkMeasurement("pass" if is_pass else "crosslink", rate_share))
 
     def report_missed_contact(self, missed: MissedContact) -> None:
         self._missed_contacts.append(missed)

@@ -14,6 +14,7 @@ from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
+from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Task
 from overfly.model.ports import Host, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
@@ -45,6 +46,8 @@ class Owner(Protocol):
 
     def failed(self, task: Task, why: str) -> None:
         """Record that the task's plug-in raised, crashed, broke a limit, or returned an invalid raster."""
+
+    def measured(self, step: StepMeasurement) -> None: ...
 
     def report_setback(self, job: str) -> None: ...
 
@@ -176,6 +179,7 @@ class Processor:
             except OverflyError as error:
                 self._owner.failed(task, str(error))
                 return
+            self._owner.measured(StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb))
             attempts = {source.step: source.attempt for source in task.inputs}
             self._owner.made(
                 task, data, size_mb, lineage, "computed", start=execution.start_s, inputs=attempts

@@ -269,8 +269,10 @@ class Radios:
         for end in self._due.pop(now_s):
             if end.carrying and end.wake_s == now_s and end.pacer is not None:
                 end.wake_s = math.inf
-                for bundle in end.pacer.take(now_s):
+                for bundle in (crossed := end.pacer.take(now_s)):
                     frames.append(Frame.of(end.machine.name, end.contact.peer, bundle))
+                if (rate_share := end.pacer.timed(crossed)) is not None:
+                    end.machine.core.timed(end.contact, rate_share)
                 self._wake(end, end.pacer)
         if self.exchange.in_lockstep:
             self._due_on(now_s + self._tick_s)

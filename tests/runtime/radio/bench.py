@@ -60,6 +60,7 @@ class Listener:
         self.transcript: list[tuple[float, str]] = []
         self.received: list[tuple[float, Bundle]] = []
         self.unsent: list[ControlBundle | DataBundle] = []
+        self.rate_shares: list[float] = []
         self.failures: list[dict[str, object]] = []
         self.react: Callable[[Bundle], None] = lambda bundle: None
         self._clock = clock
@@ -76,6 +77,9 @@ class Listener:
     def receive(self, peer: str, bundle: Bundle) -> None:
         self.received.append((round(self._clock.now(), 3), bundle))
         self.react(bundle)
+
+    def timed(self, contact: Contact, rate_share: float) -> None:
+        self.rate_shares.append(rate_share)
 
     def log(self, event: str, **fields: object) -> None:
         self.failures.append({"event": event, **fields})

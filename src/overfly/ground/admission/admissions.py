@@ -24,7 +24,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
 from overfly.model.job_format import fingerprint
-from overfly.model.plan import PlanChange, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
 from overfly.orbits.light import start_of
@@ -79,6 +79,7 @@ class Admissions:
         if isinstance(change, Refusal):
             return await self._refuse(job, change)
         plan = change.plan
+        revision = self._first_revision(plan)
         record = JobRecord(
             job.key,
             "accepted",
@@ -89,6 +90,7 @@ class Admissions:
             plan.delivery_s,
             owner=who.name,
             submitted_s=first_s,
+            likely_by_s=self._state.slips.likely_by_s(revision, start_s),
         )
         unseen_s, held_up_by = self._state.membership.first_tries.unseen()
         live = LiveJob(
@@ -97,7 +99,7 @@ class Admissions:
             frozenset(plan.nodes()),
             unseen_s=unseen_s,
             held_up_by=held_up_by,
-            revisions=(Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted"),),
+            revisions=(revision,),
             planned_by=self._host.name,
         )
         await self._jobs.admit(record, live, change.moved)
@@ -133,6 +135,7 @@ class Admissions:
             expected_s=plan.delivery_s,
             earliest_deadline_s=admission.earliest_deadline_s(plan.delivery_s),
             satellites=tuple(sorted({task.node for task in captures})),
+            likely_by_s=self._state.slips.likely_by_s(self._first_revision(plan), start_s),
         )
         return Answer(200, quote=quote)
 
@@ -143,7 +146,11 @@ class Admissions:
         )
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
-        return PlanRequest(job, from_s, start_s, due_s, self._state.to_avoid())
+        state = self._state
+        return PlanRequest(job, from_s, start_s, due_s, state.to_avoid(), performance=state.performance)
+
+    def _first_revision(self, plan: Plan) -> Revision:
+        return Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")
 
     def _live_jobs(self) -> Iterator[AdmittedJob]:
         return (

@@ -6,6 +6,7 @@ The leader updates it from telemetry and heartbeats. Everything else only reads 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.outages import Outages
+from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
 from overfly.ground.network.membership import SILENT_WALL_S, Membership
 from overfly.ground.term import Term
@@ -29,6 +30,7 @@ class FleetState:
         self.stores = StoreReports()
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""
+        self.slips = Slips()
         self.blamed_s: dict[str, float] = {}
         """When each node was last blamed for the setback of any job."""
 

@@ -319,7 +319,10 @@ class JobController:
             planned_by=self._fleet_state.site,
             rebooked_s=live.rebooked_s | {output.step: revision.at_s for output in rebooked},
         )
-        record = replace(self.record, expected_s=plan.delivery_s, setback=self._setbacks.latest)
+        likely_by_s = self._fleet_state.slips.likely_by_s(revision, self.record.start_s)
+        record = replace(
+            self.record, expected_s=plan.delivery_s, likely_by_s=likely_by_s, setback=self._setbacks.latest
+        )
         self._enter(State.SAVING_PLAN, act.Save(record, live))
 
     def _saved(self) -> None:
@@ -345,6 +348,7 @@ class JobController:
             "nodes": nodes,
             "revision": plan.revision,
             "expected_s": plan.delivery_s,
+            "likely_by_s": self.record.likely_by_s,
             "spans": plan.spans(self.live.revisions[-1].at_s),
             **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
             **self._chosen_start(),

@@ -175,6 +175,7 @@ class JobRunner:
         if isinstance(action, act.SaveEnd):
             record = action.history.record
             await self._writer.end(action.history, action.earliest_due_s)
+            self._state.slips.add(record, action.history.revisions)
         else:
             await self._writer.mark_logged(record.key)
         self.handle(controller, events.Saved(record, controller.live))

@@ -15,6 +15,7 @@ from overfly.ground.estimation.outages import read_outages
 from overfly.ground.jobs.events import NodeChanged, Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
+from overfly.ground.leader.learning import Learning
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.pass_schedule import PassSchedule
@@ -58,6 +59,7 @@ class Leader:
         self.term, self.writer = Term(host.now()), FencedWriter(host.records, term)
         self.state = state = FleetState(host, fleet, contacts, membership, self.term)
         self.incidents = IncidentLog(host, state)
+        self.learning = Learning(host, state, self.writer)
         self.committer = Committer(fleet, host.planners, self.term)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
@@ -96,6 +98,7 @@ class Leader:
         unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
+        await self.learning.recover()
         self.term.since_s = self._host.now()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
@@ -104,6 +107,7 @@ class Leader:
         self.term.spawn(self._start_inherited_jobs)
         self.term.spawn(self._watch_nodes)
         self.term.spawn(self.jobs.vacating.watch)
+        self.term.spawn(self.learning.watch)
 
     def handle(self, message: msg.Message) -> None:
         match message:
@@ -186,6 +190,7 @@ class Leader:
         changed += [other for miss in telemetry.missed_contacts for other in self._suspect(node, miss)]
         if telemetry.damaged_s is not None:
             self.incidents.damage(node, telemetry.damaged_s)
+        self.learning.heard(telemetry)
         unknown = self.jobs.vacating.heard(telemetry, self.jobs.controllers)
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):

@@ -6,6 +6,7 @@
     history/KEY    what happened to it, from its end until it is archived.
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
     vacating/KEY its storage that satellites have not reported free, once its plan has gone: see `jobs/vacating.py`.
+    learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
 
@@ -30,6 +31,7 @@ LIVE = "live/"
 HISTORY = "history/"
 UNLOGGED = "unlogged/"
 VACATING = "vacating/"
+LEARNED = "learned"
 HEAD = "job.archive"
 SEGMENT = "segment/"
 JOBS_AND_HEAD = "job"

@@ -21,11 +21,11 @@ _LEVELS = {
     **dict.fromkeys(
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
-    **dict.fromkeys(("planner_borrowed", "planner_returned"), "info"),
+    **dict.fromkeys(("planner_borrowed", "planner_returned", "drift_ended"), "info"),
     **dict.fromkeys(
         ("refused", "parked", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"
     ),
-    **dict.fromkeys(("incident", "records_created", "loss_accepted"), "warning"),
+    **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
 _ERROR_KINDS = ("crash", "product_lost", "archive_lost", "records_lost", "damaged", "cannot_start")

@@ -14,6 +14,7 @@ import asyncio
 import math
 from collections import deque
 from enum import Enum, auto
+from functools import partial
 
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import node_id
@@ -199,7 +200,9 @@ class Link:
             self._lose(broken=True)
             return
         self._allow_for_pause()
-        self._due += self._pacer.take(now_s, self._timeouts.burst_s)
+        self._due += (crossed := self._pacer.take(now_s, self._timeouts.burst_s))
+        if (rate_share := self._pacer.timed(crossed)) is not None:
+            self._clock.at(now_s, partial(tell, self._radio.core.timed, self.contact, rate_share))
         while self._due and not connection.full and self.may_write():
             bundle = self._due[0]
             if isinstance(bundle, DataBundle):

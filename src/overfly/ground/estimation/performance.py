@@ -1,0 +1,71 @@
+"""Estimates how steps and links really perform, from the measurements that come with telemetry.
+
+Each quantity has an exponentially weighted mean and variance. Its first measurements weigh equally, so a cold start
+learns as fast as they come. Until an op or a kind of link has a few of its own, it is taken to be like the others.
+"""
+
+import math
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from overfly.model.fleet import Fleet
+from overfly.model.performance import Factor, LinkKind, LinkMeasurement, Performance, StepMeasurement
+
+_OWN_SAMPLES = 8
+"""An op or a kind of link is judged by its own measurements once it has this many."""
+_ALL = ""
+"""The name under which the measurements of all ops, or of all links, are taken together."""
+_LINK_KINDS: tuple[LinkKind, ...] = ("crosslink", "pass")
+_DIGITS = 3
+"""Factors are rounded, so that a world that keeps to its figures again is soon planned without any margin."""
+_LEAST_MEAN = 10**-_DIGITS
+
+
+class Moments(Struct, array_like=True):
+    """The running mean and variance of one quantity."""
+
+    samples: int = 0
+    mean: float = 1.0
+    variance: float = 0.0
+
+    def add(self, value: float, memory: int) -> None:
+        """Take in a measurement, and let those before the last `memory` fade."""
+        self.samples += 1
+        weight, gap = 1 / min(self.samples, memory), value - self.mean
+        self.mean += weight * gap
+        self.variance = (1 - weight) * (self.variance + weight * gap**2)
+
+
+class PerformanceEstimator(Struct):
+    """The moments of every quantity, by op or by kind of link. It is saved in the records as it is."""
+
+    step_time: dict[str, Moments] = {}
+    output_size: dict[str, Moments] = {}
+    link_rate: dict[str, Moments] = {}
+
+    def add(self, steps: Iterable[StepMeasurement], links: Iterable[LinkMeasurement], memory: int) -> None:
+        for step in steps:
+            _add(self.step_time, step.op, step.time, memory)
+            _add(self.output_size, step.op, step.size, memory)
+        for link in links:
+            _add(self.link_rate, link.kind, link.rate, memory)
+
+    def performance(self, fleet: Fleet) -> Performance:
+        return Performance(
+            {op: _factor(self.step_time, op) for op in fleet.ops},
+            {op: _factor(self.output_size, op) for op in fleet.ops},
+            {kind: _factor(self.link_rate, kind) for kind in _LINK_KINDS},
+        )
+
+
+def _add(moments: dict[str, Moments], name: str, value: float, memory: int) -> None:
+    for key in (name, _ALL):
+        moments.setdefault(key, Moments()).add(value, memory)
+
+
+def _factor(moments: dict[str, Moments], name: str) -> Factor:
+    own = moments.get(name) or Moments()
+    best = own if own.samples >= _OWN_SAMPLES else moments.get(_ALL, own)
+    mean, deviation = round(best.mean, _DIGITS), round(math.sqrt(best.variance), _DIGITS)
+    return Factor(max(mean, _LEAST_MEAN), deviation, own.samples)

@@ -1,0 +1,82 @@
+"""Keeps what ground control learns of the fleet up to date and in the records, and warns when the fleet drifts.
+
+What is learned outlives a leader: it is saved every few minutes, and the next leader begins with it. It can all be
+learned again, so it is in no backup, and nothing waits for it to be saved.
+"""
+
+import math
+
+from msgspec import Struct, msgpack
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.performance import PerformanceEstimator
+from overfly.ground.estimation.slips import Slips
+from overfly.ground.records.schema import LEARNED, encode
+from overfly.ground.records.writer import FencedWriter
+from overfly.model.messages import Telemetry
+from overfly.model.performance import SURE_SAMPLES, Factor
+from overfly.model.ports import SiteHost, sleep
+
+_STANDARD_ERRORS = 3
+"""A mean counts as having drifted only if it is this many standard errors from 1, so that chance raises no alarm."""
+
+
+class _Saved(Struct):
+    estimator: PerformanceEstimator
+    slips: Slips
+    drifted: list[tuple[str, str]]
+
+
+class Learning:
+    """The only writer of `state.performance`, for one term."""
+
+    def __init__(self, host: SiteHost, state: FleetState, writer: FencedWriter) -> None:
+        self._host, self._state, self._writer = host, state, writer
+        self._policy = state.fleet.policy.learning
+        self._estimator = PerformanceEstimator()
+        self.drifted: list[tuple[str, str]] = []
+        """The quantities whose alarm is raised, each with its op or kind of link."""
+
+    async def recover(self) -> None:
+        """Begin with what the last leader had learned."""
+        if entry := await self._host.records.get(LEARNED):
+            saved = msgpack.decode(entry.value, type=_Saved)
+            self._estimator, self._state.slips, self.drifted = saved.estimator, saved.slips, saved.drifted
+        self._state.performance = self._estimator.performance(self._state.fleet)
+
+    def heard(self, telemetry: Telemetry) -> None:
+        if telemetry.steps or telemetry.links:
+            self._estimator.add(telemetry.steps, telemetry.links, self._policy.memory)
+            self._state.performance = self._estimator.performance(self._state.fleet)
+
+    async def watch(self) -> None:
+        """Review the alarms and save what has changed, for as long as this site leads."""
+        saved = self._encoded()
+        while True:
+            await sleep(self._host, self._policy.save_gap_s)
+            if not self._state.term.is_open:
+                return
+            self._review_drift()
+            if (latest := self._encoded()) != saved:
+                await self._writer.write({LEARNED: latest})
+                saved = latest
+
+    def _encoded(self) -> bytes:
+        return encode(_Saved(self._estimator, self._state.slips, self.drifted))
+
+    def _review_drift(self) -> None:
+        """Raise the alarm for each mean that has left its figure, and end it once the mean is halfway back."""
+        for key, factor in self._state.performance.factors().items():
+            fields = {"quantity": key[0], "of": key[1], "mean": factor.mean, "deviation": factor.deviation}
+            if key not in self.drifted and self._has_drifted(factor):
+                self.drifted.append(key)
+                self._host.log("drifted", **fields)
+            elif key in self.drifted and abs(factor.mean - 1) < self._policy.drift_share / 2:
+                self.drifted.remove(key)
+                self._host.log("drift_ended", **fields)
+
+    def _has_drifted(self, factor: Factor) -> bool:
+        if factor.samples < SURE_SAMPLES:
+            return False
+        error = factor.deviation / math.sqrt(min(factor.samples, self._policy.memory))
+        return abs(factor.mean - 1) > max(self._policy.drift_share, _STANDARD_ERRORS * error)

@@ -91,7 +91,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             node,
             start_s=float(placed.start_s),
             end_s=placed.start_s + graph.duration_s[step.id],
-            size_mb=graph.artifacts[step.id].size_mb,
+            size_mb=graph.declared_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
             target=Target(step.lat, step.lon, window_end_s) if step.op == CAPTURE else None,

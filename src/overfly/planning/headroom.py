@@ -1,9 +1,11 @@
 """Admission control: the time and storage that a new job's plan must leave unused for the job to be accepted.
 
-Every job must be delivered some margin before its deadline, to absorb small delays. A routine job must also leave
-headroom, so that under overload it is refused while an urgent job or a repair still fits. The headroom is a longer
-margin when the processors are heavily reserved or urgent jobs queue for the cameras, and a share of each satellite's
-storage. The longer margin also gives routine jobs the slack to make way for urgent ones.
+Every job must be delivered some margin before its deadline, to absorb small delays. The margin grows with the
+spread that is observed in steps and links.
+
+A routine job must also leave headroom, so that under overload it is refused while an urgent job or a repair still fits.
+The headroom is a longer margin when the processors are heavily reserved or urgent jobs queue for the cameras, and a
+share of each satellite's storage. The longer margin also gives routine jobs the slack to make way for urgent ones.
 
 Crosslink time is kept for repairs in another way. The longer the crosslinks' backlog, the less of their time a new plan
 may take. So the jobs that would load them most are refused first, and the backlog stays short of a jam.
@@ -35,6 +37,7 @@ class Admission:
         self._start_s = request.start_s
         self._is_urgent = request.job.priority == "urgent"
         self._busy_share = 0.0
+        self._spread_share = min(policy.spread_margin * request.performance.spread, policy.busy_margin_share)
         self.headroom = 0
         """How much of each satellite's storage the plan must leave free, in parts of `FULL`."""
         is_controlled = request.progress is None and request.now_s >= policy.starts_s
@@ -64,7 +67,9 @@ class Admission:
     def _margin_s(self, deadline_s: float) -> float:
         policy = self._policy
         margin_s = min(policy.max_margin_s, policy.margin_share * deadline_s) / (2 if self._is_urgent else 1)
-        return max(policy.min_margin_s, margin_s) + self._busy_share * min(deadline_s, 4 * 3600)
+        return max(policy.min_margin_s, margin_s) + (self._busy_share + self._spread_share) * min(
+            deadline_s, 4 * 3600
+        )
 
 
 def refusal_for_reserve(request: PlanRequest, refusal: Refusal) -> Refusal:

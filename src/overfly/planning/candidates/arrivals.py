@@ -62,7 +62,8 @@ class Estimates:
         if not group.typical or not group.captures:
             return
         tier, problem = self._tier, self._tier.problem
-        rows = ((o.option.node, o.ready_s, o.option.cut == ON_BOARD) for o in group.captures)
+        buffer_s = problem.graph.buffer_after_s(group.typical.exports)
+        rows = ((o.option.node, o.ready_s + buffer_s, o.option.cut == ON_BOARD) for o in group.captures)
         nodes, ready_s, on_board = map(np.array, zip(*rows, strict=True))
         slack_s = (
             problem.policy.search.slack_s + max(0, tier.covered_s - ready_s[0]) if self._is_local else NEVER
@@ -84,8 +85,9 @@ class Estimates:
             for pieces, holders in _by_holders(self._work.available.get(step, made)):
                 part_s = np.full_like(time_s, NEVER)
                 if in_orbit := {node: t for node, t in holders.items() if node != problem.ground}:
+                    sources = problem.sources(in_orbit, problem.graph.buffer_s[step])
                     spread(
-                        self._net, tier.timelines, tier.objective, *problem.sources(in_orbit), self._goal,
+                        self._net, tier.timelines, tier.objective, *sources, self._goal,
                         problem.batches(step, pieces)[1], tier.is_thorough, tier.limit_s, part_s, cost,
                     )  # fmt: skip
                 part_s[list(holders)] = list(holders.values())

@@ -212,6 +212,7 @@ class _Offload:
         problem, graph = tier.problem, tier.problem.graph
         self._tier, self._batches_mb = tier, problem.batches_mb(graph.reads(steps))
         self.load = Load(graph.slots_s(steps), graph.size_mb([*graph.reads(steps), *steps]))
+        self._buffer_s = graph.buffer_after_s(graph.reads(steps))
         self._work_s = int(self.load.steps_s.sum())
         self._net = tier.net._replace(max_nodes=_OFFLOAD_NODES)
         self._timelines = tier.timelines._replace(headroom=max(tier.timelines.headroom, _OFFLOAD_HEADROOM))
@@ -226,6 +227,7 @@ class _Offload:
         arrive_by_s = min(limit_s - self._work_s, NEVER if tier.is_thorough else ready_s + policy.slack_s)
         found = find_offloads(
             self._net, self._timelines, problem.prices, tier.objective, problem.commanded_s,
-            *problem.sources(holders), self._batches_mb, self.load, arrive_by_s, limit_s, wanted,
+            *problem.sources(holders, self._buffer_s), self._batches_mb, self.load, arrive_by_s, limit_s,
+            wanted,
         )  # fmt: skip
         return list(found.tolist())

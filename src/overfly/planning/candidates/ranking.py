@@ -68,7 +68,8 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
         problem.batches_mb([graph.job.product]),
         NEVER if tier.is_thorough else policy.slack_s,
     )
-    down = estimate_downlinks(tier.net, tier.timelines, nodes, done_s, batches_mb, tier.limit_s, slack_s)
+    ready_s = done_s + graph.buffer_s[graph.job.product]
+    down = estimate_downlinks(tier.net, tier.timelines, nodes, ready_s, batches_mb, tier.limit_s, slack_s)
     candidates = []
     for node, down_s, air_s in zip(nodes.tolist(), *down.tolist(), strict=True):
         if down_s < NEVER:

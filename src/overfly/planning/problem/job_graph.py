@@ -12,11 +12,14 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from overfly.model.artifact import Artifact
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
+from overfly.model.performance import Performance
+from overfly.planning.problem.expectations import Expectations
 from overfly.resources.timelines import Ints
 
 _SHORT_CHAIN = 4
@@ -42,16 +45,22 @@ class TilePipeline(NamedTuple):
 
 
 class JobGraph:
-    def __init__(self, job: Job, fleet: Fleet) -> None:
+    def __init__(self, job: Job, fleet: Fleet, performance: Performance) -> None:
         self.job = job
         self.steps = job.steps[:-1]
         """Every step but the downlink."""
         self.position = {step.id: i for i, step in enumerate(self.steps)}
-        sizes_mb = output_sizes_mb(job, fleet)
+        self.expectations = expected = Expectations(job, fleet, performance)
+        self.declared_mb = output_sizes_mb(job, fleet)
+        """The size of each output by the fleet file. Its number of pieces follows from that, whatever is expected."""
         self.artifacts = {
-            step: fleet.artifact(size_mb, job.readers[step]) for step, size_mb in sizes_mb.items()
+            step: replace(fleet.artifact(size_mb, job.readers[step]), size_mb=expected.sizes_mb[step])
+            for step, size_mb in self.declared_mb.items()
         }
-        self.duration_s = {step.id: duration_s(step, sizes_mb, fleet) for step in self.steps}
+        self.duration_s = {
+            step.id: duration_s(step, expected.sizes_mb, fleet) * expected.time_factor(step.op)
+            for step in self.steps
+        }
         self.capture_of: dict[str, str] = {}
         """For each step of a tile pipeline, that pipeline's capture."""
         members: dict[str, list[Step]] = {}
@@ -60,6 +69,8 @@ class JobGraph:
             if len(roots) == 1 and (root := roots.pop()) is not None:
                 self.capture_of[step.id] = root
                 members.setdefault(root, []).append(step)
+        self.buffer_s = expected.buffers_s(self.duration_s, self.capture_of)
+        """For each step, how long after its expected end its output is booked to leave."""
         self.pipelines = {root: self._pipeline(steps) for root, steps in members.items()}
         self.merge = tuple(step.id for step in self.steps if step.id not in self.capture_of)
         self.exports = {job.product}.union(*(pipeline.exports for pipeline in self.pipelines.values()))
@@ -77,6 +88,10 @@ class JobGraph:
 
     def slots_s(self, steps: Sequence[str]) -> Ints:
         return np.array([self.slot_s[step] for step in steps], np.int64)
+
+    def buffer_after_s(self, steps: Iterable[str]) -> int:
+        """Return the longest buffer of `steps`."""
+        return max(self.buffer_s[step] for step in steps)
 
     def reads(self, steps: Sequence[str]) -> list[str]:
         """Return the outputs that `steps` read from other steps."""

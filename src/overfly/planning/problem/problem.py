@@ -83,10 +83,14 @@ class Problem:
         """Return the sizes of the batches in which the whole outputs of `steps` travel."""
         return np.concatenate([self.batches(step, self.graph.artifacts[step].pieces)[1] for step in steps])
 
-    def sources(self, holders: Holders) -> tuple[Ints, Ints]:
-        """Return the node numbers of `holders`, and when each has both the data and a command to send it."""
+    def sources(self, holders: Holders, buffer_s: int = 0) -> tuple[Ints, Ints]:
+        """Return the node numbers of `holders`, and when each has both the data and a command to send it.
+
+        Data that is not there yet is taken to come `buffer_s` later than expected.
+        """
         ready_s = [
-            max(since_s + self.hop_guard_s, self.commanded_s[node]) for node, since_s in holders.items()
+            max(since_s + self.hop_guard_s + buffer_s * (since_s > self.now_s), self.commanded_s[node])
+            for node, since_s in holders.items()
         ]
         return np.array(list(holders), np.int64), np.array(ready_s, np.int64)
 

@@ -31,6 +31,8 @@ ANY_NEIGHBOUR = -1
 """A value for a search's `goal`: any neighbour of a source that has room to store the data until the job ends."""
 EVERYWHERE = -2
 """A value for a search's `goal`: no destination, so that the search visits every node that it can reach."""
+_LONGEST_BOOKING_S = 300
+"""A booked pass leaves a margin for about this much of a product's airtime at most. A larger one takes several."""
 
 KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIRTIME, SLOWEST = range(8)
 """The columns of a node's row in the search tree.
@@ -63,6 +65,8 @@ class Network(NamedTuple):
     parts_per_mb: NDArray[np.float64]
     open_guard_s: int
     close_guard_s: int
+    stretch: float
+    """The share of a piece's wait for its slot's end that is left free before the contact closes: see `last_end_s`."""
     hop_guard_s: int
     stall_s: int
     hold_until_s: int
@@ -85,15 +89,18 @@ class Network(NamedTuple):
 
 def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
     """Return the network of the contacts from `start_s` to `end_s`, in which links cost nothing yet."""
-    settings, policy = problem.fleet.settings, problem.policy
+    settings, policy, expected = problem.fleet.settings, problem.policy, problem.graph.expectations
+    product_s = 8 * expected.sizes_mb[problem.graph.job.product] / problem.fleet.ground_link.down_mbps
+    overrun_s = expected.closing_s + round(expected.stretch * min(product_s, _LONGEST_BOOKING_S))
     return Network(
-        contacts=problem.contacts.table(start_s, end_s),
+        contacts=expected.at_booked_rates(problem.contacts.table(start_s, end_s)),
         usable=problem.usable,
         satellites=problem.ground,
         resources=problem.ledger.resources.first,
         parts_per_mb=problem.ledger.resources.parts_per_mb,
         open_guard_s=math.ceil(settings.open_guard_s),
-        close_guard_s=math.ceil(settings.close_guard_s),
+        close_guard_s=math.ceil(settings.close_guard_s) + expected.closing_s,
+        stretch=expected.stretch,
         hop_guard_s=problem.hop_guard_s,
         stall_s=policy.transfers.stall_s,
         hold_until_s=problem.hold_until_s,
@@ -105,7 +112,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
             commanded_s=problem.commanded_s,
             radio_lane=problem.fleet.crosslink.terminals,
             pointing_s=math.ceil(problem.fleet.pointing_s),
-            slack_s=max(policy.transfers.booking_slack_s, math.ceil(settings.close_guard_s)),
+            slack_s=max(policy.transfers.booking_slack_s, math.ceil(settings.close_guard_s)) + overrun_s,
             repoint_s=max(1, math.ceil(problem.fleet.ground_link.repoint_s)),
         ),
         max_nodes=NEVER,
@@ -118,6 +125,12 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
 @njit(cache=True, inline="always")
 def airtime_s(size_mb: float, mbps: float, mb_per_mbit: float) -> int:
     return max(1, math.ceil(size_mb / (mbps * mb_per_mbit)))
+
+
+@njit(cache=True, inline="always")
+def last_end_s(close_s: int, since_s: int, stretch: float) -> int:
+    """Return the latest end of a slot that is over by `close_s` even if its wait from `since_s` is `stretch` longer."""
+    return close_s - int(max(0, close_s - since_s) * stretch / (1 + stretch))
 
 
 @njit(cache=True, inline="always")
@@ -198,9 +211,10 @@ def search(
             cost_s = paid_s + int(net.airtime_cost * air_s)
             if lateness(from_s + air_s, enough_s) + cost_s >= to_beat:
                 continue
-            last_s = min(int(closes_s[c]) - net.close_guard_s, limit_s)
+            since_s = max(tree[node, SINCE], int(opens_s[c]))
+            last_s = min(last_end_s(int(closes_s[c]) - net.close_guard_s, since_s, net.stretch), limit_s)
             start_s = first_gap(busy, transmitter + lanes[c], from_s, air_s, last_s)
-            end_s, since_s = start_s + air_s, max(tree[node, SINCE], int(opens_s[c]))
+            end_s = start_s + air_s
             peer_key = lateness(end_s, enough_s) + cost_s
             if start_s == NEVER or peer_key >= to_beat:
                 continue

@@ -18,6 +18,7 @@ from overfly.planning.routing.search import (
     PARENT,
     Network,
     airtime_s,
+    last_end_s,
     lateness,
     search,
 )
@@ -122,9 +123,9 @@ def _retime(
     net: Network, timelines: Timelines, route: Ints, from_s: int, size_mb: float, limit_s: int
 ) -> bool:
     """Move each hop of `route`, in place, to the first free time on the same contact. Return whether all hops fit."""
-    table = net.contacts
+    table, since_s = net.contacts, from_s - net.hop_guard_s - 1
     for hop in route:
-        c = hop[_CONTACT]
+        c, since_s = hop[_CONTACT], max(since_s, hop[OPENS])
         air_s = airtime_s(size_mb, table.mbps[c], net.mb_per_mbit)
         if is_opening(net, c):
             start_s = max(from_s, hop[ENDS])
@@ -133,7 +134,7 @@ def _retime(
             hop[BOOKED_FROM] = hop[ENDS] + net.booking.slack_s + net.booking.repoint_s
         else:
             transmitter = net.resources[TRANSMITTER, hop[SENDER]] + table.lane[c]
-            last_s = min(int(table.end_s[c]) - net.close_guard_s, limit_s)
+            last_s = min(last_end_s(int(table.end_s[c]) - net.close_guard_s, since_s, net.stretch), limit_s)
             from_s = max(from_s, hop[OPENS] + net.open_guard_s)
             start_s = first_gap(timelines.busy, transmitter, from_s, air_s, last_s)
             if start_s == NEVER:

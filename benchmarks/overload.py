@@ -14,6 +14,17 @@ triple    27,000 jobs with 5% churn
 stormy    9,000 jobs with 20% churn
 recovery  27,000 jobs with 5% churn, and admission control off until 13:00
 halved    18,000 jobs with 5% churn, and half of the satellites lost for good at 12:00
+
+In these, steps, outputs and links also vary. `--seed` chooses their factors too.
+
+varied         `main` with times of 0.9 to 1.3, sizes of 0.8 to 1.2 and link rates of 0.8 to 1 times their figures
+varied-calm    the same without any other fault
+varied-double  the same as `varied`, with 18,000 jobs
+wide           `main` with 0.7 to 1.7, 0.6 to 1.5 and 0.6 to 1
+narrow         `main` with 1 to 1.15, 0.92 to 1.12 and 0.9 to 1
+
+With `--as-mean` nothing varies, and the fleet file has the means of those ranges in place of its figures. That world is
+as slow, and known to be, so no scheduler could do much better in the one that varies.
 """
 
 import argparse
@@ -24,6 +35,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from statistics import fmean
 from typing import NamedTuple
 
 import msgspec
@@ -39,6 +51,7 @@ from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.record import gc_paused, read_record
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
+from overfly.model.variation import EXACT, Variation
 from overfly.studies.study import Study
 from overfly.studies.variants import make_variants
 from overfly.workloads.faults import Fault, read_faults, read_variation, write_faults
@@ -59,8 +72,10 @@ class Day(NamedTuple):
     turn_h: float = 0
     """The hour at which admission control begins, or at which half of the fleet is lost."""
     is_halved: bool = False
+    variation: Variation = EXACT
 
 
+VARIED = Variation(0, (0.9, 1.3), (0.8, 1.2), (0.8, 1.0))
 DAYS = {
     "main": Day(9000, 0.05),
     "calm": Day(9000, 0),
@@ -69,6 +84,11 @@ DAYS = {
     "stormy": Day(9000, 0.2),
     "recovery": Day(27000, 0.05, turn_h=13),
     "halved": Day(18000, 0.05, turn_h=12, is_halved=True),
+    "varied": Day(9000, 0.05, variation=VARIED),
+    "varied-calm": Day(9000, 0, variation=VARIED),
+    "varied-double": Day(18000, 0.05, variation=VARIED),
+    "wide": Day(9000, 0.05, variation=Variation(0, (0.7, 1.7), (0.6, 1.5), (0.6, 1.0))),
+    "narrow": Day(9000, 0.05, variation=Variation(0, (1.0, 1.15), (0.92, 1.12), (0.9, 1.0))),
 }
 
 
@@ -96,6 +116,8 @@ class Result(msgspec.Struct):
     """The most new plans that one job had."""
     moved_tb: float
     check: str
+    likely_by_met: float | None = None
+    """The share of the jobs that met the nine-in-ten time that they were given at admission, in percent."""
 
 
 def halve(fleet: Fleet, churn: list[Fault], at_s: float, seed: int) -> list[Fault]:
@@ -106,8 +128,23 @@ def halve(fleet: Fleet, churn: list[Fault], at_s: float, seed: int) -> list[Faul
     return sorted([*kept, *(Fault(at_s, "dropout", node) for node in lost)], key=lambda fault: fault.at)
 
 
+def as_slow_as(variation: Variation) -> list[str]:
+    """Return the changes that give a fleet file the mean figures of `variation`."""
+    time, size, rate = (fmean(r) for r in (variation.step_time, variation.output_size, variation.link_rate))
+    rates = "crosslink.max_mbps", "crosslink.min_mbps", "ground_link.down_mbps", "ground_link.up_mbps"
+    return [
+        f"op.*.mb_per_s *= {1 / time}",
+        f"op.*.output_ratio *= {size}",
+        *(f"{key} *= {rate}" for key in rates),
+    ]
+
+
 def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
-    changes = list(args.set)
+    changes, variation = list(args.set), read_variation(args.faults)
+    if variation == EXACT != day.variation:
+        variation = replace(day.variation, seed=args.seed)
+    if args.as_mean:
+        changes, variation = [*as_slow_as(variation), *changes], EXACT
     if day.turn_h and not day.is_halved:
         changes.insert(0, f"policy.admission.starts_s = {day.turn_h * HOUR_S}")
     study = Study(
@@ -125,7 +162,7 @@ def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
         faults = make_churn(fleet, args.seed, args.hours + CHURN_TAIL_H, rate) if rate else []
     if day.is_halved:
         faults = halve(fleet, faults, day.turn_h * HOUR_S, args.seed)
-    write_faults(folder / "faults.jsonl", faults, read_variation(args.faults))
+    write_faults(folder / "faults.jsonl", faults, variation)
     return replace(scenario, faults_path=folder / "faults.jsonl", out=args.out or scenario.out)
 
 
@@ -200,9 +237,10 @@ def measure(args: argparse.Namespace, day: Day, folder: Path) -> Result:
         return None if wait_s is None else round(wait_s / 60, 1)
 
     summary, replans = record.summary, [len(log.all(Replanned)) for log in logs]
+    met = verdict.figures.get("likely_by_met_share")
     return Result(
         args.scenario,
-        args.label,
+        args.label or ("as mean" if args.as_mean else ""),
         args.seed,
         summary.jobs,
         *(in_minutes(f"wait_p{rank}") for rank in (50, 95, 99)),
@@ -217,6 +255,7 @@ def measure(args: argparse.Namespace, day: Day, folder: Path) -> Result:
         most_replans=max(replans),
         moved_tb=round(verdict.figures["moved_tb"] or 0, 1),
         check=", ".join(broken) or "held",
+        likely_by_met=None if met is None else round(100 * met, 1),
     )
 
 
@@ -259,8 +298,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--churn", type=float, help="in place of the scenario's, such as 0.1")
     add("--turn-hour", type=int, help="in place of the hour that `recovery` or `halved` names")
     add("--workload", type=Path, help="play this file, and no generated day")
-    add("--faults", type=Path, help="play this file, and no generated churn")
+    add("--faults", type=Path, help="play this file, and no generated churn; a `vary` line in it counts")
     add("--set", action="append", default=[], help="change the fleet file, as in 'policy.costs.hop_s = 30'")
+    add(
+        "--as-mean",
+        action="store_true",
+        help="make the fleet as slow as the variation's mean, and let nothing vary",
+    )
     add("--cores", type=int, default=4, help="for the simulation; default: 4")
     add("--speed", type=float, default=0, help="run on real processes at this speed, and not in simulation")
     add("--checkout", type=Path, default=ROOT, help="the version to measure; default: this one")

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Delivered, Replanned
+from overfly.audit.events import Booked, Delivered, Replanned
 from overfly.audit.feasibility import explained, overran, relied_on
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import Outage
@@ -51,11 +51,27 @@ def job_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
         figures |= percentiles(f"captures_{label}_wait_p{{}}_s", waits_s)
     if steps := sum(len({output.step for output in log.made}) for log, _ in jobs):
         figures["executions_per_step"] = sum(len(log.made) for log, _ in jobs) / steps
+    if (met := likely_by_met(logs)) is not None:
+        figures["likely_by_met_share"] = met
     gap_s = _longest_admission_gap_s(logs)
     figures["longest_admission_gap_s"] = gap_s
     if not audit.record.summary.simulated:
         figures["longest_admission_gap_wall_s"] = gap_s / audit.record.summary.speed
     return figures
+
+
+def likely_by_met(logs: Iterable[JobLog]) -> float | None:
+    """Return the share of the jobs that were delivered by the nine-in-ten time that they were given at admission.
+
+    Cancelled jobs do not count. Return None if no job was given such a time.
+    """
+    firsts = ((log, min(log.all(Booked), key=lambda e: e.t, default=None)) for log in logs)
+    met = [
+        log.ending == "delivered" and log.ended_s <= first.likely_by_s
+        for log, first in firsts
+        if first and first.likely_by_s is not None and log.ending != "cancelled"
+    ]
+    return sum(met) / len(met) if met else None
 
 
 def repair_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:

@@ -239,6 +239,9 @@ class PlannerQueue:
 def _with_others(request: PlanRequest, others: OtherJobs, survey: Proposal) -> PlanRequest:
     """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
     if in_the_way := others.requests(survey.in_the_way, request.now_s):
-        in_the_way = tuple(replace(other, avoid=other.avoid | request.avoid, performance=request.performance) for other in in_the_way)
+        in_the_way = tuple(
+            replace(other, avoid=other.avoid | request.avoid, performance=request.performance)
+            for other in in_the_way
+        )
         return replace(request, in_the_way=in_the_way, unaided_s=survey.delivery_s)
     return replace(request, slack_s=others.slack_s())

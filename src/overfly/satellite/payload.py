@@ -179,7 +179,9 @@ class Processor:
             except OverflyError as error:
                 self._owner.failed(task, str(error))
                 return
-            self._owner.measured(StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb))
+            self._owner.measured(
+                StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
+            )
             attempts = {source.step: source.attempt for source in task.inputs}
             self._owner.made(
                 task, data, size_mb, lineage, "computed", start=execution.start_s, inputs=attempts

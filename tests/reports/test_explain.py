@@ -11,6 +11,7 @@ from overfly.reports.from_history import explain_history
 from overfly.reports.from_record import explain_record
 from overfly.reports.text import render
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
+from tests.audit.test_ground import mask_at_alpha, with_ground
 
 
 def explain(draft, *arguments):
@@ -30,6 +31,16 @@ def test_a_record_tells_where_steps_ran_which_way_data_went_and_where_the_time_w
     assert ways == [([CAMERA, WORKER], 1000, 205), ([WORKER, "alpha"], 600, 320)]
     assert sum(explanation["spent_s"].values()) == 315
     assert explain(draft, "j").stdout.startswith("j was delivered in 5.2 min, 174.8 min before its deadline.")
+
+
+def test_a_record_tells_which_steps_ran_on_the_ground_and_what_crossed_the_lines(tmp_path):
+    draft = Draft(tmp_path)
+    with_ground(draft)
+    mask_at_alpha(draft)
+    told = explain(draft, "j").stdout
+    assert f"on {CAMERA}" in told
+    assert "cloud_mask  at the station alpha" in told
+    assert "alpha > beta" in told
 
 
 def test_a_late_job_is_put_down_to_its_own_fault_and_no_other(tmp_path):

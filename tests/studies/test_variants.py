@@ -57,6 +57,13 @@ def test_a_change_reaches_any_key_and_leaves_the_rest(tmp_path):
     )
 
 
+def test_a_fleet_is_given_processors_on_the_ground(tmp_path):
+    changes = "ground.speedup = 4", "ground.backhaul_mbps = 250", "station.oregon.processors = 3"
+    oregon = fleet_with(tmp_path, *changes).capabilities["oregon"]
+    assert (oregon.processors, oregon.line_mbps, oregon.operations["mosaic"].mb_per_s) == (3, 250, 200)
+    assert len(make_variants(read_study(EXAMPLES / "kestrel-ground-study.toml", {"hours": 0.1}))) == 5
+
+
 def test_stations_are_added_and_removed(tmp_path):
     fleet = fleet_with(tmp_path, f"station += {KIRUNA}", "station -= punta-arenas, oregon")
     assert [s.name for s in fleet.stations] == ["svalbard", "puertollano", "singapore", "mingenew", "kiruna"]

@@ -101,10 +101,15 @@ def job_table(jobs: Sequence[JobRecord]) -> str:
 
 
 def quote_line(quote: Quote) -> str:
+    steps: dict[str, list[str]] = {}
+    for step, node in quote.nodes.items():
+        steps.setdefault(f"at the station {node}" if node in quote.stations else f"on {node}", []).append(
+            step
+        )
     return (
         f"It fits: captured by {', '.join(quote.satellites)} from {minutes(quote.first_capture_s - quote.start_s)} "
         f"after its start, and delivered after {minutes(quote.expected_s - quote.start_s)}. Nothing is reserved."
-    )
+    ) + "".join(f"\n  {place}: {', '.join(there)}" for place, there in steps.items())
 
 
 def _status_line(status: RunStatus) -> str:

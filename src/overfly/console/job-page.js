@@ -68,7 +68,9 @@ export class JobPage {
     const width = Math.max(640, $("#job").clientWidth - (innerWidth > 1100 ? BESIDE_PX : 62));
     const latencyS = latencyOf(record, nowS);
     const slipS = (record.ended_s ?? record.expected_s) - revisions[0].expected_s;
-    const relays = new Set(transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)));
+    const relays = new Set(transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)).filter((node) => !this.stations.has(node)));
+    const working = [...new Set(tasks.map((task) => task.node))];
+    const onGround = working.filter((node) => this.stations.has(node));
     const movedMb = transfers.reduce((sum, transfer) => sum + transfer.size_mb, 0);
     const steps = card("Steps", "green once it is known to have ended",
       html("div", { class: "scroll" }, drawDag(job.steps, width, (step) => this.#describe(step, nowS))));
@@ -76,7 +78,7 @@ export class JobPage {
       html("div", { class: "scroll" }, drawTimeline(history, this.stations, nowS, width)),
       html("ul", { class: "legend" },
         key("box compute", "planned"), key("box full compute", "processed"), key("box full capture", "captured"),
-        key("line link", "planned crosslink route"), key("line pass", "planned downlink route")));
+        key("line link", "planned crosslink route"), key("line pass", "planned route to a station")));
     show($("#job"), [
       html("div", { class: "title" },
         back(),
@@ -89,7 +91,8 @@ export class JobPage {
         figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
         figure("First expected", moment(revisions[0].expected_s, timeOfDay),
           latencyS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
-        figure("Satellites at work", new Set(tasks.map((task) => task.node)).size, `and ${relays.size} relaying`),
+        figure("Satellites at work", working.length - onGround.length, `and ${relays.size} relaying`),
+        onGround.length > 0 && figure("On the ground", `${tasks.filter((task) => task.on_ground).length} of ${tasks.length} steps`, `at ${onGround.join(", ")}`),
         figure("Data sent", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
       html("div", { class: "stack" }, job.steps.length > MAX_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
       html("div", { class: "stack" },
@@ -116,6 +119,7 @@ export class JobPage {
       return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${timeOfDay(record.expected_s)}.`)];
     }
     const facts = { "Delivered": timeOfDay(record.ended_s), "Modelled size": `${count(Math.round(delivery.size_mb))} MB`, "SHA-256": delivery.sha256 };
+    if (delivery.sites) facts["Delivered to"] = delivery.sites.join(", ");
     return [
       this.#picture && html("img", { src: this.#picture, alt: "A quick look at the product" }),
       html("dl", {}, Object.entries(facts).flatMap(([name, value]) => [html("dt", {}, name), html("dd", { title: value }, value)])),

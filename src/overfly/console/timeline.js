@@ -1,5 +1,5 @@
 // A job across the fleet: a lane for each node that has a part in it, and the routes between them.
-// An outline is what was planned. It is filled where the satellite has reported the step, at the time it reported.
+// An outline is what was planned. It is filled where the node has reported the step, at the time it reported.
 
 import { clip } from "./dag.js";
 import { svg } from "./dom.js";

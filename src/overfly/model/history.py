@@ -30,7 +30,7 @@ class Revision(Struct, frozen=True):
 
 
 class PlacedStep(Struct, frozen=True):
-    """One step of a job, with the satellite and the time at which the plan runs it."""
+    """One step of a job, with the node and the time at which the plan runs it."""
 
     step: str
     attempt: int
@@ -41,7 +41,9 @@ class PlacedStep(Struct, frozen=True):
     size_mb: float
     """The size of the step's output."""
     reported_end_s: float | None
-    """The step's end time as its satellite reported it, or None if no report has come."""
+    """The step's end time as its node reported it, or None if no report has come."""
+    on_ground: bool = False
+    """Whether the node is a station."""
 
 
 class Leg(Struct, frozen=True):
@@ -70,11 +72,13 @@ class JobHistory(Struct, frozen=True):
     transfers: tuple[PlannedTransfer, ...]
 
 
-def placed_steps(plan: Plan, runs: tuple[Run, ...]) -> tuple[PlacedStep, ...]:
+def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:
     ends_s = {run.output: run.end_s for run in runs}
     return tuple(
         PlacedStep(
-            t.output.step, t.output.attempt, t.op, t.node, t.start_s, t.end_s, t.size_mb, ends_s.get(t.output)
+            *(t.output.step, t.output.attempt, t.op, t.node, t.start_s, t.end_s, t.size_mb),
+            reported_end_s=ends_s.get(t.output),
+            on_ground=fleet.is_station(t.node),
         )
         for t in plan.tasks
     )

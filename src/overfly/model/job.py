@@ -162,6 +162,10 @@ class Quote(Struct, frozen=True):
     """The satellites that would take the job's images."""
     likely_by_s: float | None = None
     """The time by which nine in ten jobs with such a plan are delivered."""
+    nodes: dict[str, str] = {}
+    """The node on which each step but the downlink would run, by the step's id."""
+    stations: tuple[str, ...] = ()
+    """Those of `nodes` that are on the ground."""
 
 
 class ErrorBody(Struct, frozen=True, omit_defaults=True):

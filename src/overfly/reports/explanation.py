@@ -14,7 +14,7 @@ PART_LABELS: dict[Part, str] = {
     "access": "waiting for access, and the capture",
     "queue": "waiting for a processor",
     "work": "processing",
-    "gathering": "moving data between satellites",
+    "gathering": "moving data to the next step",
     "downlink": "bringing the product down",
     "repair": "waiting for a repair",
 }
@@ -29,6 +29,8 @@ class Execution(Struct, frozen=True):
     end_s: float
     note: Literal["", "planned", "not used"] = ""
     """`planned` if no telemetry has confirmed this execution yet, or `not used` if the product used another attempt."""
+    on_ground: bool = False
+    """Whether the node is a station."""
 
 
 class Route(Struct, frozen=True):

@@ -24,6 +24,7 @@ def explain_history(history: JobHistory) -> Explanation:
         Execution(
             *(task.step, task.attempt, task.op, task.node, *_span_s(task)),
             note="" if delivered or task.reported_end_s is not None else "planned",
+            on_ground=task.on_ground,
         )
         for task in history.tasks
     )

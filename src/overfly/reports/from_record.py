@@ -68,7 +68,7 @@ def explain_record(folder: Path, key: str) -> Explanation:
         log.ended_s if log.ending else None,
         late=log.late(),
         reason=next(filter(None, reasons), None) if log.ending == "failed" else None,
-        executions=tuple(sorted(_executions(log), key=lambda execution: execution.start_s)),
+        executions=tuple(sorted(_executions(log, record), key=lambda execution: execution.start_s)),
         routes=merged(_routes(log, record)),
         spent_s=time_spent_s(legs) if legs else {},
         setbacks=tuple(sorted(_setbacks(log, record), key=lambda setback: (setback.at_s, setback.what))),
@@ -89,21 +89,28 @@ def _explain_not_admitted(log: JobLog) -> Explanation:
     )
 
 
-def _executions(log: JobLog) -> Iterator[Execution]:
+def _executions(log: JobLog, record: Record) -> Iterator[Execution]:
     assert log.job
     accepted = next((delivery.attempts for delivery in log.all(Delivered)), {})
     for (step, attempt), made in log.made.items():
         op, used = log.job.step[step].op, accepted.get(step, attempt) == attempt
-        yield Execution(step, attempt, op, made.node, made.start, made.t, "" if used else "not used")
+        on_ground = record.fleet.is_station(made.node)
+        yield Execution(
+            step, attempt, op, made.node, made.start, made.t, "" if used else "not used", on_ground
+        )
 
 
 def _routes(log: JobLog, record: Record) -> Iterator[Route]:
-    """Return each piece's routes, from the node that made it to its last holder or to its first station."""
+    """Return each piece's routes, from the node that made it to its last holder.
+
+    A route ends at its first station, unless the lines between stations are limited. It then goes on to the end.
+    """
     ways: dict[tuple[str, int, float, str], Route] = {}
     passed_on = set()
     for piece in log.all(Stored):
         name = (piece.step, piece.attempt, piece.offset_mb)
-        if piece.source is None or record.fleet.is_station(piece.source):
+        is_shown_on_ground = record.fleet.ground is not None and piece.t <= log.ended_s
+        if piece.source is None or (record.fleet.is_station(piece.source) and not is_shown_on_ground):
             continue
         before = ways.get((*name, piece.source))
         passed_on.add((*name, piece.source))

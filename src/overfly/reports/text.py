@@ -111,7 +111,7 @@ def _steps(explanation: Explanation) -> list[tuple[str, ...]]:
             f"{_at(explanation, run.start_s)} to {_at(explanation, run.end_s)}",
             _output(run.step, run.attempt),
             run.op,
-            f"on {run.node}",
+            f"at the station {run.node}" if run.on_ground else f"on {run.node}",
             run.note and f"({run.note})",
         )
         for run in explanation.executions

@@ -136,6 +136,8 @@ class Admissions:
             earliest_deadline_s=admission.earliest_deadline_s(plan.delivery_s),
             satellites=tuple(sorted({task.node for task in captures})),
             likely_by_s=self._state.slips.likely_by_s(self._first_revision(plan), start_s),
+            nodes={task.output.step: task.node for task in plan.tasks},
+            stations=tuple(sorted(filter(self._state.fleet.is_station, {task.node for task in plan.tasks}))),
         )
         return Answer(200, quote=quote)
 

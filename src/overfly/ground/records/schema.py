@@ -81,7 +81,7 @@ class LiveJob(Struct, frozen=True):
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
         """Return the job's history. `since` holds the step executions reported after the current plan was made."""
-        tasks = placed_steps(self.plan, self.runs + since)
+        tasks = placed_steps(self.plan, self.runs + since, fleet)
         return JobHistory(record, self.job, self.revisions, tasks, planned_transfers(self.plan, fleet))
 
 

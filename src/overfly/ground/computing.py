@@ -136,7 +136,7 @@ class ComputingStation(StationCore, Worker):
     def _pass_on(self, bundle: DataBundle) -> None:
         """Send a piece that has just come along the rest of its route, or on to its destination after a detour."""
         route, held = bundle.source_route, self.store.pieces(bundle.piece.output).get(bundle.piece.index)
-        if held is None or route.destination == self.host.name:
+        if held is None or route.destination == self.host.name or held.job in self._ended_s:
             return
         if len(route.route) == 1:
             self._spread([held], [route.destination])
@@ -176,7 +176,10 @@ class ComputingStation(StationCore, Worker):
             crossing = Crossing(
                 peer, bundle.piece.size_mb, is_wanted, partial(self._send_piece, peer, bundle), bundle
             )
-            self.line.carry(crossing, None if route.detours else route.route[0])
+            hop = route.route[0]
+            self.line.carry(
+                crossing, None if route.detours else msg.Slot(hop.start_s, hop.end_s, route.issued_s)
+            )
         elif isinstance(bundle, CustodySignal) and bundle.accepted:
             # A refusal is not signalled. There is no other way to this station, so the sender just tries again.
             self.tell(peer, msg.LineSignal(self.host.name, bundle))

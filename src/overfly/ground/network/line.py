@@ -4,8 +4,9 @@ Job data crosses in *turns*. A turn takes up the sender's line outwards and the 
 The sender asks for each turn as it begins, and the receiver grants it if its own line is free. The bytes themselves are
 sent when the last turn is over, so a station that fails meanwhile has sent or received nothing.
 
-A piece with a reserved slot takes one turn, in that slot. Plans never book a line twice, so its turn is granted. All
-else gets idle time, in turns so short that they cannot make a piece miss its slot. A turn that is refused, or that has
+A piece with a reserved slot has its turns in that slot, at both ends. All else gets idle time, and turns are so short
+that one of those cannot make a piece miss its slot. A piece may still be on its way when a repair gives its slot to
+another job, so of two slots that overlap, the one that was booked later goes first. A turn that is refused, or that has
 no answer, is asked for again.
 
 Messages other than job data are small, and do not come this way.
@@ -20,16 +21,15 @@ from itertools import count
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import SILENT_WALL_S
+from overfly.ground.network.messages import Slot
 from overfly.model.bundles import DataBundle
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Hop
 from overfly.model.ports import Host
 
-IDLE_TURN_S = 2.0
-"""The longest turn of data that has no slot."""
+TURN_S = 2.0
 IDLE_WAIT_S = 0.5
-"""How long such a turn may wait for the receiver's line. A turn in a reserved slot may wait for `ON_TIME_S`."""
+"""How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
 CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
 """A turn counts from when it was due if it is asked for no later than this, so that late timers do not add up."""
 ANSWER_S, ANSWER_WALL_S = 2.0, 0.25
@@ -57,7 +57,7 @@ class _Queued:
     """A crossing, and how far it has come."""
 
     crossing: Crossing
-    slot: Hop | None
+    slot: Slot | None
     ready_s: float
     unasked_s: float
     uncrossed_s: float
@@ -85,10 +85,12 @@ class Line:
         self._busy_until_s: dict[str, float] = {}
         """When each peer that has refused a turn, or not answered, may be asked for idle time again."""
         self._wake_s = math.inf
+        self._coming: dict[str, tuple[Slot, float]] = {}
+        """For each peer, the slot of the last piece that it began to send in one, and when that will have crossed."""
 
     # Sending
 
-    def carry(self, crossing: Crossing, slot: Hop | None = None) -> None:
+    def carry(self, crossing: Crossing, slot: Slot | None = None) -> None:
         """Queue data, to cross in `slot` if it has one and can keep it, and otherwise in idle time."""
         duration_s, now_s = self._fleet.line_s(crossing.size_mb), self._host.now()
         ready_s = max(now_s, slot.start_s) if slot else now_s
@@ -138,11 +140,13 @@ class Line:
 
     def _next(self, now_s: float) -> _Queued | None:
         """Return what is to have the next turn: the piece whose slot ends first, or else what has waited longest."""
-        due = (queued for queued in self.queue if self._due_s(queued) <= now_s)
-        return min(due, key=lambda queued: queued.slot.end_s if queued.slot else math.inf, default=None)
+        due = [queued for queued in self.queue if self._due_s(queued) <= now_s]
+        slots = {queued.slot for queued in due if queued.slot}
+        free = (queued for queued in due if not any(slot.displaces(queued.slot) for slot in slots))
+        return min(free, key=lambda queued: queued.slot.end_s if queued.slot else math.inf, default=None)
 
     def _due_s(self, queued: _Queued) -> float:
-        return queued.ready_s if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0.0)
+        return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))
 
     def _lose_slot(self, queued: _Queued) -> None:
         queued.slot = None
@@ -152,7 +156,7 @@ class Line:
 
     def _ask(self, queued: _Queued, start_s: float) -> None:
         host, crossing, turn_id = self._host, queued.crossing, f"{self._boot_s}/{next(self._serial)}"
-        duration_s = queued.unasked_s if queued.slot else min(queued.unasked_s, IDLE_TURN_S)
+        duration_s = min(queued.unasked_s, TURN_S)
         queued.unasked_s -= duration_s
         if queued.unasked_s <= _ROUNDING_S:
             self.queue.remove(queued)
@@ -166,19 +170,21 @@ class Line:
             else None
         )
         self._tell(
-            crossing.peer, msg.AskTurn(host.name, turn_id, start_s, duration_s, bool(queued.slot), piece)
+            crossing.peer,
+            msg.AskTurn(host.name, turn_id, start_s, duration_s, queued.slot, queued.unasked_s, piece),
         )
         host.at(host.now() + self._answer_s(), partial(self._give_up, turn_id))
 
     def _give_up(self, turn_id: str) -> None:
         if turn := self._turns.pop(turn_id, None):
+            turn.queued.slot = None
             self._ask_again(turn, self._host.now() + SILENT_WALL_S * self._host.speed)
 
     def _ask_again(self, turn: _Turn, at_s: float) -> None:
         queued = turn.queued
         if queued.unasked_s <= _ROUNDING_S:
             self.queue.insert(0, queued)
-        queued.slot, queued.unasked_s = None, queued.unasked_s + turn.duration_s
+        queued.ready_s, queued.unasked_s = at_s, queued.unasked_s + turn.duration_s
         self._busy_until_s[queued.crossing.peer] = at_s
         self._advance()
 
@@ -202,9 +208,14 @@ class Line:
     def grant(self, asked: msg.AskTurn) -> msg.TurnAnswer:
         """Give another station a turn on this line inwards, if it is free soon enough."""
         start_s = max(self._in_s, asked.start_s, self._host.now() - self._catch_up_s())
-        if start_s > asked.start_s + (ON_TIME_S if asked.is_reserved else IDLE_WAIT_S):
+        for slot, until_s in self._coming.values():
+            if until_s > start_s + _ROUNDING_S and slot.displaces(asked.slot):
+                return msg.TurnAnswer(asked.turn_id, "busy", until_s)
+        if start_s > asked.start_s + (ON_TIME_S if asked.slot else IDLE_WAIT_S):
             return msg.TurnAnswer(asked.turn_id, "busy", start_s)
         self._in_s = start_s + asked.duration_s
+        if asked.slot:
+            self._coming[asked.station] = asked.slot, self._in_s + asked.later_s
         return msg.TurnAnswer(asked.turn_id, "granted", self._in_s)
 
     def _catch_up_s(self) -> float:

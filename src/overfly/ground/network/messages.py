@@ -86,6 +86,20 @@ class StationTelemetry(_Message, frozen=True):
     telemetry: Telemetry
 
 
+class Slot(Struct, frozen=True, array_like=True):
+    """The time that a plan has reserved for a piece on the lines of two stations."""
+
+    start_s: float
+    end_s: float
+    issued_s: float
+
+    def displaces(self, other: "Slot | None") -> bool:
+        """Return whether this goes first: if `other` is no slot at all, or overlaps and was booked earlier."""
+        if other is None:
+            return True
+        return self.issued_s > other.issued_s and self.start_s < other.end_s and other.start_s < self.end_s
+
+
 class AskTurn(_Message, frozen=True):
     """Asks for time on the receiver's line, in which to send it job data: see `line.py`."""
 
@@ -93,7 +107,9 @@ class AskTurn(_Message, frozen=True):
     turn_id: str
     start_s: float
     duration_s: float
-    is_reserved: bool
+    slot: Slot | None
+    later_s: float
+    """How much more time the data needs after this turn."""
     piece: tuple[Output, int] | None
     """The piece that is to come, if there is no need to send it to a station that has it."""
 

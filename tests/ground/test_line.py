@@ -1,0 +1,106 @@
+"""The lines between stations, at 100 Mbps. A piece of 250 MB takes 20 s."""
+
+from functools import partial
+
+import pytest
+
+from overfly.ground.network import messages as msg
+from overfly.ground.network.line import Crossing, Line
+from overfly.simulation.disk import MemoryDisk
+from overfly.simulation.machine import Machine
+from overfly.simulation.timeline import Timeline
+from tests.fleets import small_ground
+
+A, B, C = "oregon", "svalbard", "singapore"
+DELAY_S = 0.1
+
+
+class Network:
+    def __init__(self) -> None:
+        self.timeline = Timeline()
+        ports = dict.fromkeys(("point", "transmit", "tell"))
+        self.machines = {
+            name: Machine(name, MemoryDisk(), self.timeline, None, **ports) for name in (A, B, C)
+        }
+        self.lines = {name: Line(host, small_ground(100), self._tell) for name, host in self.machines.items()}
+        self.cut_off: set[str] = set()
+        self.arrived_s: dict[str, float] = {}
+
+    def send(
+        self, what: str, sender: str, peer: str, slot: msg.Slot | None = None, size_mb: float = 250
+    ) -> None:
+        def arrive() -> None:
+            assert what not in self.arrived_s
+            self.arrived_s[what] = self.timeline.now_s
+
+        self.lines[sender].carry(Crossing(peer, size_mb, lambda: True, arrive), slot)
+
+    def played(self) -> dict[str, float]:
+        self.timeline.run_until(1000)
+        return self.arrived_s
+
+    def _tell(self, station: str, message: msg.Message) -> None:
+        if station not in self.cut_off:
+            self.machines[station].at(self.timeline.now_s + DELAY_S, partial(self._hear, station, message))
+
+    def _hear(self, station: str, message: msg.Message) -> None:
+        if isinstance(message, msg.AskTurn):
+            self._tell(message.station, self.lines[station].grant(message))
+        else:
+            self.lines[station].answered(message)
+
+
+@pytest.mark.parametrize(("second", "last_s"), [((A, C), 40), ((C, B), 40), ((B, A), 20), ((B, C), 20)])
+def test_each_way_of_a_line_carries_one_thing_at_a_time(second: tuple[str, str], last_s: float) -> None:
+    network = Network()
+    network.send("first", A, B)
+    network.send("second", *second)
+    assert max(network.played().values()) == pytest.approx(last_s, abs=0.5)
+
+
+def test_a_piece_keeps_its_slot_however_much_waits_for_idle_time_at_both_ends() -> None:
+    network = Network()
+    for i in range(5):
+        network.send(f"out {i}", A, C)
+        network.send(f"in {i}", C, B)
+    network.send("booked", A, B, msg.Slot(31, 51, 0))
+    arrived_s = network.played()
+    assert 51 <= arrived_s["booked"] <= 55
+    assert len(arrived_s) == 11
+
+
+@pytest.mark.parametrize("stale", [(A, C), (C, B)])
+def test_a_slot_belongs_to_the_later_booking(stale: tuple[str, str]) -> None:
+    network = Network()
+    network.send("given up", *stale, msg.Slot(25, 45, issued_s=1))
+    network.send("booked since", A, B, msg.Slot(30, 50, issued_s=2))
+    arrived_s = network.played()
+    assert arrived_s["booked since"] <= 52 < arrived_s["given up"]
+
+
+def test_a_piece_that_has_missed_its_slot_takes_none_from_another() -> None:
+    network = Network()
+    network.timeline.run_until(25)
+    network.send("late", A, B, msg.Slot(10, 30, 0))
+    network.send("on time", A, B, msg.Slot(30, 50, 0))
+    arrived_s = network.played()
+    assert arrived_s["on time"] <= 52 < arrived_s["late"]
+
+
+def test_a_silent_station_holds_up_no_other_and_gets_its_data_once_it_is_back() -> None:
+    network = Network()
+    network.cut_off.add(B)
+    network.timeline.at(300, network.cut_off.clear)
+    network.send("waits", A, B, msg.Slot(0, 20, 0))
+    network.send("passes", A, C, msg.Slot(20, 40, 0))
+    arrived_s = network.played()
+    assert arrived_s["passes"] == pytest.approx(40)
+    assert 320 <= arrived_s["waits"] < 400
+
+
+def test_time_for_which_the_sender_is_frozen_does_not_count() -> None:
+    network = Network()
+    network.send("piece", A, B, msg.Slot(0, 20, 0))
+    network.timeline.at(5, network.machines[A].pause)
+    network.timeline.at(105, network.machines[A].resume)
+    assert network.played()["piece"] >= 120

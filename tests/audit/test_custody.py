@@ -1,5 +1,7 @@
 """Promise 2: saved data survives the loss of any one satellite."""
 
+from collections.abc import Iterable
+
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
@@ -147,17 +149,43 @@ def test_the_second_copy_is_made_again(draft: Draft) -> None:
     assert (figures["second_copies_remade"], figures["second_copy_p100_s"]) == (1, 42)
 
 
-def test_a_needed_byte_left_single_for_hours(draft: Draft) -> None:
+def leave_single(draft: Draft, until_s: float, starts_s: Iterable[float], mbps: float = 200) -> None:
+    """The capture's maker is lost, and its other holder has crosslinks at `starts_s` but makes no second copy."""
     draft.job["deadline_s"] = 20_000
     for node in ("alpha", "beta"):
         draft.drop("stored", node=node)
     draft.drop("delivered")
     draft.drop("released", node=CAMERA)
     del draft.history[2:]
-    draft.postpone(330, 15_000)
-    draft.call(15_000, "cancel", 200)
+    draft.postpone(330, until_s)
+    draft.call(until_s, "cancel", 200)
     draft.summary |= {"delivered": 0, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
     draft.fault(208, "dropout", CAMERA)
     draft.passes()  # It has had no chance.
-    draft.contacts += [[WORKER, SPARE, start_s, start_s + 500, 200, 0] for start_s in (1000, 2000, 3000)]
+    draft.contacts += [[WORKER, SPARE, start_s, start_s + 200, mbps, 0] for start_s in starts_s]
+
+
+def test_a_needed_byte_left_single_for_hours(draft: Draft) -> None:
+    leave_single(draft, 15_000, (1000, 2000, 6000))
     draft.breaks(Rule.SECOND_COPY, "had only e-000 until 15000.0 s")
+
+
+def test_a_holder_with_many_chances_has_only_two_hours(draft: Draft) -> None:
+    leave_single(draft, 7500, range(1000, 7000, 250))
+    draft.breaks(Rule.SECOND_COPY, "had only e-000 until 7500.0 s")
+
+
+def test_a_contact_with_a_lost_peer_is_no_chance(draft: Draft) -> None:
+    leave_single(draft, 15_000, (1000, 2000, 6000))
+    draft.fault(5000, "dropout", SPARE)
+    draft.passes()
+
+
+def test_a_contact_without_room_is_no_chance(draft: Draft) -> None:
+    leave_single(draft, 15_000, (1000, 2000, 6000), mbps=10)
+    draft.passes()
+
+
+def test_a_holder_whose_chances_all_came_before_it_could_know_is_not_at_fault(draft: Draft) -> None:
+    leave_single(draft, 15_000, (1000, 2000, 3000))
+    draft.passes()

@@ -6,9 +6,8 @@ import pytest
 
 from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
-from overfly.model.messages import Command, Holding, Telecommand, encode
+from overfly.model.messages import BELIEVE_S, Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
-from overfly.satellite.copies import MAX_SINGLE_COPY_S
 from tests.simulation.stage import Stage, chain
 
 
@@ -63,47 +62,36 @@ def test_a_relay_keeps_its_copy_once_the_ground_has_blamed_the_anchor(
     assert bool(relay.store.resting(piece.output)) == keeps
 
 
-@pytest.mark.parametrize("is_back", [True, False])
-def test_a_spare_goes_to_a_neighbour_that_was_silent_only_if_it_is_back(
-    tmp_path: Path, is_back: bool
-) -> None:
+def test_a_spare_goes_to_a_neighbour_that_was_silent_once_it_is_back(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="tight")
     stage.run(100)
     core, output = stage.world.machines["s-000"].core, Output("x", "cap", 1)
     contact = next(contact for contact in core.links.up.values() if contact.peer.startswith("s-"))
-    core.links.missed_s = dict.fromkeys(stage.world.fleet.names, 100.0)
-    stage.run(1)
-    if is_back:
-        core.links.opened(contact)
+    for other in list(core.links.up.values()):
+        core.link_down(other, [], broken=True)
     held = core.store.take(*cut(output, b"1", 1, 10, {"cap": 1}, 9000)[0], "s-001")
     core.read_control_bundle(encode(Telecommand(spare=(Holding(output, (0,)),))))
-    assert [source_route.destination for source_route in held.source_routes] == [contact.peer] * is_back
+    assert not held.source_routes
+    core.link_up(contact)
+    assert [source_route.destination for source_route in held.source_routes] == [contact.peer]
 
 
-@pytest.mark.parametrize(
-    ("trouble", "wait_s"), [("silence", 9000), ("detour", 9000), ("silence", 900), (None, 9000)]
-)
-def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
-    tmp_path: Path, trouble: str | None, wait_s: float
-) -> None:
+def test_a_relay_leaves_a_spare_of_what_has_waited_long_and_still_passes_it_on(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
     stage.until("booked")
     relay, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
-    route = Hop("s-000", 0, 90, 100), Hop("s-007", wait_s, wait_s, wait_s + 10)
     ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
-    source_route = SourceRoute(
-        "anchor", "s-007", route[1:], wait_s + 10, 90, detours=int(trouble == "detour")
-    )
-    relay.store.take(piece, data, "anchor", source_route)
+    source_route = SourceRoute("anchor", "s-007", (Hop("s-007", 9000, 9000, 9010),), 9010, 90)
+    held = relay.store.take(piece, data, "anchor", source_route)
     relay.custody.resume()
-    if trouble == "silence":
-        relay.links.missed_s["anchor"] = stage.now_s
-    stage.run(600)
-    assert len(stage.holders("a", "cap")) == (2 if trouble and wait_s > 3600 else 1)
+    stage.run(BELIEVE_S - 200)
+    assert stage.holders("a", "cap") == {"s-000"}
+    stage.run(1200)
+    assert len(stage.holders("a", "cap")) >= 2
+    assert held.source_routes == [source_route] and not held.resting
 
 
-@pytest.mark.parametrize("is_silent", [True, False])
-def test_a_holder_that_no_order_reaches_leaves_one_spare_unasked(tmp_path: Path, is_silent: bool) -> None:
+def test_a_holder_that_hears_nothing_of_the_other_copy_leaves_a_spare_unasked(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
     stage.until("booked")
     machine, output = stage.world.machines["s-000"], stage.plan("a").tasks[0].output
@@ -111,9 +99,7 @@ def test_a_holder_that_no_order_reaches_leaves_one_spare_unasked(tmp_path: Path,
     source_route = SourceRoute("anchor", "s-000", (Hop("s-000", 0, 90, 100),), 100, 90)
     machine.core.custody.receive(next(iter(machine.core.links.up)), DataBundle(piece, source_route, data, 0))
     machine.core.forwarder.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
-    if is_silent:
-        machine.core.links.missed_s["anchor"] = stage.now_s + 1
-    stage.run(MAX_SINGLE_COPY_S - 200)
+    stage.run(BELIEVE_S - 200)
     assert stage.holders("a", "cap") == {"s-000"}
     stage.run(1200)
-    assert len(stage.all("stored", **{"from": "s-000"})) == is_silent
+    assert len(stage.all("stored", **{"from": "s-000"})) == 1

@@ -1,11 +1,13 @@
 """A piece that is left with one holder gets a second, even when no plan will make one."""
 
+import math
 from itertools import pairwise
 from pathlib import Path
 
 import pytest
 
 from overfly.contacts.routes import Router
+from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import cut
 from overfly.ground.jobs.copies import Copies
@@ -14,6 +16,7 @@ from overfly.model.fleet import GROUND
 from overfly.model.future import Future
 from overfly.model.messages import Holding, Telecommand, decode_telecommand, encode
 from overfly.model.plan import Hop, Proposal, Refusal
+from overfly.satellite import copies
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.planners import SimulatedPlanners
 from tests.simulation.stage import Stage, chain, job, slow_join
@@ -137,9 +140,56 @@ def test_at_once_if_the_other_holder_is_silent_and_the_ground_is_far(tmp_path: P
     assert stage.holders("a", "cap") == {holder, second.peer}
 
 
+@pytest.mark.parametrize("is_told", [True, False])
+def test_no_spare_is_sent_while_ground_control_passes_on_word_of_the_other_holder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_told: bool
+) -> None:
+    if not is_told:
+        monkeypatch.setattr(Copies, "sightings", lambda *_: {})
+    stage = Stage(tmp_path, long_wait(size_mb=100), policy="transfers.trail_s = 0")
+    stage.until("saved", step="cap")
+    stage.run(1800)
+    holders = stage.holders("a", "cap")
+    stage.run(3 * HOUR_S)
+    assert (stage.holders("a", "cap") == holders) == is_told
+    stage.keeps_every_promise()
+    assert not stage.all("failure") and not stage.all("replanned")
+
+
+def test_by_a_holder_that_ground_control_cannot_reach(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, long_wait(size_mb=100), policy="transfers.trail_s = 0")
+    maker = stage.until("saved", step="cap")["node"]
+    stage.run(1800)
+    monkeypatch.setattr(stage.world.machines[maker].core, "read_control_bundle", lambda _: None)
+    for holder in stage.holders("a", "cap") - {maker}:
+        store = stage.world.machines[holder].core.store
+        store.release(store.of_job("a"))
+    stage.run(1.5 * HOUR_S)
+    assert stage.all("stored", step="cap", attempt=1, **{"from": maker})[-1]["t"] > stage.now_s - 1.5 * HOUR_S
+
+
+def test_on_the_next_pass_of_a_holder_that_has_lost_touch_with_its_neighbours(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, long_wait(size_mb=100), shape="five-sites")
+    maker, fleet = stage.until("saved", step="cap")["node"], stage.world.fleet
+    stage.run(600)
+    contacts = stage.world.contacts.of(maker, stage.now_s, stage.now_s + 4 * HOUR_S)
+    first = next(c for c in contacts if fleet.is_station(c.peer) and c.start_s > stage.now_s + 900)
+    monkeypatch.setattr(stage.world.machines[maker].core, "read_control_bundle", lambda _: None)
+    monkeypatch.setattr(copies, "BELIEVE_S", math.inf)
+    monkeypatch.setattr(Links, "is_still_unreachable", lambda *_: False)
+    stage.strike("blackout", *(s.name for s in fleet.satellites if s.name != maker))
+    stage.run(first.end_s - stage.now_s)
+    assert any(map(fleet.is_station, stage.holders("a", "cap")))
+
+
 def keepers(stage: Stage) -> set[str]:
     machines = stage.world.machines
-    return {node for node in stage.holders("a", "cap") if machines[node].core.store.holdings("a")}
+    satellites = (node for node in stage.holders("a", "cap") if not stage.world.fleet.is_station(node))
+    return {node for node in satellites if machines[node].core.store.holdings("a")}
 
 
 def with_surplus_copies(folder: Path) -> Stage:

@@ -12,22 +12,23 @@ from overfly.audit.events import Captured, Output, Saved, Stored, Superseded
 from overfly.audit.holdings import Holding, Part, Trace, Traces, assumed_holders
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import NO_CONTACT
+from overfly.audit.record import Contact
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import Job
 
 EXPIRY_S = 6 * 3600
 """Nothing in orbit is needed this long after its job's deadline."""
-SINGLE_LIMIT_S = 3 * 3600
-"""The longest time for which data may have only one holder while a second copy could be made.
+SINGLE_LIMITS = ((3 * 3600, 3), (2 * 3600, 24))
+"""How long data may have only one holder, each with the number of chances to copy it that make that time too long.
 
-The contract sets no limit, so the check treats a longer wait as a copy that is never made.
+The contract sets no limit, so the check treats a longer wait as a copy that is never made. A satellite needs one chance
+to learn of the loss and one to send the copy, and the third is a margin. One that has many chances must be quicker.
 """
-_CHANCES = 3
-"""How many contacts a satellite with the only copy must have had before a missing second copy is a violation.
-
-It needs one to learn of the loss and one to send the copy, and the third is a margin.
-"""
+_LEARN_S = 90 * 60
+"""A satellite may not know of a loss for this long. It is at fault only if it lets a later chance go by."""
+_USABLE_SHARE = 0.8
+"""The share of a contact that job data can fill. The rest goes to control bundles, and to gaps between booked slots."""
 
 
 class Gap(NamedTuple):
@@ -37,6 +38,7 @@ class Gap(NamedTuple):
     survivor: str
     until_s: float
     remade: bool
+    size_mb: float
 
 
 class Custody:
@@ -138,7 +140,7 @@ def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap |
         return None
     remade_s = next((h.from_s for h in part.holdings if h.from_s > lost.until_s), math.inf)
     until_s = min(remade_s, left[0].until_s, needed_s, audit.record.end_s)
-    return Gap(lost, left[0].node, until_s, until_s == remade_s)
+    return Gap(lost, left[0].node, until_s, until_s == remade_s, part.size_mb)
 
 
 def overdue(audit: Audit, gap: Gap) -> bool:
@@ -148,19 +150,40 @@ def overdue(audit: Audit, gap: Gap) -> bool:
     cannot know that yet.
     """
     start_s, end_s, outages = gap.lost.until_s, gap.until_s, audit.outages
-    if end_s - start_s <= SINGLE_LIMIT_S or end_s > outages.records_lost_s:
+    if end_s - start_s <= min(SINGLE_LIMITS)[0] or end_s > outages.records_lost_s:
         return False
     excused_s = outages.seconds(gap.survivor, start_s, end_s, NO_CONTACT | {"isolate"})
     excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback", "damage"))
     excused_s += sum(
         max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in outages.without_control
     )
-    if end_s - start_s - excused_s <= SINGLE_LIMIT_S:
-        return False
+    single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
-        return True
-    contacts = (c for c in audit.record.contacts if gap.survivor in (c.a, c.b))
-    return sum(start_s < contact.start_s < end_s for contact in contacts) >= _CHANCES
+        return single_s > min(SINGLE_LIMITS)[0]
+    chances = _chances(audit, gap)
+    has_let_one_go = any(start_s + _LEARN_S < c.start_s and c.end_s < end_s for c in chances)
+    return has_let_one_go and any(single_s > limit_s and len(chances) >= n for limit_s, n in SINGLE_LIMITS)
+
+
+def _chances(audit: Audit, gap: Gap) -> list[Contact]:
+    """Return the surviving holder's contacts during `gap` that could have carried the copy.
+
+    Both ends of such a contact worked, and what the holder sent over it left room. Promise 5 forbids taking room from
+    other jobs.
+    """
+    events = (event for events in audit.record.job_events.values() for event in events)
+    sent = [event for event in events if type(event) is Stored and event.source == gap.survivor]
+    chances = []
+    for contact in audit.record.contacts:
+        ends, from_s, until_s = (contact.a, contact.b), contact.start_s, contact.end_s
+        if gap.survivor not in ends or not gap.lost.until_s < from_s < gap.until_s:
+            continue
+        mbps = contact.mbps * audit.record.variation.rate_factor(*ends, from_s)
+        sent_mb = sum(e.size_mb for e in sent if e.node in ends and from_s <= e.t <= until_s + SKEW_S)
+        has_room = sent_mb + gap.size_mb <= mbps / 8 * (until_s - from_s) * _USABLE_SHARE
+        if has_room and not any(audit.outages.during(end, from_s, until_s, NO_CONTACT) for end in ends):
+            chances.append(contact)
+    return chances
 
 
 def gap_named(gap: Gap) -> str:

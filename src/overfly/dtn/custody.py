@@ -108,17 +108,15 @@ class Custody:
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
         self._copied: dict[Output, set[int]] = {}
-        self._failed_spares: dict[Held, Hop] = {}
         self.spare_storage = SpareStorage(host, fleet, store, self.doubts)
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
         """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
-        self._received: dict[str, list[tuple[float, str, Held]]] = {}
-        """For each job, the pieces that have this satellite as their destination, with arrival time and origin."""
 
     def resume(self) -> None:
         """Send on the pieces that were in custody before a restart, and keep those of the trail for good."""
         for held in self._store.everything():
+            held.source_routes = [route for route in held.source_routes if not route.spare]
             held.resting |= not held.source_routes
         self.forward(
             [self._transit(held, route) for held in self._store.everything() for route in held.source_routes]
@@ -168,56 +166,11 @@ class Custody:
         """Return whether `node` may have lost data since `since_s`, for all that this node knows or has forgotten."""
         return since_s < max(self._boot_s, self._links.missed_s.get(node, 0.0), self._blamed_s.get(node, 0.0))
 
-    def adopt(self, until_s: float) -> list[Held]:
-        """Find the relayed pieces that may be the only copy, mark them to be kept at this node, and return them.
-
-        These are the pieces whose next contact opens after `until_s`, and whose origin is suspected of having lost
-        its copy. A piece on a detour counts even if its origin is not suspected, because ground control does not know
-        where that piece is.
-        """
-        orphans = []
-        for transit in list(self._waiting):
-            held, source_route = transit.held, transit.source_route
-            waits = not held.resting and source_route.route[0].opens_s > until_s
-            if (
-                waits
-                and (source_route.detours or self._suspects_origin(source_route))
-                and self._is_current(transit)
-            ):
-                self._rest(held)
-                orphans.append(held)
-        return orphans
-
-    def orphaned(self, before_s: float) -> list[Held]:
-        """Return the pieces that were sent to this satellite before `before_s` and may now be the only copy.
-
-        That is so if a piece's origin has since become unreachable, and this satellite has not sent the piece to
-        another node.
-        """
-        found = {
-            held.key: held
-            for received in self._received.values()
-            for arrived_s, origin, held in received
-            if arrived_s < before_s
-            and self._links.is_still_unreachable(origin, arrived_s)
-            and self._store.holds(held)
-            if not held.source_routes and held.piece.index not in self._copied.get(held.piece.output, ())
-        }
-        return list(found.values())
-
-    def take_failed_spares(self) -> dict[Held, Hop]:
-        """Return the stored pieces whose spare copy has failed since last asked, each with the hop that it tried."""
-        failed, self._failed_spares = self._failed_spares.items(), {}
-        return {
-            h: hop for h, hop in failed if self._store.holds(h) and not any(r.spare for r in h.source_routes)
-        }
-
     def has_copied(self, output: Output) -> bool:
         """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
         return output in self._copied
 
     def forget(self, job: str) -> None:
-        self._received.pop(job, None)
         self._missed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
@@ -245,8 +198,8 @@ class Custody:
         Return the jobs whose pieces missed the contact, except those for which that miss was already reported.
         """
         cut_off = [n for n, transit in self._unconfirmed.items() if transit.hop.to == peer]
-        for sequence in cut_off:
-            self._wait(self._unconfirmed.pop(sequence))
+        for transit in self._drop_spares(self._unconfirmed.pop(sequence) for sequence in cut_off):
+            self._wait(transit)
         if not self._is_due():
             return set()
         jobs = {
@@ -281,14 +234,15 @@ class Custody:
         if detour:
             journey = piece.output, piece.index, detour.destination, detour.issued_s
             self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
+        if source_route.origin != self._host.name:
+            held.seen(source_route.origin, self._host.now())
         self.spare_storage.remove_from_trail(held)
-        if self._is_reserved(source_route):
+        # A spare that a planned route passes through stays for longer than that route has reserved.
+        if self._is_reserved(source_route) and (onward is None or not held.resting):
             self.spare_storage.remove(held)
         elif is_new:
             self.spare_storage.add(held)
         if onward is None:
-            if not self._on_ground:
-                self._received.setdefault(held.job, []).append((self._host.now(), source_route.origin, held))
             self._owner.arrived(held)
         else:
             self.keep_if_needed(held)
@@ -310,9 +264,18 @@ class Custody:
         if signal.refused:
             # A piece of a large output is sent unchecked, so the peer may have refused it for being corrupt here.
             refused = self._answered(peer, signal.refused)
-            self._detour(
-                [t for t in refused if not self._is_large(t.held) or self._is_intact(t)], refused=True
-            )
+            intact = [t for t in refused if not self._is_large(t.held) or self._is_intact(t)]
+            self._detour(self._drop_spares(intact), refused=True)
+
+    def _drop_spares(self, failed: Iterable[Transit]) -> list[Transit]:
+        """Give up the spare copies among the `failed` transits, which set no job back, and return the others."""
+        others = []
+        for transit in failed:
+            if transit.source_route.spare:
+                self._retire(transit)
+            else:
+                others.append(transit)
+        return others
 
     def _is_large(self, held: Held) -> bool:
         return self._fleet.settings.is_large(held.piece.output_mb)
@@ -419,9 +382,12 @@ class Custody:
 
     def _confirm(self, transit: Transit, peer: str) -> None:
         held, source_route = transit.held, transit.source_route
-        self._retire(transit)
+        held.source_routes = [r for r in held.source_routes if r is not source_route and not r.spare]
+        held.seen(peer, self._host.now())
         if held.resting:
             self._count_copy(held)
+        elif source_route.spare:
+            return  # The piece is only passing through, and carries on along its route.
         elif not self._origin_holds(source_route, peer):
             self._rest(held)
             self._owner.kept(held)
@@ -491,8 +457,6 @@ class Custody:
                 rerouted.append(Transit(held, source_route))
             elif not held.resting:
                 self._rest(held)
-            elif old.spare:
-                self._failed_spares[held] = old.route[0]
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             journey = held.piece.output, held.piece.index, old.destination, old.issued_s
             about, is_late = (*avoid, self._host.name), not (refused or self._links.has_failed(old.route[0]))

@@ -15,7 +15,7 @@ import google_crc32c
 from msgspec import Struct, msgpack
 
 from overfly.model.bundles import Piece, SourceRoute
-from overfly.model.messages import Holding
+from overfly.model.messages import Holding, Sighting
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
 
@@ -29,6 +29,18 @@ class Held(Struct, array_like=True, eq=False):
     """Whether this node keeps the piece until its job no longer needs it, instead of only relaying it."""
     source_routes: list[SourceRoute]
     """One route for each destination for which this node has custody of the piece."""
+    other_holder: str = ""
+    other_holder_s: float = 0.0
+    """When `other_holder` was last known to have the piece too. Until there is one, this is when the piece was made."""
+
+    def seen(self, holder: str, at_s: float) -> None:
+        """Note that another node had the piece at `at_s`."""
+        if at_s >= self.other_holder_s:
+            self.other_holder, self.other_holder_s = holder, at_s
+
+    @property
+    def is_in_trail(self) -> bool:
+        return not self.resting and not self.source_routes
 
     @property
     def job(self) -> str:
@@ -122,6 +134,20 @@ class Store:
     def resting(self, output: Output) -> set[int]:
         return {index for index, held in self.pieces(output).items() if held.resting}
 
+    def resting_among(self, holdings: Iterable[Holding]) -> list[Held]:
+        """Return those of the pieces in `holdings` that this node keeps."""
+        return [
+            held
+            for holding in holdings
+            for i, held in self.pieces(holding.output).items()
+            if i in holding.pieces and held.resting
+        ]
+
+    def note_sightings(self, sightings: Iterable[Sighting]) -> None:
+        for sighting in sightings:
+            for held in self.resting_among(sighting.holdings):
+                held.seen(sighting.holder, sighting.at_s)
+
     def holdings(self, job: str) -> tuple[Holding, ...]:
         """Return the pieces of `job` that this node keeps, by output. Ground control may plan transfers from these.
 
@@ -161,7 +187,7 @@ class Store:
         host = self._host
         by_s = host.store_deadline_s(closes_s)
         is_new = piece.index not in self.pieces(piece.output)
-        held = self._put(piece, data, source_route)
+        held = self._put(piece, data, source_route, source)
         self._disk.sync()
         if (now_s := host.now()) <= by_s:
             self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
@@ -177,7 +203,7 @@ class Store:
         added = []
         for key, piece in spools.items():
             self._serial += 1
-            added.append(held := Held(str(self._serial), piece, True, []))
+            added.append(held := Held(str(self._serial), piece, True, [], "", self._host.now()))
             self._index(held)
             self._disk.move(SPOOLS, key, PIECES, held.key, _encode(held))
         self._disk.sync()
@@ -242,12 +268,13 @@ class Store:
             self.used_mb -= piece.size_mb
             self._disk.delete(PIECES, held.key)
 
-    def _put(self, piece: Piece, data: bytes, source_route: SourceRoute | None) -> Held:
+    def _put(self, piece: Piece, data: bytes, source_route: SourceRoute | None, source: str = "") -> Held:
         held = self.pieces(piece.output).get(piece.index)
         if held is None:
             self._serial += 1
             held = Held(str(self._serial), piece, False, [])
             self._index(held)
+        held.seen(source, self._host.now())
         if source_route is None:
             held.resting = True
         else:

@@ -7,7 +7,7 @@ Line time is scarce, so a piece goes only where its route, a command or the lead
 station keeps every piece that passes through it until the job has ended, and a repair can start from there.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -143,7 +143,7 @@ class ComputingStation(StationCore, Worker):
         elif (onward := replace(route, route=route.route[1:])) not in held.source_routes:
             self.custody.send([(held, onward)])
 
-    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
+    def send_spares(self, holdings: tuple[Holding, ...]) -> None:
         for holding in holdings:
             sites = [
                 site for site in self.membership.product_sites(holding.output.job) if site != self.host.name

@@ -21,6 +21,9 @@ REPORT_PIECES_S = 30
 EXPIRY_S = 6 * 3600
 """Satellites may discard all of a job's data and commands this long after its deadline."""
 
+BELIEVE_S = 4500
+"""A satellite sends a spare copy of a piece once it has had no word of another holder for this long."""
+
 
 class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
     job: str
@@ -59,14 +62,23 @@ class Release(Struct, frozen=True, array_like=True):
     """The satellites that ground control counts on to keep the needed pieces, and when each reported having them."""
 
 
+class Sighting(Struct, frozen=True, array_like=True):
+    """Word for a satellite that another node had some of the same pieces at a time."""
+
+    holder: str
+    at_s: float
+    holdings: tuple[Holding, ...]
+
+
 class Telecommand(Struct, frozen=True, array_like=True):
     """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
 
     command: Command | None = None
     ended: tuple[str, ...] = ()
     spare: tuple[Holding, ...] = ()
-    """The pieces of which the satellite should send a spare copy to any neighbour."""
+    """The pieces of which the satellite should send a spare copy, since no other holder is known."""
     release: Release | None = None
+    sightings: tuple[Sighting, ...] = ()
 
 
 DetourKey = tuple[Output, int, str, float]

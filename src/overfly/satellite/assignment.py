@@ -56,6 +56,10 @@ class Assignment:
         is_sent = any(piece in transfer.pieces for transfer in self.to_send.get(output, ()))
         return is_sent or any(output in task.inputs for task in self.to_run())
 
+    def has_never_left(self, output: Output) -> bool:
+        """Return whether `output` was made here and no transfer of it has begun, so that it has had no other holder."""
+        return output in self.made and all(transfer.output != output for transfer in self.launched)
+
     def expect(self, transfers: Iterable[Transfer]) -> None:
         """Make `transfers` the ones that wait to be sent, leaving out any that were already handed to custody."""
         self.to_send = {}

@@ -1,34 +1,35 @@
-"""Adds and deletes copies of pieces for ground control, which owns them: see `ground/jobs/copies.py`.
+"""Sends spare copies of pieces that may have no other holder, and deletes surplus ones for ground control.
 
-A *spare* copy has no reservation. It goes to whichever neighbour comes next, on idle link time, into the share of a
-store that plans leave free. If that neighbour is down, the next one is tried. If it is full, or the link has no idle
-time, the same may be true of all for hours, so the spare goes down the next pass instead. No step can read it at a
-station, but it is safe there from the loss of any satellite.
+A holder cannot count on being told that the other copy of a piece is lost, since it may be out of touch for hours. So
+it works the other way round: it believes in that copy only for a while after it last had word of it. Such word is the
+piece's arrival, a custody signal, or a *sighting* that ground control passes on from the other holder's report: see
+`ground/jobs/copies.py`. A piece gets a spare copy when:
 
-The satellite sends a spare unasked only where no order could come in time. That is so for a piece whose origin has
-fallen silent, if the ground is far or has had an hour to act. It is also so for a piece that must wait here for an hour
-on its way elsewhere, if that is on a detour or its origin is in doubt, since the ground does not know where it is.
+- there has been no word for `BELIEVE_S`;
+- the other holder has missed a contact with this satellite, and the ground is too far away to deal with that;
+- this satellite has lost touch with its neighbours, so that a pass may be its last contact for hours; or
+- ground control says that it knows of no other holder.
+
+Only the last applies to a piece that has reached a station, since ground control is always in touch with those.
+
+A *spare* has no reservation. It is offered on every contact that comes up, until a peer takes it. It crosses in idle
+link time, into a station or the share of a satellite's store that plans leave free.
 """
 
-from collections.abc import Container
+import math
+from collections.abc import Callable, Iterable
 
-from overfly.contacts.plan import ContactPlan
 from overfly.dtn.custody import MAX_DETOURS, Custody
-from overfly.dtn.links import SUSPECT_S, Links
+from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store
 from overfly.model.bundles import SourceRoute
+from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import Holding, Release
+from overfly.model.messages import BELIEVE_S, Holding, Release
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
 
-SPARE_WITHIN_S = 3 * 3600
-"""How far ahead the satellite looks for contacts over which to send a spare copy."""
-CROSSLINK_SHARE = 0.5
-"""The part of a crosslink that is offered to spare copies. Reserved transfers and detours may take the rest."""
-MAX_SINGLE_COPY_S = 3600
-"""How long a piece may be the only copy before the satellite sends a spare copy without being commanded to."""
 NEAR_GROUND_S = 600
 """The telemetry delay up to which a satellite waits for ground control to replace a lost copy."""
 UNDER_WAY_S = 1200
@@ -39,10 +40,24 @@ class CopyKeeper:
     """The part of a satellite that sends spare copies and deletes surplus ones."""
 
     def __init__(
-        self, host: Host, fleet: Fleet, contacts: ContactPlan, links: Links, store: Store, custody: Custody
+        self,
+        host: Host,
+        fleet: Fleet,
+        links: Links,
+        store: Store,
+        custody: Custody,
+        has_never_left: Callable[[Output], bool],
     ) -> None:
-        self._host, self._fleet, self._contacts = host, fleet, contacts
+        """`has_never_left` tells whether an output was made here and never sent, and so has no second copy to lose."""
+        self._host, self._fleet, self._has_never_left = host, fleet, has_never_left
         self._links, self._store, self._custody = links, store, custody
+        self._stations = {GROUND, *(station.name for station in fleet.stations)}
+        self._offered: dict[Contact, set[Held]] = {}
+        """The pieces of which a spare has been offered, on each contact that is up."""
+        self._is_short = False
+        """Whether any piece wanted a spare at the last review."""
+        self._crosslinked_s = 0.0
+        """When a crosslink last came up."""
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
@@ -53,63 +68,72 @@ class CopyKeeper:
         sent = {(t.output, i) for t in assignment.launched if t.arrival_s > since_s for i in t.pieces}
         return [
             held
-            for holding in release.holdings
-            for held in self._resting(holding)
-            if not held.source_routes and (holding.output, held.piece.index) not in sent
+            for held in self._store.resting_among(release.holdings)
+            if not held.source_routes and (held.piece.output, held.piece.index) not in sent
         ]
 
-    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
-        """Send spare copies of the pieces in `holdings`, as ordered. `made` has the outputs that were made here."""
-        waiting = [
-            held
-            for holding in holdings
-            # An output that was made here and never sent has had no second copy to lose.
-            if self._custody.has_copied(holding.output) or holding.output not in made
-            for held in self._resting(holding)
-            if not any(route.spare for route in held.source_routes)
-        ]
-        self._send(waiting)
+    def note_alone(self, holdings: Iterable[Holding]) -> None:
+        """Take in that ground control knows of no other holder of these pieces."""
+        for held in self._store.resting_among(holdings):
+            held.other_holder, held.other_holder_s = "", -math.inf
+        self.review()
 
-    def send_spares_unasked(self) -> None:
+    def link_up(self, contact: Contact) -> None:
+        if contact.peer not in self._stations:
+            self._crosslinked_s = self._host.now()
+        if self._is_short or self._has_lost_touch():
+            self.review()
+
+    def review(self) -> None:
+        """Offer a spare of each piece that wants one on the contacts that are up, the longest in want first."""
+        wanting = sorted(self._wanting(), key=lambda held: held.other_holder_s)
+        self._is_short = bool(wanting)
+        self._offered = {c: self._offered.get(c, set()) for c in self._links.up.values()} if wanting else {}
+        for contact in self._offered:
+            self._offer(contact, wanting)
+
+    def _wanting(self) -> list[Held]:
         now_s = self._host.now()
-        if orphans := self._custody.orphaned(now_s):
-            down = self._links.find(GROUND, now_s, 0.0, ())
-            if down is not None and down[-1].end_s <= now_s + NEAR_GROUND_S:
-                orphans = self._custody.orphaned(now_s - MAX_SINGLE_COPY_S)
-        orphans += self._custody.adopt(now_s + MAX_SINGLE_COPY_S)
-        failed = self._custody.take_failed_spares()
-        is_down = self._links.is_still_unreachable
-        crowded_out = dict.fromkeys(held for held, hop in failed.items() if not is_down(hop.to, hop.opens_s))
-        self._send([held for held in dict.fromkeys([*orphans, *failed]) if held not in crowded_out])
-        self._send(list(crowded_out), passes_first=True)
-
-    def _resting(self, holding: Holding) -> list[Held]:
-        pieces = self._store.pieces(holding.output)
-        return [held for i, held in pieces.items() if i in holding.pieces and held.resting]
-
-    def _send(self, waiting: list[Held], *, passes_first: bool = False) -> None:
-        """Send a spare of each piece in `waiting`, filling one contact after another.
-
-        The next hour's crosslinks come first, or else its passes. All other contacts follow in the order of time.
-        """
-        if not waiting:
-            return
-        now_s, name, is_station = self._host.now(), self._host.name, self._fleet.is_station
-        contacts = self._contacts.of(name, now_s, now_s + SPARE_WITHIN_S)
-        contacts.sort(
-            key=lambda c: c.start_s > now_s + MAX_SINGLE_COPY_S or is_station(c.peer) != passes_first
-        )
-        for contact in contacts:
-            peer, opens_s = contact.peer, contact.start_s
-            if self._links.is_still_unreachable(
-                peer, now_s - (SUSPECT_S if is_station(peer) else SPARE_WITHIN_S)
-            ):
+        since_s = now_s if self._has_lost_touch() else now_s - BELIEVE_S
+        wanting, in_doubt = [], []
+        for held in self._store.everything():
+            if held.other_holder in self._stations:
                 continue
-            share = 1 if is_station(peer) else CROSSLINK_SHARE
-            room_mb = contact.out_mbps / 8 * (contact.end_s - max(opens_s, now_s)) * share
-            route, destination = (Hop(peer, opens_s, opens_s, contact.end_s),), self._fleet.address(peer)
-            source_route = SourceRoute(
-                name, destination, route, contact.end_s, now_s, MAX_DETOURS, spare=True
-            )
-            while waiting and (room_mb := room_mb - waiting[-1].piece.size_mb) >= 0:
-                self._custody.send([(waiting.pop(), source_route)])
+            if held.other_holder_s < since_s:
+                wanting.append(held)
+            elif self._links.is_still_unreachable(held.other_holder, held.other_holder_s):
+                in_doubt.append(held)
+        if in_doubt:
+            down = self._links.find(GROUND, now_s, 0.0, ())
+            wanting += in_doubt if down is None or down[-1].end_s > now_s + NEAR_GROUND_S else ()
+        return [h for h in wanting if not h.is_in_trail and not self._has_never_left(h.piece.output)]
+
+    def _has_lost_touch(self) -> bool:
+        """Return whether no crosslink is up, and those with two neighbours have failed since the last that was."""
+        if not self._stations.issuperset(self._links.up):
+            return False
+        silent = {peer for peer, missed_s in self._links.missed_s.items() if missed_s > self._crosslinked_s}
+        return len(silent - self._stations) >= 2
+
+    def _offer(self, contact: Contact, wanting: list[Held]) -> None:
+        """Offer as many spares as the rest of `contact` could carry.
+
+        A piece waits on one crosslink at a time. It is offered on a pass all the same, since passes are rare and a
+        station always has room.
+        """
+        now_s, peer, offered = self._host.now(), contact.peer, self._offered[contact]
+        route = (Hop(peer, contact.start_s, contact.start_s, contact.end_s),)
+        spare = SourceRoute(
+            self._host.name, self._fleet.address(peer), route, contact.end_s, now_s, MAX_DETOURS, spare=True
+        )
+        room_mb = contact.out_mbps / 8 * (contact.end_s - now_s)
+        for held in wanting:
+            waits_for = [other.route[0].to for other in held.source_routes if other.spare]
+            if peer in waits_for:
+                room_mb -= held.piece.size_mb
+            elif held in offered or (waits_for and peer not in self._stations):
+                continue
+            elif held.piece.size_mb <= room_mb and self._store.holds(held):
+                room_mb -= held.piece.size_mb
+                offered.add(held)
+                self._custody.send([(held, spare)])

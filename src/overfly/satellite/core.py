@@ -10,7 +10,7 @@ already.
 import math
 from abc import abstractmethod
 from collections import deque
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -110,8 +110,9 @@ class Worker(Agent):
         elif telecommand.release:
             self._release(telecommand.release)
         elif telecommand.spare:
-            assignment = self._assignments.get(telecommand.spare[0].output.job)
-            self.send_spares(telecommand.spare, assignment.made if assignment else ())
+            self.send_spares(telecommand.spare)
+        elif telecommand.sightings:
+            self.store.note_sightings(telecommand.sightings)
         else:
             self._send_telemetry_soon()
 
@@ -369,11 +370,11 @@ class Worker(Agent):
         self.report_setback(held.job)
 
     @abstractmethod
-    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
-        """Send spare copies of the pieces in `holdings`, as ordered. `made` has the outputs that were made here."""
+    def send_spares(self, holdings: tuple[Holding, ...]) -> None:
+        """Send spare copies of the pieces in `holdings`, for which ground control knows of no other holder."""
 
     def send_spares_unasked(self) -> None:
-        """Send spare copies of the pieces for which no order could come in time."""
+        """Send spare copies of the pieces of whose other holder there has been no word for too long."""
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
@@ -504,7 +505,7 @@ class SatelliteCore(Worker):
 
     def __init__(self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self._copies = CopyKeeper(host, fleet, contacts, self.links, self.store, self.custody)
+        self._copies = CopyKeeper(host, fleet, self.links, self.store, self.custody, self._has_never_left)
         self._signer = Signer(host, on_ground=False)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self))
         self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
@@ -536,11 +537,18 @@ class SatelliteCore(Worker):
 
     # Copies
 
-    def send_spares(self, holdings: tuple[Holding, ...], made: Container[Output]) -> None:
-        self._copies.send_spares(holdings, made)
+    def send_spares(self, holdings: tuple[Holding, ...]) -> None:
+        self._copies.note_alone(holdings)
 
     def send_spares_unasked(self) -> None:
-        self._copies.send_spares_unasked()
+        self._copies.review()
+
+    def link_up(self, contact: Contact) -> None:
+        super().link_up(contact)
+        self._copies.link_up(contact)
+
+    def _has_never_left(self, output: Output) -> bool:
+        return output.job in self._assignments and self._assignments[output.job].has_never_left(output)
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         return self._copies.surplus(release, assignment)

@@ -251,14 +251,12 @@ def test_what_comes_to_light_while_a_repair_waits_for_a_planner_is_logged_too() 
     ]
 
 
-def test_a_lone_piece_gets_a_spare_once_short_repairs_have_added_up_to_hours() -> None:
-    job = repaired()
-    job.at(7000)
-    job.timer_fires()
-    job.planned(recapture(3, delay_s=7300))
-    job.saved()
+def test_a_piece_that_has_long_had_no_other_known_holder_gets_a_spare() -> None:
+    job, holds = repaired(), (Holding(Output("a", "cap", 2), (0, 1)),)
+    job.at(2000)
+    assert "spare to other" not in job.hears(OTHER, revision=2, holds=holds)
     job.at(7500)
-    assert "spare to other" in job.hears(OTHER, revision=3, holds=(Holding(Output("a", "cap", 3), (0, 1)),))
+    assert "spare to other" in job.hears(OTHER, revision=2, holds=holds)
 
 
 def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_first() -> None:

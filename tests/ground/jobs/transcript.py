@@ -140,6 +140,8 @@ def _in_words(action: act.Action) -> str:
                 if telecommand.ended
                 else "spare"
                 if telecommand.spare
+                else "sightings"
+                if telecommand.sightings
                 else "free"
             )
             return f"{what} to {_ROLES[satellite]}"

@@ -105,12 +105,9 @@ class JobTelemetry:
     def runs(self) -> tuple[Run, ...]:
         return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
 
-    def on_ground(self, state: FleetState, since_s: float | None = None) -> dict[Output, set[int]]:
-        """Return the pieces of each output that stations have reported holding since `since_s`.
-
-        By default, only the reports of the last `_STATION_REPORT_WALL_S` count.
-        """
-        since_s = state.now_s - state.wall(_STATION_REPORT_WALL_S) if since_s is None else since_s
+    def on_ground(self, state: FleetState) -> dict[Output, set[int]]:
+        """Return the pieces of each output that stations have reported holding in the last few seconds."""
+        since_s = state.now_s - state.wall(_STATION_REPORT_WALL_S)
         pieces: dict[Output, set[int]] = {}
         for report in self.stations.values():
             if report.at_s >= since_s:

@@ -234,6 +234,8 @@ class JobController:
         self._attempts.reported(report, plan)
         if order := self._copies.spare_order(node, plan, is_stalled=self._replanner.is_stalled):
             self._commands.send(node, order)
+        for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
+            self._commands.send(holder, word)
         self._replanner.reported(event, plan)
         return True
 

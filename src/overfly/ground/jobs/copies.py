@@ -8,10 +8,12 @@ The first plan gives an output its second holder, by a transfer or a backup. Eve
 |---|---|---|
 | has one holder, and the plan protects it | a repair reserves a backup | the planner |
 | has one holder, and no plan will copy it soon | a *spare* copy goes to a neighbour, on idle link time | its holder |
+| has had two holders for a while | each is told that the other still has it | ground control |
 | has too many holders | the surplus is deleted | the holders that come last by name |
 | is not needed | it is deleted | every holder |
 
-`satellite/copies.py` carries out these orders. It also sends a spare unasked, if no order could come in time.
+`satellite/copies.py` carries out these orders. It also sends a spare unasked if it has had no word of the other holder
+for too long, so a lost copy is made again even if no order can get through.
 
 Orders may be late, repeated, or from two leaders, and must still never leave a piece with fewer than two holders. So a
 copy is deleted only in favour of `max_copies` *keepers* that have reported the piece and whose names come before its
@@ -25,8 +27,9 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
 from overfly.ground.jobs.attempts import Attempts
+from overfly.model.fleet import GROUND
 from overfly.model.job import Job, unneeded_steps
-from overfly.model.messages import Holding, Release, Telecommand
+from overfly.model.messages import BELIEVE_S, Holding, Release, Sighting, Telecommand
 from overfly.model.plan import Output, Plan
 
 
@@ -38,8 +41,8 @@ class Copies:
         self._policy = state.fleet.policy.repair
         self._spares_asked_s: dict[str, float] = {}
         self._released_s: dict[str, float] = {}
-        self._repaired_s = math.inf
-        """When a satellite first reported under a repaired plan."""
+        self._told_s: dict[tuple[str, Output, int], float] = {}
+        """For each satellite and piece, the time of the latest sighting that it was sent."""
 
     def replan(self, old: Plan, new: Plan) -> None:
         """Note that the `new` plan may send pieces back to satellites that were told to delete them."""
@@ -59,27 +62,59 @@ class Copies:
         """Return an order for `node` to copy the pieces that it alone has reported, and that no plan will copy soon.
 
         A plan never looks after the attempts that it has replaced. While no repair can be found, or the job will
-        end only hours from now or from its first repair, it cannot be relied on for the others either.
+        end only hours from now, it cannot be relied on for the others either. A piece that has been there for long
+        may have been on a station that has lost it, which the satellite cannot know.
         """
         now_s, held = self._state.now_s, self._telemetry.satellites[node].held
-        if plan.is_repaired:
-            self._repaired_s = min(self._repaired_s, now_s)
-        soon_s = min(now_s + self._policy.far_off_s, self._repaired_s + self._policy.long_setback_s)
-        is_far_off = plan.is_repaired and plan.delivery_s > soon_s
+        is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
         unplanned = (
             held.keys() - self._unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
         )
-        if not unplanned or not self._is_due(self._spares_asked_s, node):
+        if not self._is_due(self._spares_asked_s, node):
             return None
-        since_s, alone = now_s - self._policy.report_lifetime_s, []
-        on_ground = self._telemetry.on_ground(self._state, since_s)
-        others = [report for other, report in self._reports() if other != node and report.at_s > since_s]
-        for output in (output for output in held if output in unplanned):
-            elsewhere = (report.held.get(output, ()) for report in others)
-            if pieces := set(held[output]).difference(on_ground.get(output, ()), *elsewhere):
-                alone.append(Holding(output, tuple(sorted(pieces))))
-                self._spares_asked_s[node] = now_s
-        return Telecommand(spare=tuple(alone)) if alone else None
+        alone: dict[Output, list[int]] = {}
+        for output, first_reported_s in held.items():
+            if output in unplanned or min(first_reported_s.values()) < now_s - BELIEVE_S:
+                seen = self._seen(output)
+                if pieces := [piece for piece in held[output] if seen.get(piece, {}).keys() <= {node}]:
+                    alone[output], self._spares_asked_s[node] = pieces, now_s
+        return Telecommand(spare=_holdings(alone)) if alone else None
+
+    def sightings(self, node: str, plan: Plan, start_s: float) -> dict[str, Telecommand]:
+        """Return, by satellite, word of the other holders of the pieces that `node` has just reported.
+
+        Without such word, a satellite sends a spare. None is needed for a job that began at `start_s` and will have
+        ended by the time that any satellite would.
+        """
+        now_s, retry_s = self._state.now_s, self._policy.spare_retry_s
+        if max(now_s, plan.delivery_s) + retry_s < start_s + BELIEVE_S:
+            return {}
+        on_ground = {GROUND, *(station.name for station in self._state.fleet.stations)}
+        news: dict[str, dict[tuple[str, float], dict[Output, list[int]]]] = {}
+        for output in self._telemetry.satellites[node].held:
+            for piece, seen in self._seen(output).items():
+                for holder in (holder for holder in seen if holder not in on_ground and len(seen) > 1):
+                    other = max((other for other in seen if other != holder), key=seen.__getitem__)
+                    if seen[other] >= self._told_s.get((holder, output, piece), start_s) + retry_s:
+                        self._told_s[holder, output, piece] = seen[other]
+                        outputs = news.setdefault(holder, {}).setdefault((other, seen[other]), {})
+                        outputs.setdefault(output, []).append(piece)
+        return {
+            holder: Telecommand(
+                sightings=tuple(Sighting(*at, _holdings(had)) for at, had in sightings.items())
+            )
+            for holder, sightings in news.items()
+        }
+
+    def _seen(self, output: Output) -> dict[int, dict[str, float]]:
+        """Return the holders of each piece of `output`, each with the time of its report. Stations count as one."""
+        seen: dict[int, dict[str, float]] = {}
+        for node, report in self._reports():
+            for piece in report.held.get(output, ()):
+                seen.setdefault(piece, {})[node] = report.at_s
+        for piece in self._telemetry.on_ground(self._state).get(output, ()):
+            seen.setdefault(piece, {})[GROUND] = self._state.now_s
+        return seen
 
     # Too many
 
@@ -107,7 +142,7 @@ class Copies:
                     keepers.setdefault(node, {}).update((keeper, reports[keeper].at_s) for keeper in kept)
         orders = {}
         for node in (node for node in surplus if self._is_due(self._released_s, node)):
-            holdings = tuple(Holding(output, tuple(pieces)) for output, pieces in surplus[node].items())
+            holdings = _holdings(surplus[node])
             orders[node] = Telecommand(release=Release(holdings, plan.revision, keepers[node]))
             self._telemetry.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
             self._released_s[node] = self._state.now_s
@@ -147,3 +182,7 @@ class Copies:
 
     def _is_due(self, asked_s: dict[str, float], node: str) -> bool:
         return self._state.now_s >= asked_s.get(node, -math.inf) + self._policy.spare_retry_s
+
+
+def _holdings(pieces: dict[Output, list[int]]) -> tuple[Holding, ...]:
+    return tuple(Holding(output, tuple(indices)) for output, indices in pieces.items())

@@ -226,6 +226,9 @@ def measure(args: argparse.Namespace, day: Day, folder: Path) -> Result:
     reasons = Counter(log.submits[-1].reason or "" for log in logs if log.refused)
     kinds = Counter(reason.partition(";")[0] for reason in reasons.elements())
     print("".join(f"\n{count} {reason}" for reason, count in kinds.most_common(5)))
+    for name in ("turn_least_spare_s", "battery_least_spare_wh"):
+        if name in verdict.figures:
+            print(name, verdict.figures[name])
     if day.turn_h:
         print(f"Back to normal {max(0, normal_from_h(logs) - day.turn_h):g} h after {day.turn_h:g}:00.")
     broken = [f"{rule} ({count})" for rule, count in verdict.counts.items()]

@@ -184,14 +184,17 @@ class Draft:
         (self.folder / "contacts.csv").write_text("\n".join(rows) + "\n")
         return self.folder
 
+    def verdict(self) -> Verdict:
+        return check(self.write())
+
     def passes(self) -> Verdict:
-        verdict = check(self.write())
+        verdict = self.verdict()
         assert verdict.ok, list(map(str, verdict.violations))
         return verdict
 
     def breaks(self, rule: Rule, saying: str, *, also: tuple[Rule, ...] = ()) -> None:
         """That rule is broken, with those words, and no other but `also`."""
-        verdict = check(self.write())
+        verdict = self.verdict()
         told = list(map(str, verdict.violations))
         assert not verdict.ok
         assert any(v.rule is rule and saying in v.message for v in verdict.violations), told

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from overfly.ground.committer import Committer
 from overfly.ground.term import Term
 from overfly.model.plan import Plan, PlanChange, Reservations
-from tests.fleets import small
+from tests.fleets import small, small_contacts
 from tests.ground.one_job import PLAN
 from tests.resources.test_ledger import LINK, reserve
 
@@ -22,7 +22,7 @@ def plan(job: str, revision: int, start_s: int) -> Plan:
 
 def with_two_jobs() -> tuple[Committer, Replicas, Term]:
     replicas, term = Replicas(), Term(0)
-    committer = Committer(small(), replicas, term)
+    committer = Committer(small(), small_contacts(), replicas, term, lambda: 0)
     assert committer.commit(PlanChange(plan("a", 1, 0))) and committer.commit(PlanChange(plan("b", 1, 100)))
     replicas.clear()
     return committer, replicas, term

@@ -33,6 +33,10 @@ class Shape(NamedTuple):
     """How many the first few stations have. A fleet with none has no `[ground]` table."""
     speedup: float = 10
     backhaul_mbps: float = 1000
+    slew: str = ""
+    """More lines for the `[satellite]` table."""
+    tables: str = ""
+    """More tables."""
 
     def text(self) -> str:
         antennas = (
@@ -65,7 +69,7 @@ phasing = 1
 [satellite]
 storage_mb = {self.storage_mb}
 max_off_nadir_deg = 51
-capture_s = 15
+capture_s = 15{self.slew}
 
 [crosslink]
 terminals = {self.terminals}
@@ -93,7 +97,7 @@ change = {{ mb_per_s = 10, output_ratio = 0.2 }}
 [overfly]
 byte_scale = 1_000_000
 archive_after_h = 0.02  # so that jobs are archived while faults still strike
-"""
+{self.tables}"""
 
 
 SHAPES = {
@@ -120,6 +124,27 @@ GROUND_SHAPES = {
 }
 """Fleets with limited lines between their stations, most of which have processors on the ground."""
 ALL_SHAPES = SHAPES | BOOKING_SHAPES | GROUND_SHAPES
+
+
+def _slew(deg_per_s: float, settle_s: float) -> str:
+    return f"\nslew_deg_per_s = {deg_per_s}\nsettle_s = {settle_s}"
+
+
+def _power(array_w: float, usable_wh: float, *, work_w: float = 60, downlink_w: float = 50) -> str:
+    figures = {"array_w": array_w, "battery_wh": 200 + usable_wh, "reserve_wh": 200, "bus_w": 50}
+    figures |= {"capture_w": work_w, "compute_w": work_w, "crosslink_w": 30, "downlink_w": downlink_w}
+    return "\n[power]\n" + "".join(f"{key} = {value}\n" for key, value in figures.items())
+
+
+FLIGHT_SHAPES = {
+    "flight": SHAPES["five-sites"]._replace(slew=_slew(1.8, 2), tables=_power(280, 100)),
+    "sluggish": SHAPES["dense"]._replace(slew=_slew(0.25, 20)),
+    "small-battery": SHAPES["dense"]._replace(slew=_slew(1, 5), tables=_power(400, 100, work_w=200)),
+    "weak-array": SHAPES["one-site"]._replace(tables=_power(190, 600, work_w=150)),
+    "costly-passes": BOOKING_SHAPES["crowded"]._replace(tables=_power(330, 100, work_w=120, downlink_w=300)),
+}
+"""Fleets that must turn between captures, or live on their batteries. Some cannot pay for every standing contact."""
+ALL_SHAPES |= FLIGHT_SHAPES
 
 
 @cache

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from overfly.model.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
-from tests.swarm.fleets import BOOKING_SHAPES, GROUND_SHAPES, SHAPES
+from tests.swarm.fleets import BOOKING_SHAPES, FLIGHT_SHAPES, GROUND_SHAPES, SHAPES
 from tests.swarm.jobs import random_surge, random_workload
 from tests.swarm.nemesis import Nemesis
 from tests.swarm.trial import Trial
@@ -33,6 +33,8 @@ GROUND_SEEDS = range(40_000_000, 50_000_000)
 As in the first five million, every other million is overloaded and the fifth is surges. The second half does the same
 in worlds that vary.
 """
+FLIGHT_SEEDS = range(50_000_000, 60_000_000)
+"""These play the fleets with flight limits or mixed hardware, and are divided in the same way."""
 STEP_TIMES = ((1, 1), (0.9, 1.3), (0.9, 1.3), (0.5, 1), (0.95, 1.05), (0.5, 3))
 OUTPUT_SIZES = ((1, 1), (0.8, 1.2), (0.8, 1.2), (0.5, 1), (0.95, 1.05), (0.5, 2))
 LINK_RATES = ((1, 1), (1, 1), (0.8, 1), (0.8, 1), (0.97, 1), (0.3, 1))
@@ -56,14 +58,15 @@ def play(seed: int, folder: Path | None = None) -> Result:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
     number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN
-    half, place = divmod(seed - GROUND_SEEDS.start, len(GROUND_SEEDS) // 2)
-    variation = _variation(number) if is_varied or (seed in GROUND_SEEDS and half) else EXACT
+    family = GROUND_SHAPES if seed in GROUND_SEEDS else FLIGHT_SHAPES if seed in FLIGHT_SEEDS else None
+    half, place = divmod(seed % len(GROUND_SEEDS), len(GROUND_SEEDS) // 2)
+    variation = _variation(number) if is_varied or (family and half) else EXACT
     seed -= FIRST_VARIED * is_varied
-    kind = seed if seed < FIRST_ORDINARY_AGAIN else place if seed in GROUND_SEEDS else 0
+    kind = seed if seed < FIRST_ORDINARY_AGAIN else place if family else 0
     rng = Random(seed)
     is_surge = kind >= FIRST_SURGE
     shapes = list(BOOKING_SHAPES if kind >= FIRST_BOOKING_SEED else SHAPES) + list(SHAPES if is_surge else ())
-    shapes = list(GROUND_SHAPES) if seed in GROUND_SEEDS else shapes
+    shapes = list(family or shapes)
     shape = shapes[seed % len(shapes)]
     conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
     noise = _noise(rng) if "noise" in conditions else None

@@ -7,7 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from tests.swarm.seeds import FIRST_BOOKING_SEED, FIRST_OVERLOADED, FIRST_SURGE, FIRST_VARIED, play
+from tests.swarm.fleets import FLIGHT_SHAPES
+from tests.swarm.seeds import (
+    FIRST_BOOKING_SEED,
+    FIRST_OVERLOADED,
+    FIRST_SURGE,
+    FIRST_VARIED,
+    FLIGHT_SEEDS,
+    play,
+)
 
 SEEDS, BATCH = 240, 12
 OVERLOADED_SEEDS = 6
@@ -43,6 +51,11 @@ def test_every_promise_holds_while_urgent_jobs_move_others(first: int) -> None:
 @pytest.mark.parametrize("first", range(FIRST_VARIED, FIRST_VARIED + VARIED_SEEDS, BATCH))
 def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
+
+
+@pytest.mark.parametrize("first", [FLIGHT_SEEDS.start, FLIGHT_SEEDS.start + len(FLIGHT_SEEDS) // 2])
+def test_every_promise_and_flight_limit_holds(first: int) -> None:
+    assert problems(range(first, first + len(FLIGHT_SHAPES))) == {}
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

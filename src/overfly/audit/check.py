@@ -20,6 +20,7 @@ from overfly.audit.events import OutputEvent, PieceEvent
 from overfly.audit.executions import Executions
 from overfly.audit.feasibility import check_feasibility
 from overfly.audit.figures import Figures, check_summary, job_figures, percentiles, repair_figures
+from overfly.audit.flight import check_flight
 from overfly.audit.geometry import Orbits
 from overfly.audit.holdings import Traces, trace_outputs
 from overfly.audit.injection import check_inactive_nodes, check_injection
@@ -53,6 +54,7 @@ def check(folder: Path) -> Verdict:
         _check_custody,
         _check_crossings,
         _check_products,
+        check_flight,
     )
     tasks = [partial(_verdict_of, group, audit, logs) for group in groups]
     is_large = len(audit.record.contacts) >= FORK_FROM_CONTACTS

@@ -39,6 +39,10 @@ class Orbits:
                 _, teme[rows], _ = propagator.sgp4_array(np.full(len(rows), _J2000_JD), days[rows])
         return _earth_fixed(teme, days)
 
+    def inertial(self, vectors: Floats, time_s: Floats) -> Floats:
+        """Return Earth-fixed `vectors`, each of the time `time_s[i]`, in TEME."""
+        return _turned(vectors, -_gmst_rad(self._epoch_days + time_s / 86400))
+
     def sun(self, time_s: Floats) -> Floats:
         """Return the Sun's direction, by the Astronomical Almanac's short formula, which is good to 0.01 degrees."""
         days = self._epoch_days + time_s / 86400
@@ -95,9 +99,16 @@ def _dot(a: Floats, b: Floats) -> Floats:
 
 
 def _earth_fixed(teme: Floats, days: Floats) -> Floats:
-    gmst = np.radians((280.46061837 + 360.98564736629 * days + 0.000387933 * (days / 36525) ** 2) % 360)
-    cos, sin = np.cos(gmst), np.sin(gmst)
-    x, y, z = teme.T
+    return _turned(teme, _gmst_rad(days))
+
+
+def _gmst_rad(days: Floats) -> Floats:
+    return np.radians((280.46061837 + 360.98564736629 * days + 0.000387933 * (days / 36525) ** 2) % 360)
+
+
+def _turned(vectors: Floats, angle_rad: Floats) -> Floats:
+    cos, sin = np.cos(angle_rad), np.sin(angle_rad)
+    x, y, z = vectors.T
     return np.column_stack([cos * x + sin * y, cos * y - sin * x, z])
 
 

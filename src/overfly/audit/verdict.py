@@ -20,6 +20,8 @@ class Rule(StrEnum):
     TERMINALS = "world.terminals"
     ORDER = "world.order"
     CAPTURE = "world.capture"
+    SLEW = "world.slew"
+    POWER = "world.power"
     STEP = "world.step"
     STORAGE = "world.storage"
     CROSSING = "world.crossing"

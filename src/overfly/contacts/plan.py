@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
 from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, write_table
+from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
@@ -47,7 +48,7 @@ class SearchTable(NamedTuple):
 class ContactPlan:
     def __init__(self, fleet: Fleet, cache: Path | None = None, tuning: Tuning | None = None) -> None:
         tuning = tuning or Tuning()
-        self._fleet = fleet
+        self._fleet, self._tuning = fleet, tuning
         self._planner = BlockPlanner(fleet, tuning)
         self._block_s = self._planner.block_s
         self.bookable_antennas = self._planner.bookable_antennas
@@ -55,6 +56,10 @@ class ContactPlan:
         self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
         self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
         self._tables: LruCache[_Span, ContactTable] = LruCache(12)
+        self.longest_s = self._planner.longest_s
+        """No contact lasts longer than this."""
+        self._unlimited = ContactPlan(fleet.without_batteries(), cache, tuning) if fleet.power else None
+        """The plan that the fleet would have without its batteries, of which this one is a part."""
 
     def prepare(self, start_s: float, end_s: float) -> None:
         """Precompute the contact tables for lookups and route searches that start between `start_s` and `end_s`.
@@ -67,6 +72,8 @@ class ContactPlan:
 
     def forget(self, before_s: float) -> None:
         """Drop the contacts that end before `before_s` from memory and disk. They are recomputed if needed."""
+        if self._unlimited:
+            self._unlimited.forget(before_s)
         kept = self._span(before_s, before_s)[0]
         self._blocks.drop(lambda span: span[1] < kept)
         self._tables.drop(lambda span: span[1] < kept)
@@ -77,6 +84,8 @@ class ContactPlan:
 
     def discard_damaged(self) -> None:
         """Delete the cached contact tables that fail their checksums. Call this before any is mapped into memory."""
+        if self._unlimited:
+            self._unlimited.discard_damaged()
         for path in self._folder.glob("*.table") if self._folder else ():
             if not is_intact(path):
                 path.unlink()
@@ -84,10 +93,8 @@ class ContactPlan:
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         """Return the node's contacts that overlap the span, sorted by start."""
         names, index = self._fleet.names, self._fleet.index[node]
-        first, last = self._span(start_s, end_s)
         contacts = []
-        for block in range(first, last + 1):
-            table = self._block(block)
+        for table in self.blocks(start_s, end_s):
             own = slice(table.first[index], table.first[index + 1])
             for peer, opens_s, closes_s, mbps in zip(*(c[own].tolist() for c in table[1:5]), strict=True):
                 if opens_s >= end_s:
@@ -102,6 +109,11 @@ class ContactPlan:
             return hop.booked_until_s
         contacts = self.of(sender, hop.opens_s, hop.opens_s + 1)
         return next((contact.end_s for contact in contacts if contact.peer == hop.to), math.inf)
+
+    def blocks(self, start_s: float, end_s: float) -> list[ContactTable]:
+        """Return tables that between them have every contact that overlaps the span, each once."""
+        first, last = self._span(start_s, end_s)
+        return [self._block(block) for block in range(first, last + 1)]
 
     def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
         """Yield (node, peer, start_s, end_s, mbps) once for each contact that starts in the span, in order of start.
@@ -161,6 +173,10 @@ class ContactPlan:
 
     def _make(self, span: _Span) -> ContactTable:
         first, last = span
+        if first == last and (unlimited := self._unlimited):
+            from_s, until_s = first * self._block_s, (first + 1) * self._block_s + self.longest_s
+            around = unlimited.blocks(from_s - REACH_S, until_s + REACH_S)
+            return thinned(self._fleet, unlimited._block(first), around, self._tuning.work_share)
         if first == last:
             return self._planner.plan(first)
         return join([self._block(block) for block in range(first, last + 1)])

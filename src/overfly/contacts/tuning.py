@@ -42,3 +42,5 @@ class Tuning(Struct, frozen=True):
 
     A satellite counts as having had a pass this long before the last pass of any satellite that it links with.
     """
+    work_share: float = 0.25
+    """Where batteries limit the crosslinks, they leave energy for each processor to run this share of the time."""

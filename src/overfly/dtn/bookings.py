@@ -27,6 +27,8 @@ class Bookings:
         self._expected: dict[BookedPass, list[Callable[[], bool]]] = {}
         self._heard_s: dict[BookedPass, float] = {}
         self._pointed: list[BookedPass] = []
+        self.pay: Callable[[BookedPass], bool] = lambda _: True
+        """Takes the energy for a pass from the node's battery, and returns whether there was enough."""
 
     def expect(self, booked: BookedPass, is_wanted: Callable[[], bool]) -> None:
         """Point for a pass when the time comes, if it `is_wanted` then. Hearing of a pass twice does no harm."""
@@ -47,7 +49,7 @@ class Bookings:
     def _decide(self, booked: BookedPass) -> None:
         now_s = self._host.now()
         self._pointed = [p for p in self._pointed if p.end_s + self._fleet.ground_link.repoint_s > now_s]
-        if now_s < booked.start_s and self._is_wanted(booked) and self._has_room(booked):
+        if now_s < booked.start_s and self._is_wanted(booked) and self._has_room(booked) and self.pay(booked):
             self._point(booked, now_s)
         self._expected.pop(booked, None)
         self._heard_s.pop(booked, None)

@@ -4,18 +4,23 @@ Planner workers propose plans side by side, each against its own replica of the 
 proposal against the real one. This is the shared-state scheduling of Omega (Schwarzkopf and others, 2013).
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanChange, Reservations
 from overfly.model.ports import Planners
+from overfly.resources.flight import FlightLog
 from overfly.resources.ledger import Ledger
 
 
 class Committer:
-    def __init__(self, fleet: Fleet, replicas: Planners, term: Term) -> None:
+    def __init__(
+        self, fleet: Fleet, contacts: ContactPlan, replicas: Planners, term: Term, now: Callable[[], float]
+    ) -> None:
         self.ledger = Ledger(fleet)
+        self.flight = FlightLog(fleet, contacts, self.ledger, now)
         self._replicas, self._term = replicas, term
         self._revisions: dict[str, int] = {}
         replicas.reset()
@@ -25,11 +30,12 @@ class Committer:
 
         Return whether they were. The caller then saves the plans with `FencedWriter.save`.
 
-        There is a conflict if the reservations do not fit, or if a job has ended or got another plan since it was
-        planned.
+        There is a conflict if the reservations do not fit or break a flight limit, or if a job has ended or got
+        another plan since it was planned.
         """
         is_current = all(plan.revision == self._revisions.get(plan.job, 0) + 1 for plan in change.plans)
-        if not is_current or not self.ledger.fits([plan.reservations for plan in change.plans]):
+        reservations = [plan.reservations for plan in change.plans]
+        if not (is_current and self.ledger.fits(reservations) and self.flight.allows(reservations)):
             return False
         self.adopt(change.plans)
         return True
@@ -46,6 +52,7 @@ class Committer:
         self._apply(remaining)
 
     def _apply(self, change: Sequence[Reservations]) -> None:
+        self.flight.before(change)
         self.ledger.apply(change)
         if self._term.is_open:  # Otherwise the replicas belong to the next term.
             self._replicas.apply(change)

@@ -162,7 +162,12 @@ class PlannerQueue:
             request = make_request(
                 asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if others else 0)
             )
-            request = replace(request, avoid=request.avoid | will_be_out, performance=self._state.performance)
+            request = replace(
+                request,
+                avoid=request.avoid | will_be_out,
+                performance=self._state.performance,
+                flight=self._committer.flight.state(),
+            )
             request = _with_others(request, others, survey) if others else request
             proposal = await host.planners.plan(request)
             if proposal.in_the_way:

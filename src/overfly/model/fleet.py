@@ -28,6 +28,7 @@ NodeName = Annotated[
 ]
 """A node's name also names its folder, and is part of its address."""
 _Seconds = Annotated[float, Meta(ge=0, le=86_400)]
+SlewRate = Annotated[float, Meta(ge=0.01, le=LARGEST)]
 _Guard = Annotated[float, Meta(ge=0, le=600)]
 
 
@@ -71,6 +72,37 @@ class Hardware(Table, frozen=True):
     storage_mb: Positive
     max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)]
     capture_s: Positive
+    slew_deg_per_s: SlewRate | None = None
+    """How fast the satellite turns between two captures. Without this it turns in no time."""
+    settle_s: _Seconds = 0
+    """How long it then needs to come to rest."""
+
+
+class Power(Table, frozen=True):
+    """A satellite's solar array and battery, and what each of its loads takes."""
+
+    array_w: Positive
+    battery_wh: Positive
+    reserve_wh: NonNegative
+    """The battery never holds less than this."""
+    bus_w: NonNegative
+    capture_w: NonNegative
+    compute_w: NonNegative
+    crosslink_w: NonNegative
+    """For each crosslink, whether or not it carries anything. The same goes for `downlink_w` and passes."""
+    downlink_w: NonNegative
+
+    def __post_init__(self) -> None:
+        if self.reserve_wh >= self.battery_wh:
+            raise ValueError(
+                f"`reserve_wh` is {self.reserve_wh:g}, which leaves nothing of the battery to use; "
+                f"lower it to under {self.battery_wh:g}, the `battery_wh`"
+            )
+        if self.array_w <= self.bus_w:
+            raise ValueError(
+                f"`array_w` is {self.array_w:g}, so the battery would never charge; "
+                f"raise it to over {self.bus_w:g}, the `bus_w`"
+            )
 
 
 class Crosslink(Table, frozen=True):
@@ -149,8 +181,17 @@ class OpCost(Table, frozen=True):
 
 
 class Camera(Struct, frozen=True):
+    """A satellite's camera, and how quickly the satellite can point it."""
+
     max_off_nadir_deg: float
     capture_s: float
+    slew_deg_per_s: float = math.inf
+    settle_s: float = 0
+
+    @property
+    def longest_turn_s(self) -> float:
+        """Captures that lie further apart than this have time for any turn."""
+        return self.settle_s + 180 / self.slew_deg_per_s
 
 
 class Capabilities(Struct, frozen=True):
@@ -168,6 +209,8 @@ class Capabilities(Struct, frozen=True):
     """How many processing steps the node can run at once."""
     line_mbps: float = math.inf
     """The rate, each way, of a station's line to the others. It is infinite if the line is not limited."""
+    power: Power | None = None
+    """Without this, the node's energy is not limited."""
 
 
 LARGE_REAL_MB = 16
@@ -232,13 +275,18 @@ class Fleet(Struct, frozen=True, dict=True):
     weather: Weather | None = None
     ground: Ground | None = None
     """Without this, every step runs in orbit and the lines between stations are not limited."""
+    power: Power | None = None
+    """Without this, no battery limits anything."""
 
     @cached_property
     def capabilities(self) -> dict[str, Capabilities]:
         """What each node can do, by name."""
         hardware = self.satellite
-        camera = Camera(hardware.max_off_nadir_deg, hardware.capture_s)
-        satellite = Capabilities(1, self.crosslink.terminals, hardware.storage_mb, camera, self.ops, 1)
+        rate = hardware.slew_deg_per_s or math.inf
+        camera = Camera(hardware.max_off_nadir_deg, hardware.capture_s, rate, hardware.settle_s)
+        satellite = Capabilities(
+            1, self.crosslink.terminals, hardware.storage_mb, camera, self.ops, 1, power=self.power
+        )
         stations = {station.name: self._capabilities_of(station) for station in self.stations}
         return {elements.name: satellite for elements in self.satellites} | stations
 
@@ -252,6 +300,14 @@ class Fleet(Struct, frozen=True, dict=True):
             processors=station.processors,
             line_mbps=ground.backhaul_mbps,
         )
+
+    @cached_property
+    def longest_turn_s(self) -> float:
+        """The longest time that any satellite can need between two captures. It is 0 if all turn in no time."""
+        return max((n.camera.longest_turn_s for n in self.capabilities.values() if n.camera), default=0)
+
+    def without_batteries(self) -> "Fleet":
+        return replace(self, power=None)
 
     def plannable_storage_mb(self, node: str) -> float:
         """Return how many MB of a node's storage plans may reserve. The rest is left for rerouted and spare pieces."""

@@ -27,6 +27,7 @@ from overfly.model.fleet import (
     Hardware,
     NodeName,
     OpCost,
+    Power,
     Settings,
     Station,
     Weather,
@@ -73,6 +74,7 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     crosslink: Crosslink
     ground_link: GroundLink
     ground: Ground | None = None
+    power: Power | None = None
     ops: dict[str, OpCost] = field(name="op")
     settings: Settings = field(name="overfly", default=Settings())
     policy: Policy = Policy()

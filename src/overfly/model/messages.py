@@ -184,6 +184,8 @@ class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
     steps: tuple[StepMeasurement, ...] = ()
     links: tuple[LinkMeasurement, ...] = ()
     """The latest steps and contacts that the satellite has measured. Each is sent once, since any sample will do."""
+    charge_wh: float | None = None
+    """The least charge that the satellite's battery has, if it has one: see `satellite/battery.py`."""
 
 
 COMPRESS_FROM_BYTES = 8000

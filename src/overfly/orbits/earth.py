@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from numba.extending import register_jitable
 
 from overfly.orbits.kernel import Floats
 
@@ -25,9 +26,16 @@ class GroundPoint(NamedTuple):
 def ground_point(lat: float, lon: float) -> GroundPoint:
     phi, lam = math.radians(lat), math.radians(lon)
     x, y, z = math.cos(phi) * math.cos(lam), math.cos(phi) * math.sin(lam), math.sin(phi)
+    return GroundPoint(np.array(surface_km(lat, lon)), np.array((x, y, z)))
+
+
+@register_jitable
+def surface_km(lat: float, lon: float) -> tuple[float, float, float]:
+    """Return the position of a point on the ground. Compiled code may call this too."""
+    phi, lam = math.radians(lat), math.radians(lon)
+    x, y, z = math.cos(phi) * math.cos(lam), math.cos(phi) * math.sin(lam), math.sin(phi)
     normal_km = _WGS84_RADIUS_KM / math.sqrt(1 - _WGS84_ECCENTRICITY_2 * z * z)
-    km = (normal_km * x, normal_km * y, normal_km * (1 - _WGS84_ECCENTRICITY_2) * z)
-    return GroundPoint(np.array(km), np.array((x, y, z)))
+    return normal_km * x, normal_km * y, normal_km * (1 - _WGS84_ECCENTRICITY_2) * z
 
 
 def days_since_j2000(time: datetime) -> float:
@@ -41,14 +49,20 @@ def gmst_rad(days: _Days) -> _Days:
     return (days % 1 + seconds / 86400) % 1 * math.tau
 
 
-def sun_elevation_deg(up: Floats, days: Floats) -> Floats:
+def sun_direction(days: Floats) -> tuple[Floats, Floats, Floats]:
+    """Return the three Earth-fixed components of the unit vector towards the Sun, at each time."""
     anomaly = np.radians(357.529 + 0.98560028 * days)
     longitude = np.radians(280.459 + 0.98564736 * days + 1.915 * np.sin(anomaly) + 0.02 * np.sin(2 * anomaly))
     tilt = np.radians(23.439 - 3.6e-7 * days)
     x, y, z = np.cos(longitude), np.cos(tilt) * np.sin(longitude), np.sin(tilt) * np.sin(longitude)
     turn = gmst_rad(days)
     cos, sin = np.cos(turn), np.sin(turn)
-    sine = up[0] * (cos * x + sin * y) + up[1] * (cos * y - sin * x) + up[2] * z
+    return cos * x + sin * y, cos * y - sin * x, z
+
+
+def sun_elevation_deg(up: Floats, days: Floats) -> Floats:
+    x, y, z = sun_direction(days)
+    sine = up[0] * x + up[1] * y + up[2] * z
     return np.asarray(np.degrees(np.arcsin(np.clip(sine, -1, 1))))
 
 

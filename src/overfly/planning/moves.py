@@ -71,7 +71,7 @@ class Proposer:
 
     def _with_moves(self, request: PlanRequest) -> Proposal | None:
         """Return a plan that displaces some of `request.in_the_way`, with their new plans, or None if none gains."""
-        others = {other.job.key: other for other in request.in_the_way}
+        others = {other.job.key: replace(other, flight=request.flight) for other in request.in_the_way}
         current = (other.progress.plan for other in request.in_the_way if other.progress)
         movable = {plan.job: plan for plan in current if self.ledger.held.get(plan.job) == plan.reservations}
         for _ in range(self._policy.rounds):
@@ -80,7 +80,8 @@ class Proposer:
             answers = self._make_way(plan, others)
             moved = tuple(answer for answer in answers.values() if isinstance(answer, Plan))
             if len(moved) == len(answers):
-                fits = self.ledger.fits([new.reservations for new in (plan, *moved)])
+                change = [new.reservations for new in (plan, *moved)]
+                fits = self.ledger.fits(change) and self._planner.limits.allow(change)
                 return Proposal(plan, moved=moved) if fits else None
             slack_s = {job: others[job].due_s - old.delivery_s for job, old in movable.items()}
             # If one job has found no other slots by its deadline, those with no more slack will hardly do better.
@@ -113,12 +114,14 @@ class Proposer:
         return (row for row in tl.from_array(self.ledger.unpack(plan.reservations)) if row.purpose in _STEPS)
 
     def _displaced_by(self, plan: Plan) -> dict[str, set[int]]:
-        """Return, for each job in the way of `plan`, the positions of the steps whose slots it takes."""
+        """Return, for each job in the way of `plan`, the positions of the steps that lose a slot or a turn to it."""
         displaced: dict[str, set[int]] = {}
+        turns = self._planner.limits.turns
         for row in self._steps(plan):
-            for step in self.ledger.steps_on(row.resource, row.start_s, row.end_s):
-                if step.owner != plan.job:
-                    displaced.setdefault(step.owner, set()).add(step.step)
+            for taken in (row, *(turns.in_the_way(row) if turns and row.purpose == tl.CAPTURE else ())):
+                for step in self.ledger.steps_on(taken.resource, taken.start_s, taken.end_s):
+                    if step.owner != plan.job:
+                        displaced.setdefault(step.owner, set()).add(step.step)
         return displaced
 
     def _make_way(self, plan: Plan, others: dict[str, PlanRequest]) -> dict[str, Plan | Refusal | None]:

@@ -6,17 +6,20 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan
 from overfly.planning.problem.job_graph import JobGraph
-from overfly.planning.tier import CAMERAS, LINKS, PASSES, PROCESSORS, STORAGE
+from overfly.planning.tier import CAMERAS, ENERGY, LINKS, PASSES, PROCESSORS, STORAGE, TURNS
 from overfly.resources.timelines import Ints
 
 _MAX_PIECES = 200_000
 """The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
+NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
 _SHORTAGE = {
     CAMERAS: "the cameras that pass over its targets are fully booked",
     PROCESSORS: "the processors that could run its steps have too little time left",
     STORAGE: "the satellites that could hold its data have too little storage left",
     LINKS: "the crosslinks cannot bring its inputs together in time",
     PASSES: "the passes over ground stations cannot bring its product down in time",
+    TURNS: "the satellites that pass over its targets have no time to turn between their captures",
+    ENERGY: NO_ENERGY,
 }
 FEW_OVERFLIGHTS = "too few satellites pass over its targets before the deadline"
 TOO_EARLY = (
@@ -102,6 +105,8 @@ def no_plan(shortages: Ints) -> str:
     Passes and crosslinks take precedence: they are tried only after cameras and processors have been found, so their
     counts are lower.
     """
+    if shortages[ENERGY] > max(shortages[PASSES], shortages[LINKS]):
+        return NO_ENERGY
     for late_stage in (PASSES, LINKS):
         if shortages[late_stage] > shortages[STORAGE]:
             return _SHORTAGE[late_stage]
@@ -114,14 +119,16 @@ def too_slow(parts: Breakdown, barred_s: float, first_access_s: float, shortages
     """Return the reason why a plan is late, which is the cause of the longest delay in `parts`.
 
     For the first `barred_s` a capture's own terms do not allow it. Any wait for a capture beyond `first_access_s` is
-    blamed on whichever of processors, cameras and storage ran short most often.
+    blamed on whatever a capture needs that ran short most often. A wait for a processor is blamed on the batteries if
+    those ran short more often than the processors.
     """
-    passed_over = max((PROCESSORS, CAMERAS, STORAGE), key=lambda kind: shortages[kind])
+    passed_over = max((PROCESSORS, CAMERAS, STORAGE, TURNS, ENERGY), key=lambda kind: shortages[kind])
     delays_s = dict.fromkeys([FEW_OVERFLIGHTS, *_SHORTAGE.values()], 0.0)
     delays_s[TOO_EARLY], delays_s[FEW_OVERFLIGHTS] = barred_s, first_access_s - barred_s
     delays_s[_SHORTAGE[passed_over] if shortages[passed_over] else FEW_OVERFLIGHTS] += (
         parts.capture_s - first_access_s
     )
-    delays_s[_SHORTAGE[PROCESSORS]] += parts.queue_s + parts.compute_s
+    delays_s[_SHORTAGE[PROCESSORS]] += parts.compute_s
+    delays_s[_SHORTAGE[max((PROCESSORS, ENERGY), key=lambda kind: shortages[kind])]] += parts.queue_s
     delays_s[_SHORTAGE[LINKS]], delays_s[_SHORTAGE[PASSES]] = parts.gather_s, parts.downlink_s
     return max(delays_s, key=delays_s.__getitem__)

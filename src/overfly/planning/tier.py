@@ -11,7 +11,7 @@ from overfly.planning.problem.problem import Problem
 from overfly.planning.routing.search import Network, network_for
 from overfly.resources.timelines import Timelines
 
-CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES = range(5)
+CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES, TURNS, ENERGY = range(7)
 """The kinds of resource that can run short during planning, as indexes into `Tier.shortages`."""
 DOWNLINK_S = 300
 """How long a product is assumed to take to reach the ground, before its route is known."""
@@ -53,7 +53,7 @@ class Tier:
         self.objective = objective_for(problem, in_haste=self.is_thorough)
         self.net = network_for(problem, times.from_s, self.limit_s)
         self.timelines = problem.ledger.timelines._replace(headroom=headroom)
-        self.shortages = np.zeros(PASSES + 1, np.int64)
+        self.shortages = np.zeros(ENERGY + 1, np.int64)
         """How often each kind of resource has run short in this search. A refusal uses the counts to give its reason.
         """
         self._number = number

@@ -16,10 +16,12 @@ from numba import njit
 from numba.cpython.unsafe.numbers import leading_zeros
 from numpy.typing import NDArray
 
+from overfly.contacts import energy
+
 Ints = NDArray[np.int64]
 Rows = NDArray[np.int32]
 
-BIN_S = 64
+BIN_S = energy.BIN_S
 """The length of a time bin in seconds. At one bit a second, an exclusive resource's bin is one 64-bit word."""
 BINS = 2048
 """The number of time bins in the ring buffer, which covers 36 hours."""
@@ -54,7 +56,10 @@ UNTIL_JOB_ENDS = 1
 """A flag: the satellite may have to keep this data until it learns that the job has ended. So the storage is reserved
 until the data expires, and is freed sooner only on the satellite's word."""
 SUNK = 2
-"""A flag: the data is already stored or on its way, so the reservation is accepted even if it does not fit."""
+"""A flag: the data is already stored or on its way, so the reservation is accepted even if it does not fit.
+
+For a capture, the bits above the flags may hold its target: see `turns.py`.
+"""
 
 
 class Row(NamedTuple):

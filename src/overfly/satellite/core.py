@@ -42,12 +42,13 @@ from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
+from overfly.satellite.battery import Battery, Supply
 from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.eviction import evictable
 from overfly.satellite.payload import Camera, Processor, TaskOutput
 from overfly.satellite.processors import Processors
 from overfly.satellite.spool import Spool, clear_spools
-from overfly.satellite.unit import Unit
+from overfly.satellite.unit import Execution, Unit
 
 SWEEP_S = 120
 SWEEPS_PER_SCRUB = 4
@@ -76,7 +77,11 @@ class Worker(Agent):
     def __init__(self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         count = fleet.capabilities[host.name].processors
-        self._processors = Processors(host, Processor(host, fleet, self.store, self), count)
+        self._battery = Battery(host, fleet, contacts) if fleet.capabilities[host.name].power else None
+        self._supply = Supply(host, self._battery, self)
+        if self._battery:
+            self.bookings.pay = self._battery.take_pass
+        self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
         self._to_report: dict[str, None] = {}
@@ -219,6 +224,7 @@ class Worker(Agent):
                 log_hold_up(self.host.log, "large_output", [self.host.name], [output.job], output)
             self.drop(task, "store_full")
             return
+        fields |= self._supply.logged()
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
         self._assignments[output.job].made[output] = self.host.now()
         # Transfers name pieces by number, so an output has as many as were planned, and they share its real size.
@@ -253,6 +259,20 @@ class Worker(Agent):
         for unit in self._units():
             unit.pending.pop(task.output, None)
         self.report_setback(job)
+
+    def give_up(self, execution: Execution, kind: str) -> None:
+        for unit in self._units():
+            if execution in (unit.running, *unit.overrunning.values()):
+                unit.abandon(execution)
+        self.drop(execution.task, kind)
+        for unit in self._units():
+            unit.advance()
+
+    def waiting_tasks(self) -> Iterable[Task]:
+        return (task for unit in self._units() for task in unit.pending.values())
+
+    def booked_s(self, task: Task) -> float:
+        return self._command_of(task).booked_s.get(task.output.step, task.issued_s)
 
     def failed(self, task: Task, why: str) -> None:
         self._assignments[task.output.job].errors.append(StepError(task.output, why[:ERROR_CHARACTERS]))
@@ -420,6 +440,7 @@ class Worker(Agent):
             self.store.found_mb(),
             steps=tuple(self._steps),
             links=tuple(self._contacts),
+            charge_wh=self._battery.charge_wh() if self._battery else None,
         )
         self._steps.clear()
         self._contacts.clear()
@@ -507,7 +528,7 @@ class SatelliteCore(Worker):
         super().__init__(host, fleet, contacts)
         self._copies = CopyKeeper(host, fleet, self.links, self.store, self.custody, self._has_never_left)
         self._signer = Signer(host, on_ground=False)
-        self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self))
+        self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))
         self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
 
     def start(self) -> None:
@@ -598,6 +619,9 @@ class SatelliteCore(Worker):
             self.host.log("failure", kind="overrun", about=[self.host.name], jobs=[output.job])
         self._spooling.add(output)
         spool.keep(written)
+
+    def try_capture(self) -> None:
+        self._camera.advance()
 
     def is_capturing(self, task: Task) -> bool:
         return self._camera.running is not None and self._camera.running.task is task

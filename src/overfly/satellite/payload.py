@@ -15,14 +15,17 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
 from overfly.model.performance import StepMeasurement
-from overfly.model.plan import Task
+from overfly.model.plan import Target, Task
 from overfly.model.ports import Host, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
+from overfly.satellite.attitude import Attitude
+from overfly.satellite.battery import Supply
 from overfly.satellite.spool import Spool
 from overfly.satellite.unit import Execution
 
 TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""
+_PROMPT_S = 1
 
 
 class Owner(Protocol):
@@ -61,6 +64,14 @@ class Owner(Protocol):
 class CameraOwner(Owner, Protocol):
     def is_capturing(self, task: Task) -> bool: ...
 
+    def waiting_tasks(self) -> Iterable[Task]: ...
+
+    def booked_s(self, task: Task) -> float:
+        """Return when ground control booked the task's slot."""
+
+    def try_capture(self) -> None:
+        """Start a capture that is due, if one can start now."""
+
 
 def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
     """Merge the lineages of a step's inputs. Return None if they disagree on which attempt of some step they used.
@@ -77,14 +88,16 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
 
 
 class Camera:
-    def __init__(self, host: Host, fleet: Fleet, imager: Imager, owner: CameraOwner) -> None:
+    def __init__(self, host: Host, fleet: Fleet, imager: Imager, supply: Supply, owner: CameraOwner) -> None:
         self._host = host
         camera = fleet.capabilities[host.name].camera
         assert camera is not None
         self._capture_s = camera.capture_s
         self._fleet = fleet
         self._sky = Sky(fleet)
+        self._attitude = Attitude(host, camera, self._sky) if camera.longest_turn_s else None
         self._imager = imager
+        self._supply = supply
         self._owner = owner
 
     def duration_s(self, task: Task) -> float:
@@ -95,6 +108,32 @@ class Camera:
         assert task.target is not None
         if self._host.now() + self._capture_s > task.target.until_s:
             return None
+        if not (self._has_turned(execution) and self._supply.allows(execution)):
+            return None
+        return self._supply.draw(execution, self._begin(execution))
+
+    def _has_turned(self, execution: Execution) -> bool:
+        """Return whether the camera is steady on the target, and may stay there without spoiling another job's capture.
+
+        A capture makes way for those that were booked later, since its own booking must have been withdrawn. If it has
+        had to wait for a turn, it makes way for all.
+        """
+        attitude, task, owner = self._attitude, execution.task, self._owner
+        if attitude is None or task.target is None:
+            return True
+        if (ready_s := attitude.ready_s(task.target, execution.start_s)) > execution.start_s:
+            self._host.at(ready_s, owner.try_capture)
+            return False
+        has_waited = attitude.ready_s(task.target, task.start_s) > task.start_s + _PROMPT_S
+        return not any(
+            attitude.would_spoil(task.target, execution.end_s, other)
+            and (has_waited or owner.booked_s(other) > owner.booked_s(task))
+            for other in owner.waiting_tasks()
+            if other.target and other.output.job != task.output.job and other.start_s >= task.start_s
+        )
+
+    def _begin(self, execution: Execution) -> Callable[[], None]:
+        task = execution.task
         shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
         if not self._fleet.settings.is_large(task.size_mb):
             data = start_early(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
@@ -114,21 +153,35 @@ class Camera:
         self._owner.drop(task, "missed_access_window")
 
     def abandon(self, execution: Execution) -> None:
-        """Do nothing. A capture that is being written to disk notices by itself that it was abandoned, and stops."""
+        """Note where the camera points. A capture that is being written to disk sees by itself that it must stop."""
+        self._supply.stop(execution)
+        if self._attitude and execution.task.target:
+            self._attitude.looked(execution.task.target, self._host.now())
 
     def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
         task, target = execution.task, execution.task.target
         assert target is not None
         now_s = self._host.now()
+        turn = self._turned(target, execution.start_s, now_s)
         if execution.stalled or now_s > target.until_s:
             # The capture began in time, so unless the satellite was frozen, the host has fallen behind.
             self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
             return
         data = begun if isinstance(begun, Spool) else begun()
-        angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
+        angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg} | turn
         self._owner.made(
             task, data, task.size_mb, {}, "captured", t=round(now_s, 3), start=shot.time_s, **angles
         )
+
+    def _turned(self, target: Target, start_s: float, now_s: float) -> dict[str, float]:
+        """Note that a capture is over, and return the fields that its event has about the turn before it."""
+        if self._attitude is None:
+            return {}
+        turn_deg = self._attitude.turn_deg(target, start_s)
+        # On a busy host the capture is logged later than it ended. The next must keep its distance from both times.
+        self._attitude.looked(target, start_s + self._capture_s)
+        self._attitude.looked(target, now_s)
+        return {} if turn_deg is None else {"turn_deg": round(turn_deg, 1)}
 
     def _shot(self, task: Task, start_s: float) -> Shot:
         target, start_s = task.target, round(start_s, 3)
@@ -139,10 +192,11 @@ class Camera:
 
 
 class Processor:
-    def __init__(self, host: WorkerHost, fleet: Fleet, store: Store, owner: Owner) -> None:
+    def __init__(self, host: WorkerHost, fleet: Fleet, store: Store, supply: Supply, owner: Owner) -> None:
         self._host = host
         self._ops = fleet.capabilities[host.name].operations
         self._store = store
+        self._supply = supply
         self._owner = owner
         self._early: set[Task] = set()
         """The tasks that have started before their slots, and so before their outputs had storage reserved."""
@@ -164,6 +218,8 @@ class Processor:
         lineage = merge_lineages(label.lineage for label in labels)
         if lineage is None:
             self._owner.drop(task, "mixed_lineage")
+            return None
+        if not self._supply.allows(execution):
             return None
         inputs = [data for source in task.inputs if (data := self._store.read_whole(source)) is not None]
         if len(inputs) < len(task.inputs):
@@ -192,7 +248,7 @@ class Processor:
                     "failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step
                 )
 
-        return finish
+        return self._supply.draw(execution, finish)
 
     def may_start_early(self, task: Task) -> bool:
         """Return whether the store has room, outside all reservations, for this and the other early outputs."""
@@ -210,5 +266,6 @@ class Processor:
         self._owner.report_setback(task.output.job)
 
     def abandon(self, execution: Execution) -> None:
+        self._supply.stop(execution)
         if execution.step is not None:
             execution.step.stop()

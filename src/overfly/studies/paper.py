@@ -16,6 +16,7 @@ from overfly.model.job import Job
 from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
 from overfly.orbits.light import start_of
 from overfly.planning.moves import Proposer
+from overfly.resources.flight import FlightLog
 from overfly.runs.summary import nearest_rank
 from overfly.studies.figures import Figures
 from overfly.studies.inputs import valid_jobs
@@ -52,7 +53,8 @@ def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission
     A plan's reservations stay in the ledger until its job is delivered or cancelled. A submission that repeats the key
     of an admitted job is skipped.
     """
-    proposer = Proposer(fleet, contacts)
+    proposer, now_s = Proposer(fleet, contacts), workload[0].at_s if workload else 0
+    flight = FlightLog(fleet, contacts, proposer.ledger, lambda: now_s)
     outcomes: list[Outcome] = []
     admitted: set[str] = set()
     under_way: dict[str, Outcome] = {}
@@ -60,10 +62,12 @@ def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission
         if job.key in admitted:
             continue
         now_s = submission.at_s
-        for key in [key for key, outcome in under_way.items() if outcome.ends_s <= now_s]:
-            proposer.ledger.apply([Reservations(under_way.pop(key).job.key)])
+        ended = [key for key, outcome in under_way.items() if outcome.ends_s <= now_s]
+        released = [Reservations(under_way.pop(key).job.key) for key in ended]
+        flight.before(released)
+        proposer.ledger.apply(released)
         start_s, began_s = start_of(job, fleet.epoch, now_s), time.process_time()
-        request = PlanRequest(job, now_s, start_s, start_s + job.deadline_s)
+        request = PlanRequest(job, now_s, start_s, start_s + job.deadline_s, flight=flight.state())
         proposal = (
             _with_moves(proposer, fleet, request, under_way)
             if job.priority == "urgent"

@@ -60,7 +60,7 @@ class Leader:
         self.state = state = FleetState(host, fleet, contacts, membership, self.term)
         self.incidents = IncidentLog(host, state)
         self.learning = Learning(host, state, self.writer)
-        self.committer = Committer(fleet, host.planners, self.term)
+        self.committer = Committer(fleet, contacts, host.planners, self.term, host.now)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
         self.passes = PassSchedule(host, term, tell)
@@ -191,6 +191,8 @@ class Leader:
         if telemetry.damaged_s is not None:
             self.incidents.damage(node, telemetry.damaged_s)
         self.learning.heard(telemetry)
+        if telemetry.charge_wh is not None:
+            self.committer.flight.report(node, telemetry.at_s, telemetry.charge_wh)
         unknown = self.jobs.vacating.heard(telemetry, self.jobs.controllers)
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):

@@ -83,13 +83,15 @@ def find_on_board(
     objective: Objective,
     flights: Overflights,
     capture_s: int,
+    turn_s: int,
     load: Load,
     limit_s: int,
     shortages: Ints,
 ) -> Ints:
     """Return each opportunity to capture a tile in `flights` and process it on board by `limit_s`, soonest first.
 
-    When a camera, processor or store is too busy for a tile, its count in `shortages` is incremented.
+    The turn from one tile to the next takes `turn_s`. When a camera, processor or store is too busy for a tile,
+    its count in `shortages` is incremented.
     """
     found = np.empty((flights.start_s.size, 3), np.int64)
     count = 0
@@ -98,7 +100,10 @@ def find_on_board(
         unhindered_s = first_s + capture_s + load.steps_s.sum()
         camera, last_s, ready_s = net.resources[CAMERA, satellite], flights.end_s[flight].max(), 0
         for rank in range((flights.start_s[flight] != NEVER).sum()):
-            captured_s = first_gap(timelines.busy, camera, captured_s, capture_s, last_s) + capture_s
+            captured_s = (
+                first_gap(timelines.busy, camera, captured_s + turn_s * (rank > 0), capture_s, last_s)
+                + capture_s
+            )
             ready_s, cost = finish(
                 net, timelines, prices, objective, satellite, max(ready_s, captured_s), load.steps_s, limit_s
             )

@@ -15,6 +15,7 @@ from overfly.model.artifact import Holders
 from overfly.planning.candidates.camera_reserve import open_overflights
 from overfly.planning.candidates.opportunities import READY, Load, find_offloads, find_on_board, finish
 from overfly.planning.candidates.overflights import Overflights, Scene
+from overfly.planning.candidates.turning import with_time_to_turn
 from overfly.planning.problem.job_graph import Branch, TilePipeline, Work
 from overfly.planning.tier import CAMERAS, DOWNLINK_S, Tier
 from overfly.resources.kinds import CAMERA
@@ -115,7 +116,8 @@ def _on_board(tier: Tier, number: int, scene: Scene, branches: list[Branch]) -> 
         every = scene.overflights(until_s)
         flights = open_overflights(problem, every)
         tier.shortages[CAMERAS] += len(every.satellite) - len(flights.satellite)
-        found = find_on_board(*tier.context, flights, capture_s, load, tier.limit_s, tier.shortages)
+        flights, turn_s = with_time_to_turn(tier, flights, [pipeline.capture for pipeline in scene.pipelines])
+        found = find_on_board(*tier.context, flights, capture_s, turn_s, load, tier.limit_s, tier.shortages)
         in_span = np.count_nonzero(found[:, READY] <= until_s + capture_s + load.steps_s.sum())
         if until_s == last_s or in_span >= 3 * to_capture + 4 or not to_capture:
             break

@@ -15,6 +15,7 @@ from overfly.model.plan import PlanRequest
 from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.problem.prices import Prices, congestion, link_price
+from overfly.resources.flight import FlightLimits
 from overfly.resources.kinds import parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints
@@ -26,12 +27,14 @@ class Problem:
         fleet: Fleet,
         contacts: ContactPlan,
         ledger: Ledger,
+        limits: FlightLimits,
         request: PlanRequest,
         graph: JobGraph,
         reach: Reach,
         prices: Prices,
     ) -> None:
         self.fleet, self.policy, self.contacts, self.ledger = fleet, fleet.policy, contacts, ledger
+        self.limits = limits
         self.request, self.graph, self.reach, self.prices = request, graph, reach, prices
         self.ground = len(fleet.satellites)
         """The node number that stands for all stations, as a goal or as a holder."""

@@ -213,7 +213,8 @@ class ResidualPlan:
     def _kept(self) -> Rows:
         """The old reservations that are still needed, but for the storage of copies, which `_storage` makes anew."""
         old, uses = self.storage.timed_rows(), self._remaining_uses()
-        old = old[old[:, tl.END] > self._problem.now_s]
+        is_load = np.isin(old[:, tl.PURPOSE], (tl.CAPTURE, tl.COMPUTE, tl.PASS))
+        old = old[old[:, tl.END] + is_load * self._problem.limits.memory_s > self._problem.now_s]
         nodes = self._problem.ledger.resources.node[old[:, tl.RESOURCE]].tolist()
         rows = zip(tl.from_array(old), nodes, strict=True)
         return tl.to_array([row for row, node in rows if self._is_still_needed(row, node, uses)])

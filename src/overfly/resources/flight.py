@@ -1,0 +1,139 @@
+"""The flight limits of a fleet, slew and power, as they bear on the ledger.
+
+Both depend on what a satellite has done before, and a job's reservations leave the ledger when it ends. So the ledger
+that counts has a `FlightLog`, which remembers that much of the past. Each request to a planner carries it as a
+`FlightState`, and so the planners' replicas need no memory of their own.
+"""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from overfly.contacts.energy import REFILL_BINS, depth_after
+from overfly.contacts.plan import ContactPlan
+from overfly.model.fleet import Fleet
+from overfly.model.plan import FlightState, Reservations
+from overfly.orbits.sky import Sky
+from overfly.resources import timelines as tl
+from overfly.resources.batteries import Batteries
+from overfly.resources.ledger import Ledger
+from overfly.resources.timelines import BIN_S
+from overfly.resources.turns import Turns
+
+_LOADS = (tl.CAPTURE, tl.COMPUTE, tl.PASS)
+
+
+class FlightLimits:
+    """Holds the reservations in one ledger to the time to turn and to the batteries."""
+
+    def __init__(self, fleet: Fleet, contacts: ContactPlan, ledger: Ledger, sky: Sky) -> None:
+        self._fleet, self._ledger = fleet, ledger
+        self.turns = Turns(fleet, sky, ledger) if fleet.longest_turn_s else None
+        self.batteries = Batteries(fleet, contacts, ledger) if fleet.power else None
+        self.memory_s = fleet.longest_turn_s + 2 * BIN_S if self.turns or self.batteries else 0
+        """A repair keeps the reservations that ended this recently, since they still bear on what may follow."""
+
+    def resume(self, state: FlightState | None, now_s: float) -> None:
+        """Take up what the satellites have done so far. Without a `state`, that is only what the ledger still holds."""
+        if self.turns:
+            captures = np.frombuffer(state.captures if state else b"", np.int32)
+            self.turns.released = captures.reshape(-1, tl.COLUMNS).copy()
+        if self.batteries and state:
+            self.batteries.first_bin, self.batteries.depths_wh = (
+                state.at_s // BIN_S,
+                np.frombuffer(state.depths_wh),
+            )
+        elif self.batteries:
+            self.batteries.first_bin = max(int(now_s) // BIN_S - REFILL_BINS, 0)
+            self.batteries.depths_wh = np.zeros(len(self._fleet.satellites))
+
+    def allow(self, change: Sequence[Reservations]) -> bool:
+        """Return whether the reservations that are new in `change`, which must fit the ledger, keep the limits."""
+        if not self.memory_s:
+            return True
+        ledger, new = self._ledger, list[tl.Row]()
+        for reservations in change:
+            old = ledger.unpack(ledger.held.get(reservations.owner, Reservations(reservations.owner)))
+            new += set(_loads(ledger.unpack(reservations))).difference(_loads(old))
+        with ledger.supposing(change):
+            return all(map(self._allows, new))
+
+    def _allows(self, row: tl.Row) -> bool:
+        node = self._ledger.resources.node.item(row.resource)
+        if self.turns and row.purpose == tl.CAPTURE and self.turns.in_the_way(row):
+            return False
+        is_station = node >= len(self._fleet.satellites)
+        return not self.batteries or is_station or self.batteries.can_bear(node, row.start_s, row.end_s)
+
+
+class FlightLog:
+    """Follows each battery's depth, and remembers the latest captures, as jobs enter and leave a ledger.
+
+    It takes every reservation to have been carried out, until a satellite reports its battery's charge.
+    """
+
+    def __init__(self, fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now: Callable[[], float]) -> None:
+        self.limits = FlightLimits(fleet, contacts, ledger, Sky(fleet))
+        self._fleet, self._ledger, self._now = fleet, ledger, now
+        self._captures = tl.to_array([])
+        # Of the time before the log began, only the standing drain is known.
+        self._bin = max(int(now()) // BIN_S - REFILL_BINS, 0)
+        self._depths_wh = np.zeros(len(fleet.satellites))
+        self._drains_wh = np.full((REFILL_BINS, len(fleet.satellites) * bool(fleet.power)), -np.inf)
+        """Each satellite's drain in the latest bins, as a ring buffer."""
+        self._reported_s: dict[str, float] = {}
+
+    def state(self) -> FlightState | None:
+        """Return what a planner must know of the past, or None for a fleet without flight limits."""
+        if not self.limits.memory_s:
+            return None
+        self._advance()
+        return FlightState(self._bin * BIN_S, self._depths_wh.tobytes(), self._captures.tobytes())
+
+    def allows(self, change: Sequence[Reservations]) -> bool:
+        self.limits.resume(self.state(), self._now())
+        return self.limits.allow(change)
+
+    def before(self, change: Sequence[Reservations]) -> None:
+        """Remember what `change` is about to take out of the ledger, as far as it has begun."""
+        if not self.limits.memory_s:
+            return
+        self._advance()
+        for old in filter(None, (self._ledger.held.get(new.owner) for new in change)):
+            rows = self._ledger.unpack(old)
+            begun = rows[(rows[:, tl.PURPOSE] == tl.CAPTURE) & (rows[:, tl.START] <= self._now())]
+            self._captures = np.concatenate((self._captures, begun))
+
+    def report(self, satellite: str, at_s: float, charge_wh: float) -> None:
+        """Take a satellite's word for the least charge that it had when the time bin of `at_s` began."""
+        self._advance()
+        since, node = min(int(at_s) // BIN_S, self._bin), self._fleet.index[satellite]
+        power = self._fleet.capabilities[satellite].power
+        if power and at_s > self._reported_s.get(satellite, -1) and since > self._bin - REFILL_BINS:
+            self._reported_s[satellite] = at_s
+            drain_wh = self._drains_wh[np.arange(since, self._bin) % REFILL_BINS, node]
+            self._depths_wh[node] = depth_after(drain_wh, power.battery_wh - charge_wh)
+
+    def charges_wh(self) -> dict[str, float]:
+        """Return the least charge that each satellite with a battery is thought to have."""
+        self._advance()
+        return {
+            name: power.battery_wh - depth_wh
+            for name, depth_wh in zip(self._fleet.names, self._depths_wh.tolist(), strict=False)
+            if (power := self._fleet.capabilities[name].power)
+        }
+
+    def _advance(self) -> None:
+        now_s = self._now()
+        self._captures = self._captures[self._captures[:, tl.END] + self.limits.memory_s > now_s]
+        while batteries := self.limits.batteries:
+            drains_wh = self._drains_wh[self._bin % REFILL_BINS]
+            np.maximum(drains_wh, batteries.drains_wh(self._bin), out=drains_wh)
+            if self._bin >= now_s // BIN_S:
+                break
+            self._depths_wh, self._bin = np.maximum(self._depths_wh + drains_wh, 0), self._bin + 1
+            self._drains_wh[self._bin % REFILL_BINS] = -np.inf
+
+
+def _loads(rows: tl.Rows) -> list[tl.Row]:
+    return tl.from_array(rows[np.isin(rows[:, tl.PURPOSE], _LOADS)])

@@ -1,0 +1,73 @@
+"""Where the satellite's camera has been pointing, and so when it can have turned to its next target.
+
+A satellite that has just started does not know where it last pointed. It allows for the longest turn that there is.
+"""
+
+import math
+from typing import NamedTuple
+
+from overfly.model.fleet import Camera
+from overfly.model.messages import ON_TIME_S
+from overfly.model.plan import Target, Task
+from overfly.model.ports import Host
+from overfly.orbits.earth import surface_km
+from overfly.orbits.sky import Sky
+from overfly.orbits.slew import Vector, angle_deg, line_of_sight
+
+_DOUBT_KM = 0.05
+"""The allowance for other models of the Earth's rotation, and for times that are logged to the millisecond."""
+_STEP_S = 0.05
+
+
+class _Look(NamedTuple):
+    time_s: float
+    sight: Vector
+
+
+class Attitude:
+    """Keeps each capture of one satellite far enough from those before it."""
+
+    def __init__(self, host: Host, camera: Camera, sky: Sky) -> None:
+        self._host, self._camera, self._sky = host, camera, sky
+        self._known_s = host.now() + camera.longest_turn_s if host.now() >= camera.capture_s else -math.inf
+        self._looks: list[_Look] = []
+        """Where captures ended within the longest turn. All count, since the latest may have been given up."""
+
+    def looked(self, target: Target, time_s: float) -> None:
+        """Note that a capture of `target` has ended, or has been given up, at `time_s`."""
+        recent = [look for look in self._looks if look.time_s + self._camera.longest_turn_s > time_s]
+        self._looks = [*recent, self._look(target, time_s)]
+
+    def ready_s(self, target: Target, from_s: float) -> float:
+        """Return the first time from `from_s` at which the camera can be steady on `target`."""
+        time_s = max(from_s, self._known_s)
+        while (short_s := self._short_s(self._look(target, time_s))) > 0:
+            time_s += max(short_s / 2, _STEP_S)
+        return time_s
+
+    def turn_deg(self, target: Target, time_s: float) -> float | None:
+        """Return the angle from the last capture to one of `target` at `time_s`, or None if there was none of late."""
+        if not self._looks or self._looks[-1].time_s + self._camera.longest_turn_s < time_s:
+            return None
+        return angle_deg(self._looks[-1].sight, self._look(target, time_s).sight, 0.0)
+
+    def would_spoil(self, target: Target, end_s: float, other: Task) -> bool:
+        """Return whether a capture of `target` that ends at `end_s` would leave too little time to turn to `other`."""
+        assert other.target is not None
+        latest_s = min(other.start_s + ON_TIME_S, other.target.until_s - self._camera.capture_s)
+        if not self._host.now() <= latest_s < end_s + self._camera.longest_turn_s:
+            return False
+        return end_s + self._turn_s(self._look(target, end_s), self._look(other.target, latest_s)) > latest_s
+
+    def _short_s(self, new: _Look) -> float:
+        return max((old.time_s + self._turn_s(old, new) - new.time_s for old in self._looks), default=0)
+
+    def _turn_s(self, old: _Look, new: _Look) -> float:
+        return (
+            self._camera.settle_s + angle_deg(old.sight, new.sight, _DOUBT_KM) / self._camera.slew_deg_per_s
+        )
+
+    def _look(self, target: Target, time_s: float) -> _Look:
+        x, y, z = self._sky.position_km(self._host.name, time_s).tolist()
+        target_km = surface_km(float(target.lat), float(target.lon))
+        return _Look(time_s, line_of_sight((x, y, z), target_km, float(time_s)))

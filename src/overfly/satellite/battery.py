@@ -1,0 +1,213 @@
+"""The satellite's own books of its battery, by the rule in `contacts/energy.py`.
+
+The bus and the standing contacts are paid for whatever happens. Everything else asks first: a capture, a processing
+step and a booked pass. A task is granted its expected time and a little more. If it runs longer, or the satellite is
+frozen meanwhile, it must ask again, and is given up if the battery cannot bear that.
+
+A satellite that starts does not know what it did before, and cannot trust its disk to say. So it assumes the lowest
+charge that these rules could have left it with, and learns better only as the Sun fills the battery. Its telemetry
+tells ground control, which plans with that figure.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Protocol
+
+import numpy as np
+
+from overfly.contacts.energy import (
+    BIN_S,
+    HOUR_S,
+    REFILL_BINS,
+    StandingDrain,
+    add_load,
+    can_bear,
+    depth_after,
+    limits_of,
+)
+from overfly.contacts.plan import ContactPlan
+from overfly.model.fleet import Fleet
+from overfly.model.messages import ON_TIME_S
+from overfly.model.plan import BookedPass, Task
+from overfly.model.ports import Host
+from overfly.orbits.kernel import Floats
+from overfly.orbits.lru import LruCache
+from overfly.satellite.unit import Execution
+
+_CHUNK_BINS = 128
+_GRANT_S = 15
+"""A task is granted this much more than its expected time, and then this much at a time."""
+
+
+@dataclass(eq=False)
+class Load:
+    """Something that draws on the battery for a span of time."""
+
+    start_s: float
+    end_s: float
+    watts: float
+    is_open: bool = False
+    """Whether it is a task that is under way, whose end may still change."""
+
+
+class Battery:
+    """Knows the least charge that the battery has, and whether it can bear one more load."""
+
+    def __init__(self, host: Host, fleet: Fleet, contacts: ContactPlan) -> None:
+        node, power = fleet.index[host.name], fleet.capabilities[host.name].power
+        assert power is not None
+        self._host, self._contacts, self._standing = (
+            host,
+            contacts,
+            StandingDrain(fleet, range(node, node + 1)),
+        )
+        self._power, self._limits = power, limits_of(fleet, host.name)
+        self._chunks: LruCache[int, Floats] = LruCache(8)
+        self._loads: list[Load] = []
+        self._bin = int(host.now() // BIN_S)
+        self._depth_wh = self._deepest_wh()
+        """How far below full the battery is when the bin `_bin` begins, at most."""
+        # A pass that the satellite pointed for just before it stopped is paid for too.
+        until_s = host.now() + fleet.pointing_s + contacts.longest_s if self._bin else 0
+        self._forgotten = Load(host.now(), until_s, power.downlink_w)
+        self._loads.append(self._forgotten)
+
+    def charge_wh(self) -> float:
+        """Return the least charge when the present time bin began, less what ground control cannot know to be due."""
+        now = int(self._host.now() // BIN_S)
+        self._settle()
+        due_wh = max(self._forgotten.end_s - now * BIN_S, 0) * self._forgotten.watts / HOUR_S
+        return self._power.battery_wh - depth_after(self._drain_wh(now, ()), self._depth_wh) - due_wh
+
+    def load_of(self, task: Task, start_s: float, end_s: float) -> Load:
+        return Load(start_s, end_s, self._power.capture_w if task.target else self._power.compute_w)
+
+    def can_bear(self, load: Load, booked: Iterable[Load] | None = None) -> bool:
+        """Return whether the battery can bear `load`. For one that is off plan, give the loads that are `booked`."""
+        self._settle()
+        first, last = int(load.start_s // BIN_S), int(load.end_s // BIN_S)
+        drain_wh = self._drain_wh(last + REFILL_BINS, (load, *(booked or ())))
+        limit_wh = self._limits.on_plan_wh if booked is None else self._limits.off_plan_wh
+        return can_bear(drain_wh, self._depth_wh, first - self._bin, last - self._bin, float(limit_wh))
+
+    def take(self, load: Load) -> None:
+        self._loads.append(load)
+
+    def extend(self, load: Load, until_s: float) -> bool:
+        """Let a load that is under way last until `until_s`, if the battery can bear that. Return whether it can."""
+        if until_s > load.end_s and not self.can_bear(Load(load.end_s, until_s, load.watts)):
+            return False
+        load.end_s = until_s
+        return True
+
+    def take_pass(self, booked: BookedPass) -> bool:
+        """Pay for a booked pass if the battery can bear it, and return whether it can."""
+        load = Load(booked.start_s, booked.end_s, self._power.downlink_w)
+        if is_borne := self.can_bear(load):
+            self.take(load)
+        return is_borne
+
+    def _deepest_wh(self) -> float:
+        """Return the greatest depth that the battery can have now, whatever this satellite has done.
+
+        It has always kept enough for the standing drain, it will be full again soon, and it has been full at the epoch.
+        """
+        sums_wh = np.cumsum(self._standing_wh(self._bin, self._bin + REFILL_BINS + 2))
+        deepest_wh = min(self._limits.on_plan_wh - max(sums_wh.max(), 0), -sums_wh.min())
+        since, power = max(self._bin - REFILL_BINS, 0), self._power
+        work_wh = (power.capture_w + power.compute_w + power.downlink_w) * BIN_S / HOUR_S
+        start_wh = float(self._limits.on_plan_wh if since else 0)
+        flat_out_wh = depth_after(self._standing_wh(since, self._bin) + work_wh, start_wh)
+        return float(max(min(deepest_wh, flat_out_wh), 0))
+
+    def _settle(self) -> None:
+        """Close the books up to the present bin, or to the first in which a task's load may still change."""
+        open_s = (load.end_s for load in self._loads if load.is_open)
+        until = int(min(self._host.now(), math.inf, *open_s) // BIN_S)
+        if until > self._bin:
+            self._depth_wh, self._bin = depth_after(self._drain_wh(until, ()), self._depth_wh), until
+            self._loads = [load for load in self._loads if load.is_open or load.end_s > until * BIN_S]
+
+    def _drain_wh(self, until: int, more: Iterable[Load]) -> Floats:
+        drain_wh = self._standing_wh(self._bin, until)
+        for load in (*self._loads, *more):
+            add_load(drain_wh, self._bin, float(load.start_s), float(load.end_s), float(load.watts))
+        return drain_wh
+
+    def _standing_wh(self, first: int, until: int) -> Floats:
+        chunks = range(first // _CHUNK_BINS, until // _CHUNK_BINS + 1)
+        drain_wh = np.concatenate([self._chunks.get(chunk, self._chunk) for chunk in chunks])
+        return drain_wh[first % _CHUNK_BINS :][: until - first]
+
+    def _chunk(self, chunk: int) -> Floats:
+        tables = self._contacts.blocks(chunk * _CHUNK_BINS * BIN_S, (chunk + 1) * _CHUNK_BINS * BIN_S)
+        return np.asarray(self._standing.with_contacts(tables, chunk * _CHUNK_BINS, _CHUNK_BINS)[0][0])
+
+
+class Consumer(Protocol):
+    """What a `Supply` needs to know of the satellite's core, and how it stops a task."""
+
+    def waiting_tasks(self) -> Iterable[Task]: ...
+
+    def give_up(self, execution: Execution, kind: str) -> None:
+        """Stop a task, for good, and log a `failure` event of the given `kind`."""
+
+
+class Supply:
+    """Draws the energy for captures and processing steps from the `battery`. Without one, it refuses nothing."""
+
+    def __init__(self, host: Host, battery: Battery | None, consumer: Consumer) -> None:
+        self._host, self._battery, self._consumer = host, battery, consumer
+        self._loads: dict[Execution, Load] = {}
+        self._refused: set[Task] = set()
+
+    def allows(self, execution: Execution) -> bool:
+        """Return whether a task may start now. One that is not in its slot must leave enough for those that will be."""
+        if (battery := self._battery) is None:
+            return True
+        task, now_s, waiting = execution.task, execution.start_s, self._consumer.waiting_tasks
+        load = battery.load_of(task, now_s, execution.end_s + _GRANT_S)
+        if not task.start_s <= now_s <= task.start_s + ON_TIME_S:
+            later = (other for other in waiting() if other.start_s > now_s and other is not task)
+            return battery.can_bear(load, [battery.load_of(t, t.start_s, t.end_s) for t in later])
+        if not (is_borne := battery.can_bear(load)) and task not in self._refused:
+            self._refused = {task, *self._refused.intersection(waiting())}
+            about, output = [self._host.name], task.output
+            self._host.log("failure", kind="battery_low", about=about, jobs=[output.job], step=output.step)
+        return is_borne
+
+    def draw(self, execution: Execution, finish: Callable[[], None]) -> Callable[[], None]:
+        """Pay for a task that has just been allowed. Return what to call at its end, in place of `finish`."""
+        if (battery := self._battery) is None:
+            return finish
+        load = self._loads[execution] = battery.load_of(
+            execution.task, execution.start_s, execution.end_s + _GRANT_S
+        )
+        load.is_open = True
+        battery.take(load)
+
+        def ask_again() -> None:
+            if load.is_open and battery.extend(load, self._host.now() + _GRANT_S):
+                self._host.at(load.end_s, ask_again)
+            elif load.is_open:
+                self._consumer.give_up(execution, "battery_low")
+
+        def finish_if_borne() -> None:
+            is_borne = battery.extend(load, self._host.now())
+            self.stop(execution)
+            if is_borne:
+                finish()
+            else:
+                self._consumer.give_up(execution, "battery_low")
+
+        self._host.at(load.end_s, ask_again)
+        return finish_if_borne
+
+    def stop(self, execution: Execution) -> None:
+        if load := self._loads.pop(execution, None):
+            load.end_s, load.is_open = min(load.end_s, self._host.now()), False
+
+    def logged(self) -> dict[str, float]:
+        """Return the fields that the event of a finished task has about the battery."""
+        return {"battery_wh": round(self._battery.charge_wh(), 1)} if self._battery else {}

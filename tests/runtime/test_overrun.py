@@ -57,12 +57,18 @@ def test_the_clock_is_back_from_a_crawl_sooner_than_it_got_there() -> None:
     assert chosen[-1] == 120
 
 
+def test_a_node_that_stalls_for_seconds_at_a_time_slows_the_clock() -> None:
+    governor, lagged = Governor(120, 100), 0
+    for number in range(1, 13):
+        lagged += 4 * (number % 4 == 0)
+        governor.round([lagged] + [0] * 99)
+    assert governor.speed < 120
+
+
 def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
     async def scenario() -> None:
         clock, jobs, named, lags = MissionClock(100), ["a"], [], []
-        OverrunWatch(
-            clock, Settings(), lambda: jobs, lambda _, keys: named.append(keys), lambda: lags.append(1)
-        )
+        OverrunWatch(clock, Settings(), lambda: jobs, lambda _, keys: named.append(keys), lags.append)
         clock.notice_freezes(60)
         clock.run()
         await asyncio.sleep(0.03)
@@ -93,7 +99,7 @@ def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock
     async def scenario(command_guard_s: float) -> tuple[bool, bool]:
         clock, named, lags = MissionClock(100), [], []
         settings, report = Settings(command_guard_s=command_guard_s), lambda _, keys: named.append(keys)
-        OverrunWatch(clock, settings, lambda: ["a"], report, lambda: lags.append(1), on_ground=True)
+        OverrunWatch(clock, settings, lambda: ["a"], report, lags.append, on_ground=True)
         clock.run()
         woken = sleep(clock, 1)
         time.sleep(0.15)

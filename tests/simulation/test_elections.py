@@ -1,12 +1,18 @@
 """A change of leader must settle, however long the winner needs to read the live jobs, and whatever befalls it."""
 
+from collections import defaultdict
 from pathlib import Path
 
 import pytest
 
+from overfly.ground import turns
+from overfly.ground.estimation import fleet_state
+from overfly.ground.jobs.collection import Collection
 from overfly.ground.leader import leader as leading
 from overfly.ground.leader.leader import Leader
+from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import LEADER, LIVE
+from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer
@@ -121,8 +127,8 @@ def test_a_new_leader_admits_before_it_has_sent_all_orders_again_and_forgets_no_
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, per_read: int
 ) -> None:
     monkeypatch.setattr(leading, "JOBS_PER_READ", per_read)
-    monkeypatch.setattr(leading, "JOBS_PER_TURN", 4)
-    monkeypatch.setattr(leading, "next_turn", lambda host: sleep(host, 10 * WALL_S))
+    monkeypatch.setattr(turns, "JOBS_PER_TURN", 4)
+    monkeypatch.setattr(turns, "call_next_turn", lambda host, call: host.at(host.now() + 10 * WALL_S, call))
     stage = Stage(tmp_path, *(chain(f"j{i}", not_before_s=3000) for i in range(7)), gap_s=30)
     stage.strike("reboot", stage.until("booked", job="j5")["node"], for_s=900)
     leader = stage.until("elected")["node"]
@@ -165,3 +171,35 @@ def test_a_deposed_leader_does_not_pass_an_earlier_refusal_on_to_a_later_try(tmp
     stage.until("refused")
     depose(stage)
     assert sorted(codes_of(stage, *tries)) == [409, 503]
+
+
+def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """On real processes, a site that did it all in one go would miss its heartbeats, and be taken for lost."""
+    told: defaultdict[tuple[str, float, type], set[str]] = defaultdict(set)
+    tell = StationCore.tell
+
+    def note(station: StationCore, to: str, message: msg.Message) -> None:
+        if isinstance(message, msg.Forward | msg.StationReport | msg.Resend):
+            key = message.piece.output.job if isinstance(message, msg.Forward) else message.job
+            told[station.host.name, stage.now_s, type(message)].add(key)
+        tell(station, to, message)
+
+    monkeypatch.setattr(StationCore, "tell", note)
+    monkeypatch.setattr(fleet_state, "RESEND_GAP_WALL_S", 0.1)
+    stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100) for i in range(30)), shape="dense")
+    with monkeypatch.context() as patch:
+        patch.setattr(Collection, "delivery", lambda _: None)
+        stage.run(2 * 3600)
+        told.clear()
+        stage.strike("reboot", stage.leader(), for_s=600)
+        stage.run(1200)
+    assert len(set().union(*told.values())) == 30
+    assert max(map(len, told.values())) <= 2 * turns.JOBS_PER_TURN
+    asked = [
+        keys for (_, at_s, kind), keys in told.items() if kind is msg.Resend and at_s > stage.now_s - 400
+    ]
+    assert 0 < sum(map(len, asked)) <= 400 / (0.1 * WALL_S) + 1
+    stage.run(600)
+    assert len({event["job"] for event in stage.all("delivered")}) == 30

@@ -16,6 +16,7 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.products.large_transfer import LargeProductTransfer
 from overfly.ground.products.store import ProductStore, output_of
+from overfly.ground.turns import InTurns
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
@@ -42,6 +43,8 @@ class StationCore(Agent):
         self._reported_s: dict[str, float] = {}
         self._live_sites: dict[str, float] = {}
         self._forwarded_s = host.now()
+        self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
+        self._to_report_holdings = InTurns(host, self._report_holdings)
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
@@ -101,8 +104,7 @@ class StationCore(Agent):
         self.send_heartbeat()
         for _ in range(len(self._unsent)):
             self._tell_leader(self._unsent.popleft())
-        for job in list(self.store.jobs):
-            self._report_holdings(job)
+        self._to_report_holdings.add(self.store.jobs)
 
     async def _release_job(self, ended: msg.Ended) -> None:
         """Delete an ended job's pieces.
@@ -217,13 +219,14 @@ class StationCore(Agent):
         if live_sites != self._live_sites or now_s > self._forwarded_s + FORWARD_AGAIN_S:
             # A product site has joined or left, or a message may have been lost, so pieces may lack a second copy.
             self._live_sites, self._forwarded_s = live_sites, now_s
-            self._forward(self.store.everything())
+            self._to_forward.add(self.store.jobs)
         for job in self._reported_s.keys() - self.store.jobs.keys():
             del self._reported_s[job]  # The product store has taken over a large product's pieces.
         self._notice_wait_for_leader()
-        for job in list(self.store.jobs):
-            if now_s - self._reported_s.get(job, -math.inf) > REPEAT_REPORT_WALL_S * self.host.speed:
-                self._report_holdings(job)
+        since_s = now_s - REPEAT_REPORT_WALL_S * self.host.speed
+        self._to_report_holdings.add(
+            j for j in self.store.jobs if self._reported_s.get(j, -math.inf) < since_s
+        )
 
     def _notice_wait_for_leader(self) -> None:
         """Log a failure for each job whose product is complete here, but cannot be delivered because no site leads."""

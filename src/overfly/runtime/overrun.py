@@ -79,14 +79,15 @@ class OverrunWatch:
         settings: Settings,
         jobs: Callable[[], Iterable[str]],
         report: Callable[[float, list[str]], None],
-        count: Callable[[], None],
+        count: Callable[[float], None],
         *,
         on_ground: bool = False,
     ) -> None:
         """Start watching `clock` for late timers.
 
-        `count` is called for each lag that counts toward slowing the clock. `report` is called with the lag and the
-        jobs that it may have delayed, but names each job at most once in `REPEAT_S`.
+        `count` is called with the length, in the governor's rounds, of each lag that counts toward slowing the clock.
+        `report` is called with the lag and the jobs that it may have delayed, but names each job at most
+        once in `REPEAT_S`.
         """
         self._count = count
         self._uncounted_s = ground_tolerance_s(settings) if on_ground else 0.0
@@ -104,7 +105,7 @@ class OverrunWatch:
             return
         self._checked_s = now_s
         if now_s - due_s > self._uncounted_s:
-            self._count()
+            self._count((now_s - due_s) / self._clock.speed / ROUND_WALL_S)
         jobs = set(self._jobs())
         if now_s - self._reported_s > REPEAT_S:
             self._reported_s, self._named = now_s, set()
@@ -125,10 +126,16 @@ class Governor:
         self._step = 1.0
 
     def round(self, lags: Sequence[float]) -> float:
-        """Return the clock's speed for the next round. `lags` has each node's total number of lags so far."""
+        """Return the clock's speed for the next round. `lags` has the total length of each node's lags, in rounds.
+
+        A node can report a lag only once it is over, so a long one counts for the earlier rounds that it spanned too.
+        """
         lagging = {node for node, count in enumerate(lags) if count > self._lags[node]}
-        self._lags = lags
         self._rounds.append(lagging)
+        for node in lagging:
+            for nodes in list(self._rounds)[-max(1, round(lags[node] - self._lags[node])) :]:
+                nodes.add(node)
+        self._lags = lags
         many = max(2, MANY_SHARE * len(lags))
         of_many = sum(len(nodes) >= many for nodes in self._rounds)
         of_each = Counter(node for nodes in self._rounds for node in nodes)

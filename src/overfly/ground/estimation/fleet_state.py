@@ -15,6 +15,12 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.ports import Host
 
+RESEND_GAP_WALL_S = 0.01
+"""Jobs take turns this far apart to ask for confirmations of their products.
+
+A confirmation counts only while it is fresh. If a backlog of products all asked at once, every answer would be stale.
+"""
+
 
 class FleetState:
     def __init__(
@@ -33,6 +39,7 @@ class FleetState:
         self.slips = Slips()
         self.blamed_s: dict[str, float] = {}
         """When each node was last blamed for the setback of any job."""
+        self._resent_s = 0.0
 
     @property
     def now_s(self) -> float:
@@ -53,6 +60,11 @@ class FleetState:
     def wall(self, seconds: float) -> float:
         """Convert wall time to mission seconds."""
         return seconds * self._host.speed
+
+    def book_resend(self, from_s: float) -> float:
+        """Return the first time from `from_s` at which a job may ask the stations to confirm its product again."""
+        self._resent_s = max(from_s, self._resent_s + self.wall(RESEND_GAP_WALL_S))
+        return self._resent_s
 
     def unreachable_stations(self) -> set[str]:
         """Return the stations whose heartbeats are missing."""

@@ -72,7 +72,7 @@ class Collection:
             resend = Resend(self._key, self._sites_to_send_to(plan))
             self._actions += (SendToStation(station, resend) for station in self._reports)
         if self.resend_s is None or now_s >= self.resend_s:
-            self.resend_s = now_s + self._state.wall(CONFIRMATION_WALL_S)
+            self.resend_s = self._state.book_resend(now_s + self._state.wall(CONFIRMATION_WALL_S))
 
     def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots."""

@@ -9,7 +9,7 @@ from overfly.model.messages import Report, Telemetry
 from overfly.model.plan import Plan, Refusal
 
 
-class Started(Struct):
+class Started(Struct, frozen=True):
     is_inherited: bool = False
     """Whether the job comes from an earlier leader, which may have died before it logged or sent anything."""
 
@@ -21,13 +21,13 @@ class Reported(Struct):
     report: Report
 
 
-class NodeChanged(Struct):
+class NodeChanged(Struct, frozen=True):
     """A node that the job depends on has gone down, come back or restarted."""
 
     node: str
 
 
-class OutageAnnounced(Struct):
+class OutageAnnounced(Struct, frozen=True):
     """An operator has announced an outage of a node that the job depends on."""
 
 

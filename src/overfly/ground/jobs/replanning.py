@@ -74,7 +74,7 @@ class Replanner:
         self._copies = copies
         self._policy, self._planners_are_behind = state.fleet.policy.repair, planners_are_behind
         self._first_delivery_s, self._uplink_s = first.delivery_s, first.uplink_s
-        self._not_before_s = state.term.since_s + state.wall(self._policy.settle_wall_s)
+        self._not_before_s = 0.0
         self.needs_review = False
         self._may_improve = False
         self._improve_s = 0.0
@@ -122,12 +122,14 @@ class Replanner:
         self._outage_review_s = 0.0 if self._state.outages.crossing(plan, self._state.now_s) else math.inf
 
     def next_review_s(self, plan: Plan) -> float:
+        state = self._state
+        from_s = max(self._not_before_s, state.term.since_s + state.wall(self._policy.settle_wall_s))
         if self._is_held_back:
-            return max(self._not_before_s, min(self._uplink_s, self._outage_review_s, self._lost_s(plan)))
+            return max(from_s, min(self._uplink_s, self._outage_review_s, self._lost_s(plan)))
         due_s = (
             0 if self.needs_review else min(self._outage_review_s, plan.delivery_s + self._policy.overdue_s)
         )
-        return max(self._not_before_s, min(due_s, self._improve_s if self._may_improve else math.inf))
+        return max(from_s, min(due_s, self._improve_s if self._may_improve else math.inf))
 
     def _lost_s(self, plan: Plan) -> float:
         """Return when the first of the plan's satellites that are down will count as lost for good."""

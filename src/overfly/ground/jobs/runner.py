@@ -1,6 +1,6 @@
 """Runs the controllers of all live jobs: passes them their events, and carries out their actions."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from overfly.ground.committer import Committer
@@ -16,6 +16,7 @@ from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob, refusal_for_size
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.turns import InTurns
 from overfly.ground.uplink import Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -45,6 +46,7 @@ class JobRunner:
         self.vacating = Vacating(host, state, writer, committer, uplinks)
         self.movable = MovableJobs(self.controllers)
         self._dependents = Dependents()
+        self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
 
     def add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController:
@@ -83,9 +85,16 @@ class JobRunner:
 
     def tell_dependents(self, node: str, event: events.Event) -> None:
         """Pass an event to every job that depends on this node."""
-        for key in self._dependents.jobs(node):
-            if controller := self.controllers.get(key):
-                self.handle(controller, event)
+        self.tell_in_turns(self._dependents.jobs(node), event)
+
+    def tell_in_turns(self, keys: Iterable[str], event: events.Event) -> None:
+        """Pass an event to many jobs, a few at a time."""
+        self._to_tell.add((key, event) for key in keys)
+
+    def _tell(self, news: tuple[str, events.Event]) -> None:
+        key, event = news
+        if self._state.term.is_open and (controller := self.controllers.get(key)):
+            self.handle(controller, event)
 
     def cancel(self, key: str) -> Future[JobRecord]:
         """Cancel a job unless it has already ended, and return a future for its final record."""

@@ -39,8 +39,8 @@ JOBS_PER_READ = 250
 That is about 2 MB, which must arrive within the store's time limit. Smaller reads would be slower, since each takes two
 round trips.
 """
-JOBS_PER_TURN = 4
-"""A new leader starts this many inherited jobs before it lets other work run."""
+JOBS_PER_TURN = 50
+"""A new leader rebuilds this many jobs before it lets other work run, such as its heartbeats."""
 
 
 class Leader:
@@ -93,18 +93,22 @@ class Leader:
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
             lives.append(decode_live(entry.value))
             self.committer.adopt([lives[-1].plan])
+            if len(lives) % JOBS_PER_TURN == 0:
+                await next_turn(self._host)
         await self.jobs.vacating.recover()
         records = await self._registry.records([live.job.key for live in lives])
         unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
         await self.learning.recover()
-        self.term.since_s = self._host.now()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
             self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
+            if len(self.jobs.controllers) % JOBS_PER_TURN == 0:
+                await next_turn(self._host)
+        self.term.since_s = self._host.now()
         self.passes.begin()
-        self.term.spawn(self._start_inherited_jobs)
+        self.jobs.tell_in_turns(self.jobs.controllers, Started(is_inherited=True))
         self.term.spawn(self._watch_nodes)
         self.term.spawn(self.jobs.vacating.watch)
         self.term.spawn(self.learning.watch)
@@ -144,14 +148,6 @@ class Leader:
                 controller = self.jobs.controllers.get(message.key)
                 body = encode(controller.telemetry.runs() if controller else ())
                 self._tell(message.caller, msg.Reply(message.call_id, Answer(200, body=body)))
-
-    async def _start_inherited_jobs(self) -> None:
-        """Start the inherited jobs a few at a time, so that resending their commands does not delay heartbeats."""
-        for number, controller in enumerate(list(self.jobs.controllers.values()), 1):
-            if self.term.is_open:
-                self.jobs.handle(controller, Started(is_inherited=True))
-            if number % JOBS_PER_TURN == 0:
-                await next_turn(self._host)
 
     # Clients
 

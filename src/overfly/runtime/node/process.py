@@ -201,8 +201,8 @@ class NodeProcess:
             if site.planning_backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
                 self._count(Stat.LAGS)
 
-    def _count(self, stat: Stat) -> None:
-        self._stats[self._name, stat] += 1
+    def _count(self, stat: Stat, amount: float = 1) -> None:
+        self._stats[self._name, stat] += amount
 
 
 async def _or_crash(host: ProcessHost, *work: Coroutine[Any, Any, None]) -> None:

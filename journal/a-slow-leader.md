@@ -87,3 +87,21 @@ Now the time allowed for planning is the 90th percentile of the last 20 requests
 comes too late is made again with half as much more than it took. Saving keeps the old rule, since a slow write cannot be taken back, and a plan is
 now also thrown away if the expected write would make it late. The other option was to route a late plan's commands again and keep the rest. It was
 not built: a repair counts on when its satellites are told, so that would have served only first plans.
+
+## Sites that deposed each other for ever
+
+**The problem.** Twice the load had been played only in simulation, where it never jammed. On real processes, on a host with more work than cores,
+it stopped for good at 17:54: 1,645 jobs under way, no delivery in the next three hours, and a new leader every ten minutes of mission time. All
+five sites were at 90% of a core.
+
+**Why.** A profile of the sites showed half of their time in forwarding pieces. Each change in who is up made every station read and send all that
+it held, in one go. With a backlog that took over a second, so its own heartbeats stopped, and that was the next change. A new leader likewise
+rebuilt all its jobs in one go, and reviewed in one go all that depended on a silent station. Two more things kept it so:
+
+- A site's confirmation of a product counts for half a second, and every job that lacked one asked again each half second. With a thousand
+  jobs asking, no answer was fresh.
+- The clock was not slowed. The governor counted the half seconds in which a node reported a lag, and a stall of three seconds reports once.
+
+**What was done.** Work that grows with the number of jobs goes four jobs to a turn of the loop, and a job that is queued twice is done once
+(`ground/turns.py`). Jobs take turns to ask for confirmations, a hundred a second at most. A lag counts for all the rounds that it spanned.
+We did not lengthen the heartbeats' timeout, which would have moved the collapse to a larger backlog and made every real failover slower.

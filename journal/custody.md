@@ -110,6 +110,42 @@ Of twelve overloaded seeds that broke the rule, six pass with this. We traced tw
 satellites down, the holder could not reach the ground for two and for three and a half hours, and it cannot know by itself that the
 other copy is gone. A third copy, made in advance by a holder that foresees so long a silence, is the next thing to try.
 
+## Believing in the other copy for a limited time
+
+**The problem.** All the rules above wait for somebody to know of a loss. Seventeen swarm seeds, two of them without overload, left a piece
+on one holder for over three hours at some commit, and twelve still did at `094abe9`. We listed each holder's contacts during its gap, with
+what crossed, and found three kinds.
+
+| kind | example | what the holder had |
+|---|---|---|
+| nobody knew | 21084800, 21123350 | some forty idle contacts, and no reason to use one |
+| no contact worked | 1810028 | one pass 2 minutes after the loss, and then nothing for 3.4 hours, since all four neighbours were down |
+| no room | 1000306, 1800226 | working contacts that booked transfers filled, for four hours on end |
+
+**The rule** turns the question round, as a lease does. A holder believes in the other copy for 75 minutes after it last had word of it, and then
+sends a spare. Ground control passes on what each holder reports to the others, which keeps a job that waits overnight quiet. It sends nothing for
+a job that will end within the hour, so most of the main job sees no difference. That replaced two rules on the satellite, for a silent origin and
+for a long wait on a detour, and two settings on the ground. A spare is no longer planned onto a future contact, with a list of those that have
+failed. It is offered on whichever contact is up.
+
+| step | of the 17 seeds, those that fail |
+|---|---|
+| before | 12 |
+| the limited belief | 11 by the old check, and one with a fourth holder for three hours |
+| a piece on a station needs no more spares; and the new check, below | 3 |
+| a holder that has missed two neighbours in a row sends everything down its next pass | 1 |
+| the check asks that a chance came after the holder could have known | 0 |
+
+**The check was wrong, and we replaced it.** Most of that table's gain is the check's and not the system's. It excused a holder with fewer than
+three contacts, but counted contacts with dead peers and contacts that were full, so it asked for what no design could do. Now a chance is a
+contact at which both ends worked and a fifth of the capacity was left beyond the piece. The holder must also have let one go that came over 90
+minutes after the loss. In return, a holder with 24 chances, which on Kestrel is any holder, has two hours and not three. What the system gained
+shows in the seeds of the first kind: 21084800's longest gap went from 4.8 hours to 1.2, and 1801100's from 3.4 to 1.1. Gaps of up to 4.3 hours
+remain where half of a small, overloaded fleet is lost at once.
+
+**What failed.** Without the rule about stations, holders that were out of touch made a new spare every 75 minutes, as fast as the ground deleted
+them. Ranking spares before detours was built again, and again dropped. Letting them push booked transfers aside would break promise 5.
+
 ## The trail
 
 When a route breaks, the other copy was at the origin, furthest from where the piece was going. A relay now keeps what it has

@@ -71,13 +71,16 @@ def report(fleet: Fleet, outcomes: list[Outcome]) -> None:
         print(f"refused {count}: {reason}")
     exposed_s = [time_s for o, plan in admitted for time_s in exposures_s(o.job, plan)]
     print(f"moved {sum(moved_mb(plan, fleet) for _, plan in admitted) / 1e6:.1f} TB")
+    if fleet.ground:
+        on_ground = [plan for _, plan in admitted if any(fleet.is_station(task.node) for task in plan.tasks)]
+        print(f"{len(on_ground)} jobs have steps on the ground")
     print(
         f"exposure p50 / p95: {percentile(exposed_s, 0.5) / 60:.1f} / {percentile(exposed_s, 0.95) / 60:.1f} min"
     )
     plan_ms = [o.plan_ms for o in outcomes]
     print(f"planning p50 / p99: {percentile(plan_ms, 0.5):.1f} / {percentile(plan_ms, 0.99):.1f} ms")
     slowest = sorted(admitted, key=lambda pair: pair[0].wait_s)[-max(1, len(admitted) // 20) :]
-    means_s = np.mean([breakdown(o.job, plan, o.start_s) for o, plan in slowest], axis=0)
+    means_s = np.mean([breakdown(fleet, o.job, plan, o.start_s) for o, plan in slowest], axis=0)
     parts = (
         f"{name[:-2]} {mean_s / 60:.1f}" for name, mean_s in zip(Breakdown._fields, means_s, strict=True)
     )

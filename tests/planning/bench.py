@@ -111,6 +111,6 @@ class Bench:
                 clear = s.arrival_s < at_s or not lost.intersection(hop.to for hop in s.route)
                 if clear and has(s.source, s.output, s.pieces, s.route[0].end_s):
                     transfers.append(s)
-                    copies.append(Copy(s.output, s.pieces, self.validator.place(s.destination), s.arrival_s))
+                    copies += (Copy(s.output, s.pieces, *at) for at in s.arrivals_s(self.validator.fleet).items())
         lasting = tuple(copy for copy in copies if copy.node not in lost)
         return Progress(plan, frozenset(sound), frozenset(waiting), tuple(transfers), lasting)

@@ -195,7 +195,7 @@ def test_the_breakdown_accounts_for_the_whole_wait() -> None:
     job = tiled("j", 7)
     plan = planner.Planner(small(), small_contacts()).plan(PlanRequest(job, 100, 100, 3 * HOUR_S))
     assert isinstance(plan, Plan)
-    parts = refusals.breakdown(job, plan, 100)
+    parts = refusals.breakdown(small(), job, plan, 100)
     assert min(parts) >= 0 and sum(parts) == pytest.approx(plan.delivery_s - 100)
 
 

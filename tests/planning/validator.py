@@ -25,7 +25,8 @@ class Validator:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self.fleet, self.contacts, self.sky = fleet, contacts, Sky(fleet)
         self.settings = fleet.settings
-        self._slots: dict[str, list[tuple[object, float, float]]] = {}
+        self._slots: dict[str, list[tuple[object, float, float, float]]] = {}
+        """By job: each resource that it uses, from and until when, and what share of it."""
         self._passes: dict[str, tuple[BookedPass, ...]] = {}
         self._holds: dict[str, list[tuple[str, float, float, float]]] = {}
 
@@ -52,25 +53,33 @@ class Validator:
         for booked in set(plan.booked_passes()) - set(progress.plan.booked_passes() if progress else ()):
             self._check_pass(plan, booked)
         product = chosen[job.product]
-        down_s = max(resting[product.output, i][GROUND] for i in self.pieces(product))
+        places = plan.sites if self.fleet.ground else [GROUND]
+        assert len(set(plan.sites) & set(self.fleet.product_sites) - request.avoid) == 2 * bool(self.fleet.ground)
+        down_s = max(resting[product.output, i][place] for i in self.pieces(product) for place in places)
         assert math.isclose(plan.delivery_s, down_s, abs_tol=1)
         assert plan.delivery_s <= request.due_s - (0 if progress else 60)
         for output in plan.protected:
             assert all(len(resting[output, i]) > 1 for i in self.pieces(chosen[output.step]))
-        self._slots[job.key] = [((t.node, t.target is None), t.start_s, t.end_s) for t in tasks]
+        slots = self._slots[job.key] = []
+        for t in tasks:
+            slots.append(((t.node, t.op == "capture"), t.start_s, t.end_s, 1 / self._at_once(t)))
         for transfer in plan.transfers:
             for sender, hop in zip(_senders(transfer.source, transfer.route), transfer.route, strict=True):
-                self._slots[job.key].append(((sender, hop.to, hop.opens_s), hop.start_s, hop.end_s))
+                if self.fleet.ground and self.fleet.is_station(sender):
+                    size_mb = self.fleet.artifact(chosen[transfer.output.step].size_mb).size_of(len(transfer.pieces))
+                    share = 8 * size_mb / (hop.end_s - hop.start_s) / self.fleet.ground.backhaul_mbps
+                    slots += [(end, hop.start_s, hop.end_s, share) for end in ((sender, "out"), (hop.to, "in"))]
+                else:
+                    slots.append(((sender, hop.to, hop.opens_s), hop.start_s, hop.end_s, 1))
         if not progress:
             self._holds[job.key] = self._worst_holds(request, plan)
 
     def check_shares(self) -> None:
         lanes = defaultdict(list)
-        for lane, start_s, end_s in (slot for slots in self._slots.values() for slot in slots):
-            lanes[lane].append((start_s, end_s))
-        for lane, slots in lanes.items():
-            for (_, end_s), (start_s, _) in pairwise(sorted(slots)):
-                assert end_s <= start_s + EPSILON, f"{lane} is booked twice at {start_s}"
+        for lane, start_s, end_s, share in (slot for slots in self._slots.values() for slot in slots):
+            lanes[lane] += [(start_s + EPSILON, share), (end_s, -share)]
+        for lane, steps in lanes.items():
+            assert max(accumulate(step for _, step in sorted(steps))) <= 1 + EPSILON, f"{lane} is overbooked"
         changes, repoint_s = defaultdict(list), self.fleet.ground_link.repoint_s
         for booked in (booked for passes in self._passes.values() for booked in passes):
             for node in (booked.satellite, booked.station):
@@ -93,13 +102,13 @@ class Validator:
     def pieces(self, task: Task) -> range:
         return self.fleet.artifact(task.size_mb).pieces
 
-    def place(self, node: str) -> str:
-        return GROUND if self.fleet.is_station(node) else node
+    def _at_once(self, task: Task) -> int:
+        return 1 if task.target else self.fleet.capabilities[task.node].processors
 
     def resting(self, plan: Plan, tasks: list[Task], transfers: list[Transfer]) -> Resting:
         resting: Resting = defaultdict(dict)
         arrivals = [(t.output, self.pieces(t), t.node, t.end_s) for t in tasks]
-        arrivals += [(s.output, s.pieces, self.place(s.destination), s.arrival_s) for s in transfers]
+        arrivals += [(s.output, s.pieces, *place) for s in transfers for place in s.arrivals_s(self.fleet).items()]
         arrivals += [(c.output, c.pieces, c.node, c.ready_s) for c in plan.copies]
         for output, pieces, node, time_s in arrivals:
             for holders in (resting[output, piece] for piece in pieces):
@@ -121,10 +130,12 @@ class Validator:
 
     def _check_task(self, request: PlanRequest, task: Task, resting: Resting) -> None:
         step, sizes_mb = request.job.step[task.output.step], output_sizes_mb(request.job, self.fleet)
-        assert math.isclose(
-            task.end_s - task.start_s, duration_s(step, sizes_mb, self.fleet), abs_tol=EPSILON
-        )
-        assert task.node not in request.avoid and not self.fleet.is_station(task.node)
+        takes_s = duration_s(step, sizes_mb, self.fleet)
+        if self.fleet.is_station(task.node):
+            assert self.fleet.ground and not task.target
+            takes_s /= self.fleet.ground.speedup
+        assert math.isclose(task.end_s - task.start_s, takes_s, abs_tol=EPSILON)
+        assert task.node not in request.avoid
         if task.target:
             assert task.start_s >= request.start_s
             assert task.end_s + self.settings.access_guard_s <= task.target.until_s + EPSILON
@@ -140,9 +151,13 @@ class Validator:
         ready_s = max(resting[transfer.output, piece][transfer.source] for piece in transfer.pieces)
         nodes = [transfer.source, *(hop.to for hop in transfer.route)]
         assert len(set(nodes)) == len(nodes) and not request.avoid.intersection(nodes)
-        assert not any(self.fleet.is_station(node) for node in nodes[:-1])
         assert transfer.needed_s >= transfer.arrival_s
         for sender, hop in zip(nodes, transfer.route, strict=False):
+            if self.fleet.is_station(sender):
+                assert self.fleet.ground and self.fleet.is_station(hop.to)
+                assert hop.start_s >= ready_s + self.settings.hop_guard_s
+                ready_s = hop.end_s
+                continue
             contacts = self.contacts.of(sender, hop.start_s, hop.end_s)
             if hop.booked_until_s:
                 contacts = [
@@ -164,7 +179,8 @@ class Validator:
         assert elevation_deg(km, station).min() >= self.fleet.ground_link.min_elevation_deg
         routes = [s.route for s in plan.transfers if s.booked_pass == booked]
         words = (
-            route[-2] if len(route) > 1 else plan.command_routes[booked.satellite].route[-1]
+            next((hop for hop in route if hop.to == booked.satellite), None)
+            or plan.command_routes[booked.satellite].route[-1]
             for route in routes
         )
         repoint_s = self.fleet.ground_link.repoint_s
@@ -173,6 +189,9 @@ class Validator:
         assert not any(self.fleet.is_station(contact.peer) for contact in around)
 
     def _check_ordered(self, request: PlanRequest, plan: Plan, node: str, start_s: float) -> None:
+        if self.fleet.is_station(node):
+            assert request.now_s + self.settings.command_guard_s <= start_s
+            return
         command = plan.command_routes[node]
         assert command.route[0].start_s >= request.now_s and command.route[-1].to == node
         assert command.route[-1].end_s + self.settings.command_guard_s <= start_s
@@ -197,7 +216,8 @@ class Validator:
             step = task.output.step
             unneeded_s = max(settled_s[reader] for reader in request.job.readers[step])
             settled_s[step] = min(unneeded_s, max(saved_s[step].get(p, end_s) for p in self.pieces(task)))
-            holds.append((task.node, task.end_s, end_s if saved_s[step] else unneeded_s, task.size_mb))
+            if not self.fleet.is_station(task.node):
+                holds.append((task.node, task.end_s, end_s if saved_s[step] else unneeded_s, task.size_mb))
         return holds
 
 

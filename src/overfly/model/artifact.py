@@ -55,3 +55,13 @@ class Artifact(Struct, frozen=True):
             groups.setdefault(tuple(sorted(self.holders[piece].items())), []).append(piece)
         ordered = sorted(groups, key=lambda holders: min(since_s for _, since_s in holders))
         return [(groups[holders], dict(holders)) for holders in ordered]
+
+    def by_holders(self, pieces: Iterable[int]) -> list[tuple[list[int], Holders]]:
+        """Group `pieces` by the nodes that hold them, with the time from which each has the whole group."""
+        groups: dict[frozenset[int], list[int]] = {}
+        for piece in pieces:
+            groups.setdefault(frozenset(self.holders[piece]), []).append(piece)
+        return [
+            (group, {node: max(self.holders[piece][node] for piece in group) for node in sorted(nodes)})
+            for nodes, group in groups.items()
+        ]

@@ -211,12 +211,18 @@ class Capabilities(Struct, frozen=True):
     """The rate, each way, of a station's line to the others. It is infinite if the line is not limited."""
     power: Power | None = None
     """Without this, the node's energy is not limited."""
+    line_lanes: int = 0
+    """Plans reserve a limited line as this many equal lanes, on each of which a piece takes about two seconds or more.
+
+    Reservations are in whole seconds, which would otherwise waste most of a fast line.
+    """
 
 
 LARGE_REAL_MB = 16
 SMALLEST_PIECE_MB = 0.001
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 _LEAST_POINTING_S = 5
+_MAX_LANES = 32
 
 
 class Settings(Table, frozen=True):
@@ -299,6 +305,7 @@ class Fleet(Struct, frozen=True, dict=True):
             operations=faster if station.processors else {},
             processors=station.processors,
             line_mbps=ground.backhaul_mbps,
+            line_lanes=min(max(int(2 * ground.backhaul_mbps / 8 / self.settings.piece_mb), 1), _MAX_LANES),
         )
 
     @cached_property

@@ -57,13 +57,20 @@ def build_plan(
         copies=tuple(residual.copies()) if residual else (),
         is_repaired=residual is not None,
         uplink_s=uplink_s if uplink_s > draft.problem.request.now_s else 0,
+        sites=_sites(draft),
     )
+
+
+def _sites(draft: Draft) -> tuple[str, ...]:
+    problem, reached = draft.problem, draft.brought_to(draft.graph.job.product)
+    return tuple(problem.fleet.names[node] for node in reached if node != problem.ground)
 
 
 def _demand(draft: Draft, delivery_s: int) -> Demand:
     graph, problem = draft.graph, draft.problem
     capture = next(iter(graph.pipelines.values())).capture
-    work_s = sum(graph.slot_s[step.id] for step in graph.steps if step.inputs)
+    in_orbit = (step for step in graph.steps if draft.placed[step.id].node < problem.satellites)
+    work_s = sum(graph.slot_s[step.id] for step in in_orbit if step.inputs)
     queued_s = max(draft.placed[step].start_s for step in graph.pipelines) - draft.tier.covered_s
     is_queued = graph.job.priority == "urgent" and queued_s > problem.policy.admission.urgent_queue_s
     latency_s = int(delivery_s - problem.request.start_s)
@@ -90,7 +97,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             step.op,
             node,
             start_s=float(placed.start_s),
-            end_s=placed.start_s + graph.duration_s[step.id],
+            end_s=placed.start_s + graph.duration_s[step.id] / problem.speedup(placed.node),
             size_mb=graph.declared_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
@@ -106,7 +113,7 @@ def _transfers(draft: Draft, tasks: dict[str, Task], delivery_s: int) -> list[Tr
     for flow in draft.flows:
         readers = [tasks[step] for step in draft.graph.artifacts[flow.step].readers if step in placed]
         for batch, hops, route in zip(flow.batches, flow.routes(), _routes(draft, flow), strict=True):
-            if hops[-1][RECEIVER] >= problem.ground:
+            if hops[-1][RECEIVER] >= problem.satellites and flow.step == draft.graph.job.product:
                 needed_s = float(delivery_s + policy.product_grace_s)
             else:
                 reads_s = (task.start_s for task in readers if task.node == route[-1].to)
@@ -120,9 +127,10 @@ def _routes(draft: Draft, flow: Flow) -> list[Route]:
     """Return the route of each batch in `flow`. A booked pass ends a little after the last batch that uses it."""
     names, routes = draft.problem.fleet.names, flow.routes()
     booked_until_s = {
-        (last[SENDER], last[RECEIVER], last[OPENS]): float(last[ENDS] + draft.tier.net.booking.slack_s)
-        for *_, last in routes
-        if last[BOOKED_FROM] != NEVER
+        (hop[SENDER], hop[RECEIVER], hop[OPENS]): float(hop[ENDS] + draft.tier.net.booking.slack_s)
+        for hops in routes
+        for hop in hops
+        if hop[BOOKED_FROM] != NEVER
     }
 
     def named(h: list[int]) -> Hop:
@@ -142,7 +150,7 @@ def _final_rows(draft: Draft) -> Rows:
         if (capture := graph.capture_of.get(graph.steps[rows[i, tl.STEP]].id)) is None:
             continue
         exports = graph.pipelines[capture].exports
-        backups = [flow for flow in draft.flows if flow.step in exports]
+        backups = [flow for flow in draft.flows if flow.step in exports and not flow.is_second]
         backed_up = sum(len(batch) for flow in backups for batch in flow.batches)
         if backed_up == sum(graph.artifacts[step].piece_count for step in exports):
             freed_s = max(flow.arrival_s for flow in backups) + draft.problem.policy.transfers.release_s

@@ -35,7 +35,7 @@ class Proposer:
     """Answers a planner worker's requests: with a `Planner`'s plan, or with one that moves other jobs."""
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
-        self._policy = fleet.policy.moves
+        self._fleet, self._policy = fleet, fleet.policy.moves
         self._notice_s = self._policy.notice_s + fleet.settings.command_guard_s
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
@@ -146,7 +146,7 @@ class Proposer:
         if isinstance(new := self._planner.plan(request), Refusal):
             return new
         new = replace(new, is_repaired=False, reservations=self._with_links(old, new, request.now_s))
-        is_safe = self._is_told_in_time(old, new) and not self.ledger.would_overbook(
+        is_safe = self._is_told_in_time(old, new, request.now_s) and not self.ledger.would_overbook(
             [new.reservations], request.now_s
         )
         return new if is_safe else None
@@ -161,9 +161,10 @@ class Proposer:
         steps = {old.tasks[position].output.step for position in positions}
         return without_steps(replace(other.progress, plan=left), steps)
 
-    def _is_told_in_time(self, old: Plan, new: Plan) -> bool:
-        """Return whether every satellite hears of `new` before it would begin any work of `old` that `new` drops."""
+    def _is_told_in_time(self, old: Plan, new: Plan, now_s: float) -> bool:
+        """Return whether every node hears of `new` before it would begin any work of `old` that `new` drops."""
         told_s = {node: way.route[-1].end_s + self._notice_s for node, way in new.command_routes.items()}
+        told_s |= {station.name: now_s + self._notice_s for station in self._fleet.stations}
         dropped = [(task.node, task.start_s) for task in set(old.tasks).difference(new.tasks)]
         dropped += [
             (sent.source, sent.route[0].start_s) for sent in set(old.transfers).difference(new.transfers)
@@ -180,7 +181,7 @@ class Proposer:
         kept = [
             part
             for row in tl.from_array(self.ledger.unpack(old.reservations))
-            if row.purpose == tl.TRANSMIT and row.end_s > now_s
+            if row.purpose in (tl.TRANSMIT, tl.LINE) and row.end_s > now_s
             for part in _outside(row, used)
         ]
         return self.ledger.pack(new.job, np.concatenate((rows, tl.to_array(kept))))

@@ -6,7 +6,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan
 from overfly.planning.problem.job_graph import JobGraph
-from overfly.planning.tier import CAMERAS, ENERGY, LINKS, PASSES, PROCESSORS, STORAGE, TURNS
+from overfly.planning.tier import CAMERAS, ENERGY, LINES, LINKS, PASSES, PROCESSORS, STORAGE, TURNS
 from overfly.resources.timelines import Ints
 
 _MAX_PIECES = 200_000
@@ -20,6 +20,7 @@ _SHORTAGE = {
     PASSES: "the passes over ground stations cannot bring its product down in time",
     TURNS: "the satellites that pass over its targets have no time to turn between their captures",
     ENERGY: NO_ENERGY,
+    LINES: "the lines between stations cannot carry its data in time",
 }
 FEW_OVERFLIGHTS = "too few satellites pass over its targets before the deadline"
 TOO_EARLY = (
@@ -38,6 +39,7 @@ CONGESTED = (
 )
 OVERCOMMITTED = "the fleet has more work than its crosslinks can carry in time"
 NOT_RESERVED = "the plan that was to be repaired no longer holds its reservations"
+NO_SITES = "too few of the sites that could keep its product are up"
 NO_UPLINK = "the uplinks have no room for its commands"
 
 
@@ -51,24 +53,35 @@ class Breakdown(NamedTuple):
     compute_s: float
     gather_s: float
     downlink_s: float
+    """The time until the data has reached a station, be it the product or an input."""
+    lines_s: float
+    """The time from then on that it takes to cross the lines between stations."""
 
 
-def breakdown(job: Job, plan: Plan, start_s: float) -> Breakdown:
+def breakdown(fleet: Fleet, job: Job, plan: Plan, start_s: float) -> Breakdown:
     tasks = {task.output: task for task in plan.tasks}
     arrivals_s = {(task.output, task.node): task.end_s for task in plan.tasks}
+    landed_s = {task.output: task.end_s for task in plan.tasks}
     for transfer in plan.transfers:
         place = transfer.output, transfer.destination
         arrivals_s[place] = max(transfer.arrival_s, arrivals_s.get(place, 0))
+        landings_s = (hop.end_s for hop in transfer.route if fleet.is_station(hop.to))
+        if not fleet.is_station(transfer.source):
+            landed_s[transfer.output] = max(next(landings_s, 0), landed_s.get(transfer.output, 0))
     task = next(task for task in plan.tasks if task.output.step == job.product)
-    downlink_s = plan.delivery_s - task.end_s
+    downlink_s, lines_s = landed_s[task.output] - task.end_s, plan.delivery_s - landed_s[task.output]
     queue_s = compute_s = gather_s = 0.0
     while task.inputs:
         here_s, last = max((arrivals_s.get((output, task.node), 0), output) for output in task.inputs)
         queue_s += task.start_s - here_s
         compute_s += task.end_s - task.start_s
-        task = tasks[last]
-        gather_s += here_s - task.end_s
-    return Breakdown(task.end_s - start_s, queue_s, compute_s, gather_s, downlink_s)
+        is_on_ground, task = fleet.is_station(task.node), tasks[last]
+        if is_on_ground:
+            down_s = min(landed_s[last], here_s)
+            downlink_s, lines_s = downlink_s + down_s - task.end_s, lines_s + here_s - down_s
+        else:
+            gather_s += here_s - task.end_s
+    return Breakdown(task.end_s - start_s, queue_s, compute_s, gather_s, downlink_s, lines_s)
 
 
 def no_access(capture: Step) -> str:
@@ -102,12 +115,12 @@ def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
 def no_plan(shortages: Ints) -> str:
     """Return the reason why no plan was found, given how often each kind of resource ran short in the search.
 
-    Passes and crosslinks take precedence: they are tried only after cameras and processors have been found, so their
-    counts are lower.
+    Lines, passes and crosslinks take precedence: they are tried only after cameras and processors have been found,
+    so their counts are lower.
     """
-    if shortages[ENERGY] > max(shortages[PASSES], shortages[LINKS]):
+    if shortages[ENERGY] > max(shortages[LINES], shortages[PASSES], shortages[LINKS]):
         return NO_ENERGY
-    for late_stage in (PASSES, LINKS):
+    for late_stage in (LINES, PASSES, LINKS):
         if shortages[late_stage] > shortages[STORAGE]:
             return _SHORTAGE[late_stage]
     if shortages[STORAGE] * 2 > shortages.max():
@@ -131,4 +144,5 @@ def too_slow(parts: Breakdown, barred_s: float, first_access_s: float, shortages
     delays_s[_SHORTAGE[PROCESSORS]] += parts.compute_s
     delays_s[_SHORTAGE[max((PROCESSORS, ENERGY), key=lambda kind: shortages[kind])]] += parts.queue_s
     delays_s[_SHORTAGE[LINKS]], delays_s[_SHORTAGE[PASSES]] = parts.gather_s, parts.downlink_s
+    delays_s[_SHORTAGE[LINES]] = parts.lines_s
     return max(delays_s, key=delays_s.__getitem__)

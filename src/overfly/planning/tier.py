@@ -3,15 +3,17 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from overfly.model.fleet import Fleet
 from overfly.planning.problem.objective import Objective, marginal_cost, objective_for
 from overfly.planning.problem.prices import Prices
 from overfly.planning.problem.problem import Problem
 from overfly.planning.routing.search import Network, network_for
-from overfly.resources.timelines import Timelines
+from overfly.planning.routing.transfers import route_batches
+from overfly.resources.timelines import Ints, Timelines, undo
 
-CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES, TURNS, ENERGY = range(7)
+CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES, LINES, TURNS, ENERGY = range(8)
 """The kinds of resource that can run short during planning, as indexes into `Tier.shortages`."""
 DOWNLINK_S = 300
 """How long a product is assumed to take to reach the ground, before its route is known."""
@@ -57,7 +59,7 @@ class Tier:
         """How often each kind of resource has run short in this search. A refusal uses the counts to give its reason.
         """
         self._number = number
-        self.breadth = min(1, problem.policy.search.reference_satellites / problem.ground) ** 0.35
+        self.breadth = min(1, problem.policy.search.reference_satellites / problem.satellites) ** 0.35
         """It is under 1 in a dense fleet, where each route search costs more and good options are many."""
         self.expect(problem.now_s)
 
@@ -78,4 +80,18 @@ class Tier:
             booking_cost_s=int(self.problem.policy.costs.booking / rate),
             hop_cost_s=int(objective.hop / rate),
             airtime_cost=objective.link / rate,
+            weight=self.weight,
         )
+
+    def blame_descent(self, sources: Ints, ready_s: Ints, batches_mb: NDArray[np.float64]) -> None:
+        """Count a shortage for data that cannot reach a station in time. It is of lines if the data could land."""
+        stations, mark = self.problem.stations, self.timelines.log_length.item()
+        is_down = bool((sources >= self.problem.satellites).any())
+        if stations.lanes and not is_down:
+            net, ground = self.net._replace(stations=stations._replace(lanes=0)), self.problem.ground
+            hops = route_batches(
+                net, self.timelines, -1, sources, ready_s, ground, batches_mb, 0, self.limit_s
+            )
+            is_down = len(hops) > 0
+            undo(self.timelines, mark)
+        self.shortages[LINES if is_down else PASSES] += 1

@@ -37,7 +37,7 @@ class LateUplink(NamedTuple):
 
 
 def duties_of(tasks: Iterable[Task], transfers: Iterable[Transfer]) -> Duties:
-    """Return, by satellite, the tasks that it runs and the transfers that it starts."""
+    """Return, by node, the tasks that it runs and the transfers that it starts."""
     duties: Duties = {}
     for task in tasks:
         duties.setdefault(task.node, []).append(task)
@@ -77,7 +77,7 @@ def command_routes(draft: Draft, reach: Reach, duties: Duties, before: Duties) -
     routes = {}
     for satellite in duties | before:
         now, then = duties.get(satellite, []), before.get(satellite, [])
-        if then and Counter(now) == Counter(then):
+        if draft.problem.fleet.is_station(satellite) or (then and Counter(now) == Counter(then)):
             continue
         # A satellite gets new work only if a command can reach it. So one without a route is only losing work.
         if way := reach.command_route(satellite):

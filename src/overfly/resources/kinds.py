@@ -26,12 +26,14 @@ class Kind(NamedTuple):
 KINDS = (
     Kind("transmitter", True, lambda node: node.terminals + node.antennas),
     Kind("camera", True, lambda node: node.camera is not None),
-    Kind("processor", True, lambda node: bool(node.operations)),
+    Kind("processor", True, lambda node: node.processors),
+    Kind("line-out", True, lambda node: node.line_lanes),
+    Kind("line-in", True, lambda node: node.line_lanes),
     Kind("store", False, lambda node: node.storage_mb < math.inf),
     Kind("command-queue", False, lambda node: 1),
 )
 """The exclusive kinds come first, so that their resources have the lowest numbers."""
-TRANSMITTER, CAMERA, PROCESSOR, STORE, COMMAND_QUEUE = range(len(KINDS))
+TRANSMITTER, CAMERA, PROCESSOR, LINE_OUT, LINE_IN, STORE, COMMAND_QUEUE = range(len(KINDS))
 
 
 class Resources:
@@ -42,12 +44,14 @@ class Resources:
 
         Its other resources of that kind have the numbers that follow.
         """
+        self.count = np.zeros_like(self.first)
+        """How many resources of each kind each node has, indexed in the same way."""
         self.exclusive_count = 0
         nodes = []
-        for row, kind in zip(self.first, KINDS, strict=True):
+        for row, counts, kind in zip(self.first, self.count, KINDS, strict=True):
             for node, name in enumerate(fleet.names):
                 if count := kind.count(fleet.capabilities[name]):
-                    row[node] = len(self.ids)
+                    row[node], counts[node] = len(self.ids), count
                     self.ids += (f"{name}/{kind.name}/{unit}" for unit in range(count))
                     nodes += [node] * count
                     self.exclusive_count += count * kind.is_exclusive

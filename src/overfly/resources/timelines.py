@@ -44,13 +44,14 @@ PURPOSES = (
     "command",
     "vacate",
     "pass",
+    "line",
 )
-CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND, VACATE, PASS = range(
+CAPTURE, COMPUTE, TRANSMIT, RELAY, HOLD, HOLD_INTERMEDIATE, BACKUP, COMMAND, VACATE, PASS, LINE = range(
     len(PURPOSES)
 )
 """What a reservation is for. An intermediate output is one that only its own tile pipeline reads. VACATE is storage
 that no plan uses any more, but that its satellite has not yet reported free. PASS is a satellite's radio or a station's
-antenna, for a booked pass and the repointing after it."""
+antenna, for a booked pass and the repointing after it. LINE is a lane of a station's line to or from the others."""
 
 UNTIL_JOB_ENDS = 1
 """A flag: the satellite may have to keep this data until it learns that the job has ended. So the storage is reserved
@@ -124,6 +125,19 @@ def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: in
         else:
             return from_s
     return NEVER
+
+
+@njit(cache=True)
+def first_gap_among(
+    busy: NDArray[np.uint64], first: int, count: int, from_s: int, length_s: int, limit_s: int
+) -> tuple[int, int]:
+    """Return which of the `count` resources from number `first` on has the earliest `first_gap`, and its start."""
+    found, best_s = first, NEVER
+    for resource in range(first, first + count):
+        start_s = first_gap(busy, resource, from_s, length_s, limit_s)
+        if start_s != NEVER:
+            found, best_s, limit_s = resource, start_s, start_s + length_s - 1
+    return found, best_s
 
 
 @njit(cache=True, inline="always")

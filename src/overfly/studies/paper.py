@@ -108,7 +108,7 @@ def _with_moves(
 def _on_plan(plan: Plan, fleet: Fleet) -> Progress:
     """Return the progress of a job in which every task and every transfer goes as planned."""
     made = (Copy(t.output, tuple(fleet.artifact(t.size_mb).pieces), t.node, t.end_s) for t in plan.tasks)
-    sent = (Copy(t.output, t.pieces, fleet.address(t.destination), t.arrival_s) for t in plan.transfers)
+    sent = (Copy(t.output, t.pieces, *place) for t in plan.transfers for place in t.arrivals_s(fleet).items())
     steps = frozenset(task.output.step for task in plan.tasks)
     return Progress(plan, steps, frozenset(), plan.transfers, (*made, *sent, *plan.copies))
 

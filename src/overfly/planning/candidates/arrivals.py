@@ -3,7 +3,6 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.model.artifact import Artifact, Holders
 from overfly.planning.candidates.estimates import Arrivals, Quotas, spread, spread_all
 from overfly.planning.candidates.options import ON_BOARD, Group, Opportunity
 from overfly.planning.problem.job_graph import Work
@@ -82,24 +81,16 @@ class Estimates:
         time_s[:] = 0
         for step in self.groups[option.group].branches[option.branch].outputs:
             made = problem.graph.artifacts[step].made_at(option.node, opportunity.ready_s)
-            for pieces, holders in _by_holders(self._work.available.get(step, made)):
+            for pieces, holders in self._work.available.get(step, made).by_holders(made.pieces):
                 part_s = np.full_like(time_s, NEVER)
-                if in_orbit := {node: t for node, t in holders.items() if node != problem.ground}:
-                    sources = problem.sources(in_orbit, problem.graph.buffer_s[step])
+                if senders := {node: t for node, t in holders.items() if node != problem.ground}:
+                    sources = problem.sources(senders, problem.graph.buffer_s[step])
                     spread(
                         self._net, tier.timelines, tier.objective, *sources, self._goal,
                         problem.batches(step, pieces)[1], tier.is_thorough, tier.limit_s, part_s, cost,
                     )  # fmt: skip
                 part_s[list(holders)] = list(holders.values())
+                if self._goal == problem.ground:
+                    landed_s = (t for node, t in holders.items() if node >= problem.satellites)
+                    part_s[problem.ground] = min(landed_s, default=part_s[problem.ground])
                 np.maximum(time_s, part_s, out=time_s)
-
-
-def _by_holders(artifact: Artifact) -> list[tuple[list[int], Holders]]:
-    """Group the artifact's pieces by the nodes that hold them, with the time from which each has the whole group."""
-    groups: dict[frozenset[int], list[int]] = {}
-    for piece, holders in enumerate(artifact.holders):
-        groups.setdefault(frozenset(holders), []).append(piece)
-    return [
-        (pieces, {node: max(artifact.holders[piece][node] for piece in pieces) for node in sorted(nodes)})
-        for nodes, pieces in groups.items()
-    ]

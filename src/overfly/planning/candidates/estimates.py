@@ -1,4 +1,4 @@
-"""Compiled estimates of how well each satellite would do as the aggregator, for all satellites at once.
+"""Compiled estimates of how well each node would do as the aggregator, for all nodes at once.
 
 One route search from each opportunity tells when its tile could reach each node, and at what cost. A node could have
 all n tiles of a scene once the tiles of n opportunities have reached it. The estimates ignore that the tiles compete
@@ -15,7 +15,7 @@ from overfly.planning.candidates.opportunities import BLOCK_BATCHES, Load, all_b
 from overfly.planning.problem.objective import Objective, latency_cost
 from overfly.planning.problem.prices import Prices
 from overfly.planning.routing.search import EVERYWHERE, Network, search
-from overfly.planning.routing.transfers import BEGINS, ENDS, route_batches
+from overfly.planning.routing.transfers import route_batches, totals
 from overfly.planning.tier import DOWNLINK_S, PROCESSORS, STORAGE
 from overfly.resources.timelines import NEVER, Ints, Timelines, undo
 
@@ -64,9 +64,9 @@ def spread(
     blocks = batches_mb.sum() / block_mb
     search(net, timelines, sources, ready_s, goal, block_mb, 0, limit_s, NEVER)
     for node in net.reached[1 : 1 + net.reached[0]]:
-        arrival_s, air_s = all_blocks(net.tree, node, blocks)
+        arrival_s, air_s, paid = all_blocks(net.tree, node, blocks)
         time_s[node] = min(arrival_s, NEVER)
-        cost[node] += objective.link * air_s
+        cost[node] += objective.link * air_s + paid
 
 
 @njit(cache=True)
@@ -108,7 +108,7 @@ def spread_all(
             cost,
         )
         for node in net.reached[1 : 1 + net.reached[0] * counts[i]]:
-            if goal in (EVERYWHERE, node):
+            if goal == node or (goal == EVERYWHERE and net.stations.processors[node]):
                 arrival_s = time_s[node]
                 for k in range(wanted):
                     arrival_s, soonest_s[node, k] = (
@@ -190,13 +190,13 @@ def estimate_merge(
     limit_s: int,
     shortages: Ints,
 ) -> tuple[Ints, Floats]:
-    """Return, for each satellite, when it could have finished the merge stage, and the score that it then promises.
+    """Return, for each node, when it could have finished the merge stage, and the score that it then promises.
 
     Its inputs arrive at `gathered_s`, and the cost of its processor time is added to `costs`. The time is NEVER for a
-    satellite that cannot finish by `limit_s`, or that has no room.
+    node that cannot finish by `limit_s`, or that has no room.
     """
-    done_s, scores = np.full(net.satellites, NEVER), np.full(net.satellites, np.inf)
-    for node in range(net.satellites):
+    done_s, scores = np.full(len(net.usable), NEVER), np.full(len(net.usable), np.inf)
+    for node in range(len(net.usable)):
         if gathered_s[node] >= limit_s:
             continue
         end_s, cost = finish(
@@ -209,7 +209,7 @@ def estimate_merge(
         else:
             costs[node] += cost
             done_s[node] = end_s + net.hop_guard_s
-            scores[node] = latency_cost(objective, end_s + DOWNLINK_S) + costs[node]
+            scores[node] = latency_cost(objective, end_s + DOWNLINK_S * (node < net.satellites)) + costs[node]
     return done_s, scores
 
 
@@ -225,16 +225,20 @@ def estimate_downlinks(
 ) -> Ints:
     """Estimate the product's downlink from each of `aggregators`, if it is ready there at `done_s`.
 
-    Return two rows, with a column for each aggregator: when the product reaches the ground, and the link time used.
-    Both are NEVER if it would arrive after `limit_s`, or more than `slack_s` after the best arrival found so far.
+    Return three rows, with a column for each aggregator: when the product reaches the ground, the link time used, and
+    what the stations charge. All are NEVER if it would arrive after `limit_s`, or more than `slack_s` after the best
+    arrival found so far. Where lines are limited, it must reach a site other than the aggregator, if there is one.
     """
-    down = np.full((2, len(aggregators)), NEVER)
+    down = np.full((3, len(aggregators)), NEVER)
     mark = timelines.log_length[0]
     for i, node in enumerate(aggregators):
+        if net.stations.is_site[node] and net.stations.is_site.sum() == 1:
+            down[:, i], down[0, i] = 0, done_s[node]
+            continue
         source, ready_s = aggregators[i : i + 1], done_s[node : node + 1]
-        hops = route_batches(net, timelines, -1, source, ready_s, net.satellites, batches_mb, 0, limit_s)
+        hops = route_batches(net, timelines, -1, source, ready_s, len(net.usable), batches_mb, 0, limit_s)
         if len(hops):
-            down[0, i], down[1, i] = hops[:, ENDS].max(), (hops[:, ENDS] - hops[:, BEGINS]).sum()
-            limit_s = min(limit_s, down[0, i] + slack_s)
+            _, down[0, i], down[1, i], paid = totals(hops, net.stations.prices)
+            down[2, i], limit_s = int(paid), min(limit_s, down[0, i] + slack_s)
             undo(timelines, mark)
     return down

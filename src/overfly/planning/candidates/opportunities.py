@@ -1,7 +1,7 @@
 """Compiled estimates of where and when a tile could be processed.
 
 An *opportunity* is a chance to capture and process one tile: an overflight with time for three tiles gives three
-opportunities. A tile is *offloaded* if another satellite processes it, wholly or in part. That takes link time, but a
+opportunities. A tile is *offloaded* if another node processes it, wholly or in part. That takes link time, but a
 camera can take tiles ten times as fast as a processor can finish them, so it often saves a long queue.
 """
 
@@ -14,11 +14,21 @@ from numpy.typing import NDArray
 from overfly.planning.candidates.overflights import Overflights
 from overfly.planning.problem.objective import Objective
 from overfly.planning.problem.prices import Prices, priced_s
-from overfly.planning.routing.search import AIRTIME, ARRIVAL, CONTACT, EVERYWHERE, SLOWEST, Network, search
-from overfly.planning.routing.transfers import BEGINS, ENDS, route_batches
+from overfly.planning.problem.stations import PROCESSING
+from overfly.planning.routing.search import (
+    AIRTIME,
+    ARRIVAL,
+    CONTACT,
+    EVERYWHERE,
+    PAID,
+    SLOWEST,
+    Network,
+    search,
+)
+from overfly.planning.routing.transfers import route_batches, totals
 from overfly.planning.tier import CAMERAS, PROCESSORS, STORAGE
 from overfly.resources.kinds import CAMERA, PROCESSOR, STORE, parts_of
-from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room, undo
+from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, first_gap_among, has_room, undo
 
 WHERE, READY, COST = range(3)
 """The columns of an opportunity: its overflight or its satellite, when the tile is ready, and what that costs."""
@@ -47,11 +57,18 @@ def finish(
     steps_s: Ints,
     limit_s: int,
 ) -> tuple[int, float]:
-    """Return when steps that last `steps_s` would end on `node`, and the cost of their processor time.
+    """Return when steps that last `steps_s` on a satellite would end on `node`, and the cost of their processor time.
 
     The end is beyond `limit_s` if they do not fit by then.
     """
     priced = 0.0
+    if node >= net.satellites:
+        first, count = net.resources[PROCESSOR, node], net.stations.processors[node]
+        for step_s in steps_s:
+            slot_s = int(step_s / net.stations.speedup) + 1
+            ready_s = first_gap_among(timelines.busy, first, count, ready_s, slot_s, limit_s)[1] + slot_s
+            priced += net.stations.prices[PROCESSING, node] * slot_s
+        return ready_s, priced
     for step_s in steps_s:
         ready_s = first_gap(timelines.busy, net.resources[PROCESSOR, node], ready_s, step_s, limit_s) + step_s
         priced += priced_s(prices, node, ready_s - step_s, ready_s)
@@ -62,17 +79,21 @@ def finish(
 def can_store(
     net: Network, timelines: Timelines, node: int, size_mb: float, from_s: int, until_s: int
 ) -> bool:
+    if node >= net.satellites:
+        return True
     needs = parts_of(size_mb, net.parts_per_mb[node]) + timelines.headroom
     return has_room(timelines.level, net.resources[STORE, node], from_s, until_s, needs)
 
 
 @njit(cache=True, inline="always")
-def all_blocks(tree: Ints, node: int, blocks: float) -> tuple[int, int]:
+def all_blocks(tree: Ints, node: int, blocks: float) -> tuple[int, int, float]:
     """Return when `blocks` equal blocks of data would all have reached `node`, and their total link time.
 
-    `tree` holds the route of the first block. The others follow it at the rate of its slowest hop.
+    Also return what they pay at the stations' prices. `tree` holds the route of the first block. The others follow it
+    at the rate of its slowest hop.
     """
-    return tree[node, ARRIVAL] + int((blocks - 1) * tree[node, SLOWEST]), int(blocks * tree[node, AIRTIME])
+    arrival_s = tree[node, ARRIVAL] + int((blocks - 1) * tree[node, SLOWEST])
+    return arrival_s, int(blocks * tree[node, AIRTIME]), blocks * tree[node, PAID]
 
 
 @njit(cache=True)
@@ -135,23 +156,23 @@ def find_offloads(
     limit_s: int,
     wanted: int,
 ) -> Ints:
-    """Return up to `wanted` opportunities for another satellite to run `load` by `limit_s`, on data from `sources`.
+    """Return up to `wanted` opportunities for another node to run `load` by `limit_s`, on data from `sources`.
 
-    The satellites are chosen by a rough estimate, and then the whole transfer to each is routed to confirm it.
+    The nodes are chosen by a rough estimate, and then the whole transfer to each is routed to confirm it.
     """
     block_mb, weight = batches_mb[:BLOCK_BATCHES].sum(), net.airtime_cost / max(objective.link, 1e-9)
     search(net, timelines, sources, ready_s, EVERYWHERE, block_mb, 0, arrive_by_s, NEVER)
     nodes = net.reached[1 : 1 + net.reached[0]].copy()
     promise = np.full(len(nodes), np.inf)
     for i, node in enumerate(nodes):
-        arrival_s, air_s = all_blocks(net.tree, node, 0.3 + 0.7 * batches_mb.sum() / block_mb)
+        arrival_s, air_s, paid = all_blocks(net.tree, node, 0.3 + 0.7 * batches_mb.sum() / block_mb)
         if net.tree[node, CONTACT] >= 0 and arrival_s <= arrive_by_s:
             from_s = max(arrival_s, commanded_s[node])
             done_s, cost = finish(net, timelines, prices, objective, node, from_s, load.steps_s, limit_s)
             if done_s <= limit_s and can_store(
                 net, timelines, node, load.stored_mb, from_s, net.hold_until_s
             ):
-                promise[i] = done_s + weight * cost + net.airtime_cost * air_s
+                promise[i] = done_s + weight * (cost + paid) + net.airtime_cost * air_s
     found, count, mark = np.empty((wanted, 3), np.int64), 0, timelines.log_length[0]
     for i in np.argsort(promise, kind="mergesort")[: wanted + 2]:
         if count == wanted or promise[i] == np.inf:
@@ -159,9 +180,10 @@ def find_offloads(
         hops = route_batches(net, timelines, -1, sources, ready_s, nodes[i], batches_mb, 0, arrive_by_s)
         undo(timelines, mark)
         if len(hops):
-            from_s = max(hops[:, ENDS].max() + net.hop_guard_s, commanded_s[nodes[i]])
+            _, arrival_s, air_s, paid = totals(hops, net.stations.prices)
+            from_s = max(arrival_s + net.hop_guard_s, commanded_s[nodes[i]])
             done_s, cost = finish(net, timelines, prices, objective, nodes[i], from_s, load.steps_s, limit_s)
-            cost += objective.link * (hops[:, ENDS] - hops[:, BEGINS]).sum()
+            cost += objective.link * air_s + paid
             found[count, WHERE], found[count, READY], found[count, COST] = nodes[i], done_s, int(cost)
             count += done_s <= limit_s
     return found[:count]

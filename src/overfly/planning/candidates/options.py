@@ -36,7 +36,7 @@ _RECAPTURE_SHARE = 0.4
 
 
 class Option(NamedTuple):
-    """One way to get a branch: where its data comes from, and which satellite runs its last steps."""
+    """One way to get a branch: where its data comes from, and which node runs its last steps."""
 
     group: int
     node: int

@@ -1,4 +1,4 @@
-"""Ranks the satellites by how well each is estimated to do as a job's aggregator, the one that merges its tiles.
+"""Ranks the nodes by how well each is estimated to do as a job's aggregator, the one that merges its tiles.
 
 A candidate's score is the objective's: the cost of its latency, plus that of the link time and processor time that it
 takes. If no merge stage is left to run, the only candidate is the ground.
@@ -13,6 +13,7 @@ from overfly.planning.candidates.estimates import Floats, choose, estimate_downl
 from overfly.planning.candidates.opportunities import Load
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.objective import latency_cost
+from overfly.planning.problem.stations import least_line_cost
 from overfly.planning.tier import DOWNLINK_S, LINKS, PASSES, Tier
 from overfly.resources.timelines import NEVER, Ints
 
@@ -21,7 +22,7 @@ _RANKED_PER_TRIAL = 2.5
 
 
 class Candidate(NamedTuple):
-    """A satellite that could be the aggregator, with the estimates of how it would do."""
+    """A node that could be the aggregator, with the estimates of how it would do."""
 
     score: float
     aggregator: int
@@ -39,9 +40,14 @@ def rank(tier: Tier, work: Work, estimates: Estimates) -> list[Candidate]:
     if not work.merge:
         from_s[ground] = 0
         down_s = int(choose(estimates.arrivals, estimates.quotas(), tier.objective, from_s, 0)[0][ground])
+        if down_s == NEVER and problem.stations.lanes and estimates.opportunities:
+            # Only a schedule can show whether the passes or the lines are short.
+            return [Candidate(0, ground, tier.limit_s, tier.limit_s)]
         tier.shortages[PASSES] += down_s == NEVER
         return [Candidate(0, ground, down_s, down_s)] if down_s < NEVER else []
-    from_s[:ground] = np.maximum(problem.commanded_s, tier.covered_s)
+    from_s[:ground] = np.where(
+        problem.stations.processors, np.maximum(problem.commanded_s, tier.covered_s), NEVER
+    )
     gathered_s, costs = choose(
         estimates.arrivals, estimates.quotas(), tier.objective, from_s, work.merge_s + DOWNLINK_S
     )
@@ -52,9 +58,9 @@ def rank(tier: Tier, work: Work, estimates: Estimates) -> list[Candidate]:
 
 
 def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Floats) -> list[Candidate]:
-    """Return the candidates, given each satellite's time and cost to gather the inputs.
+    """Return the candidates, given each node's time and cost to gather the inputs.
 
-    The merge stage is estimated on every satellite, and the downlink only from the most promising ones.
+    The merge stage is estimated on every node, and the downlink only from the most promising ones.
     """
     problem, graph, objective, policy = tier.problem, work.graph, tier.objective, tier.problem.policy.search
     new_inputs = (step for branch in work.branches if branch.steps_left is None for step in branch.outputs)
@@ -70,10 +76,12 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
     )
     ready_s = done_s + graph.buffer_s[graph.job.product]
     down = estimate_downlinks(tier.net, tier.timelines, nodes, ready_s, batches_mb, tier.limit_s, slack_s)
-    candidates = []
-    for node, down_s, air_s in zip(nodes.tolist(), *down.tolist(), strict=True):
+    candidates, second_copy = [], least_line_cost(problem.stations, batches_mb.sum())
+    for node, down_s, air_s, paid in zip(nodes.tolist(), *down.tolist(), strict=True):
         if down_s < NEVER:
-            score = latency_cost(objective, down_s) + costs[node] + objective.link * air_s
+            score = latency_cost(objective, down_s) + costs[node] + objective.link * air_s + paid
+            score += 0 if problem.stations.is_site[node] else second_copy
             candidates.append(Candidate(score, node, int(gathered_s[node]), down_s))
-    tier.shortages[PASSES] += len(nodes) > 0 and not candidates
+    if len(nodes) and not candidates:
+        tier.blame_descent(nodes[:1], done_s[nodes[:1]], batches_mb)
     return candidates

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.ranking import Candidate
 from overfly.planning.placement.branches import BranchPlacer, PlacedBranch
+from overfly.planning.placement.delivery import deliver
 from overfly.planning.placement.draft import Additions, Draft
 from overfly.planning.placement.storage import reserve_storage
 from overfly.planning.problem.job_graph import Work
@@ -124,8 +125,7 @@ class ScheduleSearch:
         draft, merge, mark, limit_s = self._draft, self._work.merge, self._draft.mark(), self._tier.limit_s
         if merge and not (draft.compute(merge, aggregator, limit_s) and reserve_storage(draft, mark)):
             return NEVER
-        down_s = draft.bring(draft.graph.job.product, draft.problem.ground, 0, limit_s)
-        return down_s - draft.problem.hop_guard_s if down_s < NEVER else NEVER
+        return deliver(draft, limit_s)
 
     def _gathering_cost(self, gathered_s: int) -> float:
         return _GATHERING_WEIGHT * (gathered_s - self._tier.covered_s) / self._tier.weight

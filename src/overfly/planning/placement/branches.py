@@ -10,6 +10,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Sequence
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ import numpy as np
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.options import Group, Option
 from overfly.planning.candidates.ranking import Candidate
+from overfly.planning.placement.delivery import deliver
 from overfly.planning.placement.draft import Additions, Draft
 from overfly.planning.placement.storage import reserve_storage
 from overfly.planning.problem.job_graph import Branch, JobGraph, Work
@@ -66,7 +68,8 @@ class BranchPlacer:
             self._rows.setdefault(opportunity.option, []).append(row)
         self._ready_s = np.array([opportunity.ready_s for opportunity in estimates.opportunities])
         self._orders = [_hardest_first(group, work.graph) for group in self._groups]
-        self._merge_mb, self._rest_s = work.graph.size_mb(work.merge), work.graph.shortest_merge_s(work.merge)
+        self._merge_mb = work.graph.size_mb(work.merge)
+        self._shortest_merge_s = cache(partial(work.graph.shortest_merge_s, work.merge))
 
     def place(
         self, candidate: Candidate, to_beat: float, kept: Sequence[PlacedBranch] = (), noise_s: float = 0
@@ -147,9 +150,15 @@ class BranchPlacer:
 
     # Bounds
 
+    def _rest_s(self, aggregator: int) -> int:
+        """Return the least time that `aggregator` needs once the last tile has arrived."""
+        return self._shortest_merge_s(self._tier.problem.speedup(aggregator))
+
     def _least_score(self, candidate: Candidate, gathered_s: int) -> float:
         """Return the lowest score that the plan can still have, if its tiles are gathered at `gathered_s` or later."""
-        delivery_s = max(gathered_s + self._rest_s, candidate.delivery_s - _ESTIMATE_ERROR_S)
+        delivery_s = max(
+            gathered_s + self._rest_s(candidate.aggregator), candidate.delivery_s - _ESTIMATE_ERROR_S
+        )
         return self._draft.cost + latency_cost(self._tier.objective, delivery_s)
 
     def _gather_by_s(self, candidate: Candidate, to_beat: float) -> int:
@@ -157,9 +166,8 @@ class BranchPlacer:
         if to_beat == math.inf:
             return self._tier.limit_s
         spare = to_beat - self._draft.cost - latency_cost(self._tier.objective, candidate.delivery_s)
-        return min(
-            self._tier.limit_s, int(candidate.delivery_s + max(0, spare) * self._tier.weight) - self._rest_s
-        )
+        by_s = int(candidate.delivery_s + max(0, spare) * self._tier.weight)
+        return min(self._tier.limit_s, by_s - self._rest_s(candidate.aggregator))
 
     def _leaves_room(self, aggregator: int, gathered_s: int) -> bool:
         """Return whether the aggregator still has room for the merge stage, and for the tiles yet to be captured.
@@ -170,7 +178,9 @@ class BranchPlacer:
             return True
         tiles = (b.pipeline for b in self._work.branches if b.pipeline and b.steps_left is None)
         coming_mb = sum(tile.export_mb for tile in tiles if tile.capture.id not in self._draft.placed)
-        return self._draft.has_room(aggregator, self._merge_mb + coming_mb, gathered_s + self._rest_s)
+        return self._draft.has_room(
+            aggregator, self._merge_mb + coming_mb, gathered_s + self._rest_s(aggregator)
+        )
 
     # One branch
 
@@ -213,6 +223,8 @@ class BranchPlacer:
             steps, camera = branch.pipeline.step_ids, draft.placed[branch.pipeline.capture.id].node
             fits = draft.compute(steps[: option.cut], camera, by_s)
             fits = fits and draft.compute(steps[option.cut :], option.node, by_s)
+        if fits and aggregator == draft.problem.ground and draft.problem.stations.lanes:
+            return deliver(draft, by_s)
         return (
             max(draft.bring(step, aggregator, enough_s, by_s) for step in branch.outputs) if fits else NEVER
         )

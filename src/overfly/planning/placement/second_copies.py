@@ -1,7 +1,8 @@
 """Plans second copies of step outputs. They are scheduled last, so that they never delay a step.
 
 An output that is transferred has two copies after its first hop, because the source keeps its own. An output that
-stays where it was made, or waits long for its first hop, also gets a *backup*: a copy on any neighbour with room.
+stays where it was made, or waits long for its first hop, also gets a *backup*: a copy on any neighbour with room. A
+station's neighbours are the other stations.
 
 A backup must gain time to be worth its link time. Only an output that the old plan protected is owed one in any case,
 since its second copy may have been lost.
@@ -16,7 +17,7 @@ from overfly.resources.timelines import NEVER
 
 
 def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
-    """Add transfers to `draft` that copy outputs with only one holder to a neighbouring satellite.
+    """Add transfers to `draft` that copy outputs with only one holder to a neighbour.
 
     Return the steps, apart from the one that makes the product, whose outputs will then have two holders.
     """
@@ -26,7 +27,7 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
     relays: dict[str, Holders] = {}
     for flow in draft.flows:
         for batch, route in zip(flow.batches, flow.routes(), strict=True):
-            first_hop_s.update(((flow.step, piece), route[0][ENDS]) for piece in batch)
+            first_hop_s.update(((flow.step, piece), route[0][ENDS]) for piece in batch if not flow.is_second)
             # A relay deletes what it passes on, so it cannot keep the backup. To exclude it, list it as a source that
             # is never ready: the search then neither sends from it nor routes to it.
             relays.setdefault(flow.step, {}).update((hop[RECEIVER], NEVER // 2) for hop in route[:-1])
@@ -35,7 +36,10 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
     )
     placed = {placed.step for placed in draft.steps}
     exports = [step for pipeline in graph.pipelines.values() for step in pipeline.exports if step in placed]
-    steps = dict.fromkeys([*work.to_protect, *exports, *([product] if product in placed else [])])
+    # A tile that goes down half processed stays needed, since what a station makes of it has only one holder.
+    satellites = draft.problem.satellites
+    landed = [flow.step for flow in draft.flows if flow.goal >= satellites and flow.step != product]
+    steps = dict.fromkeys([*work.to_protect, *exports, *landed, *([product] if product in placed else [])])
     progress = draft.problem.request.progress
     owed = {output.step for output in progress.plan.protected} - placed if progress else set()
     for step in steps:

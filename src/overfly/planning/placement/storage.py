@@ -18,7 +18,7 @@ def reserve_storage(draft: Draft, mark: Mark) -> bool:
     problem, graph = draft.problem, draft.graph
     steps, flows = draft.steps_since(mark), draft.flows[mark.flows :]
     pipeline = graph.pipelines.get(graph.capture_of.get(steps[0].step, "")) if steps else None
-    saved_s = {flow.step: flow.saved_s for flow in flows}
+    saved_s = {flow.step: flow.saved_s for flow in flows if not flow.is_second}
     for step, node, start_s, _, _ in steps:
         end_s, purpose = None, HOLD
         if step not in graph.exports and step not in saved_s:
@@ -38,6 +38,6 @@ def reserve_storage(draft: Draft, mark: Mark) -> bool:
     for flow in flows:
         size_mb = graph.artifacts[flow.step].size_of(sum(map(len, flow.batches)))
         from_s = max(problem.now_s, min([flow.leaves_s - 1, *(placed.start_s for placed in steps[:1])]))
-        if flow.goal != problem.ground and not draft.hold(flow.step, flow.goal, size_mb, from_s):
+        if not draft.hold(flow.step, flow.goal, size_mb, from_s):
             return False
     return True

@@ -2,7 +2,7 @@
 
 A *tile pipeline* is a capture with all the steps that depend on that capture alone. It mostly runs on the satellite
 that captures, because processing shrinks the data before it has to cross a link. All other steps are the *merge stage*,
-which runs on one satellite, the *aggregator*.
+which runs on one node, the *aggregator*. That is a satellite, or a station with processors.
 """
 
 import math
@@ -77,10 +77,16 @@ class JobGraph:
         """The steps whose outputs leave their tile pipeline or the merge stage. The others are *intermediate*."""
         self.slot_s = {capture: max(1, math.ceil(self.duration_s[capture])) for capture in self.pipelines}
         """For each step, the whole seconds of camera or processor time to reserve, including any guard time."""
+        self._guard_s: dict[str, float] = {}
         for chain in (self.merge, *(pipeline.step_ids for pipeline in self.pipelines.values())):
             for i, name in enumerate(chain):
-                guard_s = fleet.settings.step_guard_s * (1 if i < _SHORT_CHAIN else 2)
-                self.slot_s[name] = max(1, math.ceil(self.duration_s[name] + guard_s))
+                self._guard_s[name] = fleet.settings.step_guard_s * (1 if i < _SHORT_CHAIN else 2)
+                self.slot_s[name] = self.slot_at(name, 1)
+        self._may_merge_on_ground = any(station.processors for station in fleet.stations)
+
+    def slot_at(self, step: str, speedup: float) -> int:
+        """Return the `slot_s` of a processing step on a node that is `speedup` times as fast as a satellite."""
+        return max(1, math.ceil(self.duration_s[step] / speedup + self._guard_s[step]))
 
     def size_mb(self, steps: Iterable[str]) -> float:
         """Return the total size of the outputs of `steps`."""
@@ -98,19 +104,19 @@ class JobGraph:
         inputs = (name for step in steps for name in self.job.step[step].inputs)
         return [name for name in dict.fromkeys(inputs) if name not in steps]
 
-    def shortest_merge_s(self, merge: Sequence[str]) -> int:
+    def shortest_merge_s(self, merge: Sequence[str], speedup: float) -> int:
         """Return the least time from the arrival of any input of the steps in `merge` until they have all run."""
         rest_s: dict[str, int] = {}
         for step in reversed(merge):
             readers = self.artifacts[step].readers
-            rest_s[step] = self.slot_s[step] + max(rest_s.get(reader, 0) for reader in readers)
+            rest_s[step] = self.slot_at(step, speedup) + max(rest_s.get(reader, 0) for reader in readers)
         reads_inputs = (s for s in merge if not rest_s.keys() >= set(self.job.step[s].inputs))
         return min((rest_s[step] for step in reads_inputs), default=0)
 
     def largest_need(self) -> tuple[str, float]:
         """Return the part of the job that needs the most storage on one satellite, in words, and its need in MB."""
         needs_mb = {f"'{name}' and its steps": p.size_mb for name, p in self.pipelines.items()}
-        if self.merge:
+        if self.merge and not self._may_merge_on_ground:
             exports_mb = sum(pipeline.export_mb for pipeline in self.pipelines.values())
             needs_mb["the steps that join its captures"] = exports_mb + self.size_mb(self.merge)
         return max(needs_mb.items(), key=lambda need: need[1])

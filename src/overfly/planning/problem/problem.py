@@ -16,6 +16,7 @@ from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.problem.prices import Prices, congestion, link_price
 from overfly.resources.flight import FlightLimits
+from overfly.planning.problem.stations import stations_for
 from overfly.resources.kinds import parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints
@@ -36,8 +37,10 @@ class Problem:
         self.fleet, self.policy, self.contacts, self.ledger = fleet, fleet.policy, contacts, ledger
         self.limits = limits
         self.request, self.graph, self.reach, self.prices = request, graph, reach, prices
-        self.ground = len(fleet.satellites)
-        """The node number that stands for all stations, as a goal or as a holder."""
+        self.satellites = len(fleet.satellites)
+        """How many satellites there are. The stations are numbered after them."""
+        self.ground = len(fleet.names)
+        """The node number that stands for any station, as a goal, and as a holder if the lines are not limited."""
         self.now_s, self.uplink_s = math.ceil(request.now_s), request.uplink_s
         self.backlog = Backlog(fleet, ledger, request.avoid, max(request.now_s, request.start_s))
         self.link_price = link_price(self.backlog, self.policy.costs)
@@ -50,11 +53,15 @@ class Problem:
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
-        arrival_s = np.where(self.usable, reach.arrival_s, np.inf)[: self.ground] + request.notice_s
+        self.stations = stations_for(fleet, ledger, self.usable, max(request.now_s, request.start_s))
+        arrival_s = np.concatenate(
+            (reach.arrival_s[: self.satellites], [request.uplink_s] * len(fleet.stations))
+        )
+        arrival_s = np.where(self.usable, arrival_s, np.inf) + request.notice_s
         self.commanded_s = np.minimum(np.ceil(arrival_s + fleet.settings.command_guard_s), NEVER - 1).astype(
             np.int64
         )
-        """For each satellite, the earliest time at which it can act on a command from this plan."""
+        """For each node, the earliest time at which it can act on a command from this plan."""
         self.hold_until_s = math.ceil(request.start_s + request.job.deadline_s + EXPIRY_S)
         """When the job's data expires. Storage for what a fault could strand on a satellite is reserved until then."""
         self.smallest_store = int(ledger.resources.parts_per_mb.argmax())
@@ -65,6 +72,14 @@ class Problem:
         store_mb = fleet.plannable_storage_mb(fleet.names[self.smallest_store])
         self._batch_mb = min(self.policy.transfers.batch_mb, window_mb, store_mb / 32)
         self._batches: dict[tuple[object, ...], tuple[list[Sequence[int]], NDArray[np.float64]]] = {}
+
+    def holder(self, node: int) -> int:
+        """Return the number under which `node` holds data, as `Fleet.address` does for its name."""
+        return node if node < self.satellites or self.stations.lanes else self.ground
+
+    def speedup(self, node: int) -> float:
+        """Return how many times as fast as a satellite `node` runs a step."""
+        return 1 if node < self.satellites else self.stations.speedup
 
     def parts(self, node: int, size_mb: float) -> int:
         """Return the share of the node's storage that `size_mb` takes, in parts of `FULL`."""

@@ -8,8 +8,14 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from overfly.model.fleet import Fleet
 from overfly.model.plan import Copy, Output, Progress, Transfer
 from overfly.planning.problem.problem import Problem
+
+
+def deliveries(fleet: Fleet, transfers: Iterable[Transfer]) -> set[tuple[Output, str, int]]:
+    """Return each piece that `transfers` leave somewhere, as its output, that address and its number."""
+    return {(t.output, address, p) for t in transfers for address in t.arrivals_s(fleet) for p in t.pieces}
 
 
 def reopen(problem: Problem, progress: Progress) -> Progress:
@@ -18,9 +24,6 @@ def reopen(problem: Problem, progress: Progress) -> Progress:
     def is_in_time(node: str, start_s: float) -> bool:
         index = problem.fleet.index[node]
         return bool(problem.usable[index] and problem.commanded_s[index] <= start_s)
-
-    def deliveries(transfers: Iterable[Transfer]) -> set[tuple[Output, str, int]]:
-        return {(t.output, problem.fleet.address(t.destination), p) for t in transfers for p in t.pieces}
 
     recalled: set[Output] = set()
     for task in progress.plan.tasks:
@@ -36,14 +39,14 @@ def reopen(problem: Problem, progress: Progress) -> Progress:
     )
     awaited = {(source, task.node) for task in going_ahead for source in task.inputs}
     for transfer in sorted(progress.transfers, key=lambda transfer: -transfer.route[0].start_s):
-        is_awaited = (transfer.output, transfer.destination) in awaited
+        is_awaited = any((transfer.output, node) in awaited for node in transfer.arrivals_s(problem.fleet))
         can_wait = not is_awaited and is_in_time(transfer.source, transfer.route[0].start_s)
         if transfer.output in recalled or can_wait:
             dropped.add(transfer)
         else:
             awaited.add((transfer.output, transfer.source))
     kept = [transfer for transfer in progress.transfers if transfer not in dropped]
-    unsent = deliveries(dropped) - deliveries(kept)
+    unsent = deliveries(problem.fleet, dropped) - deliveries(problem.fleet, kept)
     copies = []
     for copy in progress.copies:
         is_there = copy.ready_s <= problem.now_s

@@ -23,6 +23,7 @@ from overfly.model.job import CAPTURE, unneeded_steps
 from overfly.model.plan import Copy, Output, Progress, Task, Transfer
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
+from overfly.planning.problem.reopen import deliveries
 from overfly.planning.problem.storage import HeldStorage
 from overfly.planning.problem.trail import Trail
 from overfly.resources import timelines as tl
@@ -136,8 +137,7 @@ class ResidualPlan:
 
     def copies(self) -> list[Copy]:
         """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
-        address = self._fleet.address
-        explained = {(t.output, address(t.destination), piece) for t in self.transfers for piece in t.pieces}
+        address, explained = self._fleet.address, deliveries(self._fleet, self.transfers)
         copies = []
         for copy in self._progress.copies:
             step = copy.output.step
@@ -163,8 +163,8 @@ class ResidualPlan:
         queued_s = max(transfer.route[0].opens_s, self.tasks[transfer.output.step].end_s)
         return self._departs(transfer) or queued_s < self._told_s(transfer.source)
 
-    def _told_s(self, satellite: str) -> float:
-        problem, node = self._problem, self._fleet.index[satellite]
+    def _told_s(self, name: str) -> float:
+        problem, node = self._problem, self._fleet.index[name]
         return float(problem.commanded_s[node] if problem.usable[node] else problem.now_s)
 
     def _with_holders(self) -> dict[str, Artifact]:
@@ -172,9 +172,13 @@ class ResidualPlan:
         problem, artifacts = self._problem, self._graph.artifacts
         held: dict[str, list[Holders]] = {step: [{} for _ in a.pieces] for step, a in artifacts.items()}
         for copy in self._progress.copies:
-            step, on_ground = copy.output.step, self._fleet.address(copy.node) == GROUND
-            node = problem.ground if on_ground else self._fleet.index[copy.node]
-            counts = step == self._graph.job.product if on_ground else problem.usable[node]
+            step, is_any_station = copy.output.step, self._fleet.address(copy.node) == GROUND
+            node = problem.ground if is_any_station else self._fleet.index[copy.node]
+            # Nothing goes back to orbit. So an input on the ground is of use only if some station can process it.
+            is_of_use = (
+                node < problem.satellites or step == self._graph.job.product or problem.stations.can_process
+            )
+            counts = is_of_use and (is_any_station or problem.usable[node])
             if counts and copy.output == self.tasks[step].output:
                 for holders in (held[step][piece] for piece in copy.pieces):
                     holders[node] = min(math.ceil(copy.ready_s), holders.get(node, NEVER))
@@ -222,7 +226,7 @@ class ResidualPlan:
     def _is_still_needed(self, row: Row, node: int, uses: set[_Use]) -> bool:
         purpose, step, start_s = row.purpose, row.step, row.start_s
         match purpose:
-            case tl.CAPTURE | tl.COMPUTE | tl.TRANSMIT:
+            case tl.CAPTURE | tl.COMPUTE | tl.TRANSMIT | tl.LINE:
                 return (purpose, step, node, start_s) in uses or start_s < self._problem.commanded_s[node]
             case tl.PASS:
                 return self._is_pass_kept(row, node)
@@ -260,7 +264,10 @@ class ResidualPlan:
         for transfer in self._going_ahead:
             step, sender = position[transfer.output.step], transfer.source
             for hop in transfer.route:
-                uses.add((tl.TRANSMIT, step, index[sender], int(hop.start_s)))
+                if self._fleet.is_station(sender):
+                    uses.update((tl.LINE, step, index[end], int(hop.start_s)) for end in (sender, hop.to))
+                else:
+                    uses.add((tl.TRANSMIT, step, index[sender], int(hop.start_s)))
                 sender = hop.to
         return uses
 
@@ -287,7 +294,7 @@ class ResidualPlan:
             is_sent = any((self.tasks[step].output, piece) in first_hop_s for piece in artifact.pieces)
             purpose = tl.HOLD_INTERMEDIATE if self._is_intermediate(step) and not is_sent else tl.HOLD
             counts = Counter(
-                node for holders in artifact.holders for node in holders if node != problem.ground
+                node for holders in artifact.holders for node in holders if node < problem.satellites
             )
             for node, count in counts.items():
                 store = problem.ledger.resources.first[STORE, node]

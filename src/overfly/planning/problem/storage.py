@@ -55,7 +55,9 @@ class HeldStorage:
         """Return storage reservations for those of `copies` that are on satellites."""
         tasks, rows = self._progress.plan.tasks, []
         position = {task.output.step: i for i, task in enumerate(tasks)}
-        for copy in (copy for copy in copies if copy.node != GROUND):
+        for copy in (
+            copy for copy in copies if copy.node != GROUND and not self._fleet.is_station(copy.node)
+        ):
             step, (store, parts_per_mb) = position[copy.output.step], self._store(copy.node)
             size_mb = self._fleet.artifact(tasks[step].size_mb).size_of(len(copy.pieces))
             rows.append(self._row(store, int(copy.ready_s), parts_of(size_mb, parts_per_mb), purpose, step))
@@ -69,6 +71,8 @@ class HeldStorage:
             parts[row.resource] += row.parts
             from_s[row.resource] = min(row.start_s, from_s.get(row.resource, row.start_s))
         for node, size_mb in self._progress.stored_mb.items():
+            if self._fleet.is_station(node):
+                continue
             store, parts_per_mb = self._store(node)
             parts[store] = parts_of(size_mb, parts_per_mb) if size_mb else 0
         for row in filter(_is_lasting, tl.from_array(rows[rows[:, tl.PARTS] > 0])):

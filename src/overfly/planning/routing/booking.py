@@ -11,7 +11,9 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
+import numpy as np
 from numba import njit
+from numpy.typing import NDArray
 
 from overfly.contacts.table import first_row_from
 from overfly.resources import timelines as tl
@@ -25,7 +27,7 @@ if TYPE_CHECKING:
 @njit(cache=True)
 def is_opening(net: Network, row: int) -> bool:
     """Return whether a row of the contact table is an opening, and not a standing contact."""
-    return bool(row >= net.contacts.first[len(net.usable)])
+    return bool(net.contacts.first[len(net.usable)] <= row < len(net.contacts.peer))
 
 
 @njit(cache=True)
@@ -37,9 +39,16 @@ def _radio_and_antenna(net: Network, satellite: int, opening: int) -> tuple[int,
 
 @njit(cache=True)
 def first_booking(
-    net: Network, timelines: Timelines, satellite: int, word_s: int, ready_s: int, air_s: int, limit_s: int
+    net: Network,
+    timelines: Timelines,
+    satellite: int,
+    stations: NDArray[np.bool_],
+    word_s: int,
+    ready_s: int,
+    air_s: int,
+    limit_s: int,
 ) -> tuple[int, int]:
-    """Find the first pass that could be booked to send for `air_s`, between `ready_s` and `limit_s`.
+    """Find the first pass over `stations` that could be booked to send for `air_s`, between `ready_s` and `limit_s`.
 
     The satellite has word of it at `word_s`. Return the opening and when sending begins, or -1 and NEVER.
     """
@@ -54,7 +63,7 @@ def first_booking(
         opens_s = max(from_s, int(table.start_s[opening]))
         if opens_s + length_s > limit_s + tail_s:
             break
-        if not net.usable[table.peer[opening]]:
+        if not stations[table.peer[opening]]:
             continue
         until_s = min(int(table.end_s[opening]) + rules.repoint_s, limit_s + tail_s)
         radio, antenna = _radio_and_antenna(net, satellite, opening)

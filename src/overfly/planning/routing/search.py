@@ -5,7 +5,8 @@ over nodes, so the time-expanded graph is never built. Nodes are ordered by arri
 link time used. So a route that uses more links is chosen only if the time that it saves exceeds that cost. Time counts
 for half as long as the batch is early enough anyway, because its reader would still be waiting for other data.
 
-- All stations are one node, numbered after the satellites. A route never leaves that node.
+- If the lines between stations are not limited, all stations are one node, and a route never leaves that node.
+  Otherwise a route may go on from a station by one hop over a line: see `lines.py`. It never goes back to orbit.
 - The last hop to the ground is a standing pass, or one that can be booked: see `booking.py`.
 - A route never passes through a source, because the sources hold the data already.
 - A relay needs storage from when the batch could first arrive, which may be before its reserved link time. It needs
@@ -23,23 +24,25 @@ from overfly.contacts.frontier import Frontier, new_frontier, offer, take
 from overfly.contacts.plan import ContactTable
 from overfly.contacts.table import first_row_from
 from overfly.planning.problem.problem import Problem
+from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING, Stations
 from overfly.planning.routing.booking import first_booking
+from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s
 from overfly.resources.kinds import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room
 
 ANY_NEIGHBOUR = -1
 """A value for a search's `goal`: any neighbour of a source that has room to store the data until the job ends."""
 EVERYWHERE = -2
-"""A value for a search's `goal`: no destination, so that the search visits every node that it can reach."""
+"""A value for a search's `goal`: no destination, so that the search visits every node that could process."""
 _LONGEST_BOOKING_S = 300
 """A booked pass leaves a margin for about this much of a product's airtime at most. A larger one takes several."""
 
-KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIRTIME, SLOWEST = range(8)
+KEY, ARRIVAL, LEAVES, CONTACT, PARENT, SINCE, AIRTIME, SLOWEST, PAID = range(9)
 """The columns of a node's row in the search tree.
 
 KEY is the `lateness` of its ARRIVAL plus the route's costs. The batch LEAVES the PARENT node over CONTACT, which is -1
-for a source. SINCE is the earliest that the batch could be on this node. AIRTIME is the route's total link time, and
-SLOWEST is that of its longest hop.
+for a source. SINCE is the earliest that the batch could be on this node. AIRTIME is the route's total time on
+contacts, and SLOWEST is the time of its longest hop. PAID is what it costs at the stations' prices.
 """
 
 
@@ -60,6 +63,7 @@ class Network(NamedTuple):
     contacts: ContactTable
     usable: NDArray[np.bool_]
     satellites: int
+    stations: Stations
     resources: Ints
     """The number of each node's first resource of each kind, indexed by kind and node: see `Resources.first`."""
     parts_per_mb: NDArray[np.float64]
@@ -77,9 +81,14 @@ class Network(NamedTuple):
     hop_cost_s: int
     airtime_cost: float
     """The costs of a booked pass, of a hop and of a second of link time, all in seconds of this job's latency."""
+    weight: float
+    """How many seconds of this job's latency one unit of the stations' prices is worth."""
     booking: BookingRules
     max_nodes: int
-    """A search stops after this many nodes unless its goal is the ground, so that a large fleet is no slower."""
+    """A search stops after this many nodes so that a large fleet is no slower.
+
+    One whose goal is on the ground goes on until it has some route.
+    """
     tree: Ints
     """The result of the last search: a row for each node, with its arrival time and the hop that reached it."""
     reached: Ints
@@ -95,7 +104,8 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
     return Network(
         contacts=expected.at_booked_rates(problem.contacts.table(start_s, end_s)),
         usable=problem.usable,
-        satellites=problem.ground,
+        satellites=problem.satellites,
+        stations=problem.stations,
         resources=problem.ledger.resources.first,
         parts_per_mb=problem.ledger.resources.parts_per_mb,
         open_guard_s=math.ceil(settings.open_guard_s),
@@ -108,6 +118,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         booking_cost_s=0,
         hop_cost_s=0,
         airtime_cost=0.0,
+        weight=0.0,
         booking=BookingRules(
             commanded_s=problem.commanded_s,
             radio_lane=problem.fleet.crosslink.terminals,
@@ -116,7 +127,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
             repoint_s=max(1, math.ceil(problem.fleet.ground_link.repoint_s)),
         ),
         max_nodes=NEVER,
-        tree=np.full((problem.ground + 1, SLOWEST + 1), NEVER),
+        tree=np.full((problem.ground + 1, PAID + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),
         frontier=new_frontier(problem.ground + 1),
     )
@@ -141,13 +152,50 @@ def lateness(time_s: int, enough_s: int) -> int:
 
 @njit(cache=True, inline="always")
 def _extend(
-    tree: Ints, node: int, peer: int, contact: int, start_s: int, end_s: int, since_s: int, key: int
+    tree: Ints,
+    node: int,
+    peer: int,
+    contact: int,
+    start_s: int,
+    end_s: int,
+    since_s: int,
+    key: int,
+    price: float,
 ) -> None:
-    """Record that the best route to `peer` is that to `node`, and then a hop over `contact`."""
+    """Record that the best route to `peer` is that to `node`, and then a hop over `contact` that pays `price`."""
     tree[peer, KEY], tree[peer, ARRIVAL], tree[peer, LEAVES] = key, end_s, start_s
     tree[peer, CONTACT], tree[peer, PARENT], tree[peer, SINCE] = contact, node, since_s
-    tree[peer, AIRTIME] = tree[node, AIRTIME] + end_s - start_s
+    tree[peer, AIRTIME] = tree[node, AIRTIME] + (end_s - start_s) * (contact != LINE)
     tree[peer, SLOWEST] = max(tree[node, SLOWEST], end_s - start_s)
+    tree[peer, PAID] = tree[node, PAID] + int(price)
+
+
+@njit(cache=True, inline="always")
+def _enter(
+    tree: Ints, reached: Ints, frontier: Frontier, size: int, peer: int, key: int, is_goal: bool
+) -> int:
+    """Note that `peer` is about to get a better route, with `key`. Return the new size of the frontier."""
+    is_new = tree[peer, KEY] == NEVER
+    if is_new:
+        reached[0] += 1
+        reached[reached[0]] = peer
+    return size if is_goal else offer(frontier, size, peer, key, not is_new)
+
+
+@njit(cache=True)
+def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
+    """Return, for each node, and last for the ground, whether it is a station that a search for `goal` looks for."""
+    stations, ground = net.stations, len(net.usable)
+    wanted = np.zeros(ground + 1, np.bool_)
+    wanted[ground] = goal == ground
+    for station in range(net.satellites, ground if stations.lanes else 0):
+        if goal == ground:
+            wanted[station] = stations.is_site[station]
+        elif goal == EVERYWHERE:
+            wanted[station] = stations.processors[station] > 0
+        else:
+            wanted[station] = goal in (station, ANY_NEIGHBOUR) and net.usable[station]
+    return wanted
 
 
 @njit(cache=True)
@@ -166,14 +214,26 @@ def search(
 
     Each source can send from its time in `ready_s`. Return the node at which the route ends. Return -1 if no route
     arrives by `limit_s` with a key under `bound`, or if the goal is EVERYWHERE. Nothing is reserved.
+
+    Where lines are limited, the goal of the ground is any of `Stations.is_site`. The ground's row then repeats that of
+    the site that was found.
     """
-    table, tree, usable, ground = net.contacts, net.tree, net.usable, net.satellites
+    table, tree, usable, satellites, ground = (
+        net.contacts,
+        net.tree,
+        net.usable,
+        net.satellites,
+        len(net.usable),
+    )
     first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
     lanes, busy, level, resources = table.lane, timelines.busy, timelines.level, net.resources
     reached, frontier, parts_per_mb, size = net.reached, net.frontier, net.parts_per_mb, 0
+    has_lines, prices, wanted = net.stations.lanes > 0, net.stations.prices, _ends_on_ground(net, goal)
+    # No route that has a higher key than this when it lands is of any use.
+    landing_bound = NEVER if goal >= satellites or (goal == EVERYWHERE and net.stations.can_process) else 0
     for i in range(reached[0]):
         tree[reached[1 + i], KEY] = NEVER
-    count = len(sources)
+    reached[0] = len(sources)
     for i, node in enumerate(sources):
         tree[node] = 0
         tree[node, KEY], tree[node, ARRIVAL] = lateness(ready_s[i], enough_s), ready_s[i]
@@ -183,16 +243,38 @@ def search(
     while size:
         node, size = take(frontier, size)
         key = tree[node, KEY]
-        settled += 1
-        if key >= bound or (goal != ground and settled > net.max_nodes):
+        settled += node < satellites
+        if key >= bound or (settled > net.max_nodes and (goal < satellites or (has_lines and found >= 0))):
             break
         is_relay = tree[node, CONTACT] >= 0
+        paid_s = key - lateness(tree[node, ARRIVAL], enough_s) + net.hop_cost_s
+        free_s = tree[node, ARRIVAL] + (net.hop_guard_s if is_relay else 0)
+        if node >= satellites:
+            air_s, worst = line_time_s(net, size_mb), 0
+            for peer in range(satellites, ground if tree[node, CONTACT] != LINE else 0):
+                if not wanted[peer] or (tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0):
+                    continue
+                price = (prices[SENDING, node] + prices[RECEIVING, peer]) * air_s
+                # The station is no more likely to fail for passing data on, so this hop has no cost of its own.
+                cost_s, to_beat = (
+                    paid_s - net.hop_cost_s + int(net.weight * price),
+                    min(tree[peer, KEY], bound),
+                )
+                start_s = first_line_slot(
+                    net, timelines, node, peer, free_s, air_s, min(limit_s, to_beat - cost_s)
+                )
+                peer_key = lateness(start_s + air_s, enough_s) + cost_s
+                if start_s != NEVER and peer_key < to_beat:
+                    size = _enter(tree, reached, frontier, size, peer, peer_key, goal != EVERYWHERE)
+                    _extend(tree, node, peer, LINE, start_s, start_s + air_s, start_s, peer_key, price)
+                    found, bound = (found, bound) if goal == EVERYWHERE else (peer, peer_key)
+                worst = max(worst, tree[peer, KEY])
+            landing_bound = min(landing_bound, worst) if worst else landing_bound
+            continue
         transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]
         parts = parts_of(size_mb, parts_per_mb[node]) + timelines.headroom
         if is_relay and not has_room(level, store, tree[node, SINCE], net.hold_until_s, parts):
             continue
-        paid_s = key - lateness(tree[node, ARRIVAL], enough_s) + net.hop_cost_s
-        free_s = tree[node, ARRIVAL] + (net.hop_guard_s if is_relay else 0)
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
         for c in range(low, first[node + 1]):
             if closes_s[c] <= free_s:
@@ -201,14 +283,16 @@ def search(
             least = lateness(from_s, enough_s) + paid_s
             if from_s >= limit_s or least >= bound:
                 break
-            peer = min(peers[c], ground)
-            to_beat = min(tree[peer, KEY], bound)
-            if least >= to_beat or not usable[peers[c]] or (peer == ground and goal != ground):
+            is_pass = peers[c] >= satellites
+            peer = ground if is_pass and not has_lines else peers[c]
+            to_beat = min(tree[peer, KEY], bound, landing_bound if is_pass else NEVER)
+            if least >= to_beat or not usable[peers[c]]:
                 continue
             if tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0:
                 continue
             air_s = airtime_s(size_mb, mbps[c], net.mb_per_mbit)
-            cost_s = paid_s + int(net.airtime_cost * air_s)
+            price = prices[PASSING, peers[c]] * air_s
+            cost_s = paid_s + int(net.airtime_cost * air_s + net.weight * price)
             if lateness(from_s + air_s, enough_s) + cost_s >= to_beat:
                 continue
             since_s = max(tree[node, SINCE], int(opens_s[c]))
@@ -222,30 +306,36 @@ def search(
                 needs = parts_of(size_mb, parts_per_mb[peer]) + timelines.headroom
                 if not has_room(level, resources[STORE, peer], since_s, net.hold_until_s, needs):
                     continue
-            is_new = tree[peer, KEY] == NEVER
-            if is_new:
-                count += 1
-                reached[count] = peer
-            _extend(tree, node, peer, c, start_s, end_s, since_s, peer_key)
-            if goal in (peer, ANY_NEIGHBOUR):
+            is_goal = goal in (peer, ANY_NEIGHBOUR) or (goal == ground and wanted[peer])
+            size = _enter(tree, reached, frontier, size, peer, peer_key, is_goal)
+            _extend(tree, node, peer, c, start_s, end_s, since_s, peer_key, price)
+            if is_goal:
                 found, bound = peer, peer_key
-            else:
-                size = offer(frontier, size, peer, peer_key, not is_new)
-        openings = len(usable) + node
-        if goal == ground and first[openings] < first[openings + 1]:
-            air_s = airtime_s(size_mb, mbps[first[openings]], net.mb_per_mbit)
-            cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking_cost_s
-            word_s = tree[node, ARRIVAL] if is_relay else net.booking.commanded_s[node]
-            c, start_s = first_booking(
-                net, timelines, node, word_s, free_s, air_s, min(limit_s, bound - cost_s)
-            )
-            end_s = start_s + air_s
-            peer_key = lateness(end_s, enough_s) + cost_s
-            if c >= 0 and peer_key < bound:
-                if tree[ground, KEY] == NEVER:
-                    count += 1
-                    reached[count] = ground
-                _extend(tree, node, ground, c, start_s, end_s, start_s, peer_key)
-                found, bound = ground, peer_key
-    reached[0] = count
+        openings = ground + node
+        if key >= landing_bound or first[openings] == first[openings + 1]:
+            continue
+        air_s = airtime_s(size_mb, mbps[first[openings]], net.mb_per_mbit)
+        cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking_cost_s
+        word_s = tree[node, ARRIVAL] if is_relay else net.booking.commanded_s[node]
+        # The first pass that can be booked may be at a station that must pass the data on. A later one may save that.
+        for stations in (usable, wanted):
+            last_s = min(limit_s, min(bound, landing_bound) - cost_s)
+            c, start_s = first_booking(net, timelines, node, stations, word_s, free_s, air_s, last_s)
+            if c < 0:
+                break
+            peer, end_s = peers[c] if has_lines else ground, start_s + air_s
+            price = prices[PASSING, peers[c]] * air_s + prices[BOOKING, peers[c]]
+            peer_key = lateness(end_s, enough_s) + cost_s + int(net.weight * price)
+            is_source = tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0
+            if peer_key < min(tree[peer, KEY], bound) and not is_source:
+                is_goal = wanted[peer] and goal != EVERYWHERE
+                size = _enter(tree, reached, frontier, size, peer, peer_key, is_goal)
+                _extend(tree, node, peer, c, start_s, end_s, start_s, peer_key, price)
+                if is_goal:
+                    found, bound = peer, peer_key
+            if wanted[peer]:
+                break
+    if goal == ground and 0 <= found < ground:
+        _enter(tree, reached, frontier, size, ground, bound, True)
+        tree[ground] = tree[found]
     return found

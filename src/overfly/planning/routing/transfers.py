@@ -8,7 +8,9 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING
 from overfly.planning.routing.booking import can_lengthen, is_opening, reserve_pass
+from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s, reserve_line
 from overfly.planning.routing.search import (
     ANY_NEIGHBOUR,
     ARRIVAL,
@@ -89,14 +91,25 @@ def route_batches(
 
 
 @njit(cache=True)
-def totals(hops: Ints) -> tuple[int, int, int]:
-    """Return when every batch has finished its first hop, when every batch has arrived, and their total link time."""
+def totals(hops: Ints, prices: NDArray[np.float64]) -> tuple[int, int, int, float]:
+    """Return when every batch has finished its first hop, and when every batch has arrived.
+
+    Also return their total time on contacts, and what they pay at the stations' `prices`.
+    """
     saved_s = arrival_s = air_s = 0
+    paid = 0.0
     for i, hop in enumerate(hops):
         if i == 0 or hop[BATCH] != hops[i - 1, BATCH]:
             saved_s = max(saved_s, hop[ENDS])
-        arrival_s, air_s = max(arrival_s, hop[ENDS]), air_s + hop[ENDS] - hop[BEGINS]
-    return saved_s, arrival_s, air_s
+        arrival_s, length_s, receiver = max(arrival_s, hop[ENDS]), hop[ENDS] - hop[BEGINS], hop[RECEIVER]
+        if hop[_CONTACT] == LINE:
+            paid += (prices[SENDING, hop[SENDER]] + prices[RECEIVING, receiver]) * length_s
+        else:
+            air_s += length_s
+            paid += prices[PASSING, receiver] * length_s + prices[BOOKING, receiver] * (
+                hop[BOOKED_FROM] == hop[OPENS]
+            )
+    return saved_s, arrival_s, air_s, paid
 
 
 @njit(cache=True)
@@ -109,9 +122,12 @@ def _trace(net: Network, end: int) -> Ints:
     route, node = np.empty((length, _COLUMNS), np.int64), end
     for hop in route[::-1]:
         c = tree[node, CONTACT]
-        hop[SENDER], hop[RECEIVER], hop[_CONTACT] = tree[node, PARENT], table.peer[c], c
-        hop[OPENS], hop[BEGINS], hop[ENDS] = int(table.start_s[c]), tree[node, LEAVES], tree[node, ARRIVAL]
-        hop[BOOKED_FROM] = NEVER
+        hop[SENDER], hop[_CONTACT], hop[BOOKED_FROM] = tree[node, PARENT], c, NEVER
+        hop[BEGINS], hop[ENDS] = tree[node, LEAVES], tree[node, ARRIVAL]
+        if c == LINE:
+            hop[RECEIVER], hop[OPENS] = node, hop[BEGINS]
+        else:
+            hop[RECEIVER], hop[OPENS] = table.peer[c], int(table.start_s[c])
         if is_opening(net, c):
             hop[OPENS] = hop[BOOKED_FROM] = hop[BEGINS] - net.open_guard_s
         node = tree[node, PARENT]
@@ -126,8 +142,14 @@ def _retime(
     table, since_s = net.contacts, from_s - net.hop_guard_s - 1
     for hop in route:
         c, since_s = hop[_CONTACT], max(since_s, hop[OPENS])
-        air_s = airtime_s(size_mb, table.mbps[c], net.mb_per_mbit)
-        if is_opening(net, c):
+        air_s = line_time_s(net, size_mb) if c == LINE else airtime_s(size_mb, table.mbps[c], net.mb_per_mbit)
+        if c == LINE:
+            start_s = hop[OPENS] = first_line_slot(
+                net, timelines, hop[SENDER], hop[RECEIVER], from_s, air_s, limit_s
+            )
+            if start_s == NEVER:
+                return False
+        elif is_opening(net, c):
             start_s = max(from_s, hop[ENDS])
             if start_s + air_s > limit_s or not can_lengthen(net, c, hop[ENDS], start_s, start_s + air_s):
                 return False
@@ -161,6 +183,9 @@ def _reserve(
     since_s, until_s = from_s - net.hop_guard_s - 1, net.hold_until_s
     for i, hop in enumerate(route):
         node = hop[SENDER]
+        if hop[_CONTACT] == LINE:
+            # That is the last hop, and a station has room for anything.
+            return reserve_line(net, timelines, step, node, hop[RECEIVER], hop[BEGINS], hop[ENDS])
         transmitter = net.resources[TRANSMITTER, node] + net.contacts.lane[hop[_CONTACT]]
         if hop[BOOKED_FROM] != NEVER:
             if not reserve_pass(net, timelines, step, node, hop[_CONTACT], hop[BOOKED_FROM], hop[ENDS]):

@@ -1,0 +1,54 @@
+"""Finds and reserves time on the lines between stations, in a fleet whose file limits them.
+
+A hop over a line takes the same slot on the sender's line out and on the receiver's line in. A line is always open, so
+only other reservations hold it up. A fast line is reserved as several slower lanes: see `Capabilities`.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import TYPE_CHECKING
+
+from numba import njit
+
+from overfly.resources import timelines as tl
+from overfly.resources.kinds import LINE_IN, LINE_OUT
+from overfly.resources.timelines import NEVER, Timelines, first_gap_among, reserve_first_gap
+
+if TYPE_CHECKING:
+    from overfly.planning.routing.search import Network
+
+LINE = NEVER
+"""What stands in place of a row of the contact table, for a hop over a line."""
+
+
+@njit(cache=True, inline="always")
+def line_time_s(net: Network, size_mb: float) -> int:
+    return max(1, math.ceil(size_mb / net.stations.lane_mb_per_s))
+
+
+@njit(cache=True)
+def first_line_slot(
+    net: Network, timelines: Timelines, sender: int, receiver: int, from_s: int, length_s: int, limit_s: int
+) -> int:
+    """Return the earliest start from `from_s` at which both stations' lines are free for `length_s`, or else NEVER."""
+    busy, lanes = timelines.busy, net.stations.lanes
+    line_out, line_in = net.resources[LINE_OUT, sender], net.resources[LINE_IN, receiver]
+    while from_s != NEVER:
+        in_s = first_gap_among(busy, line_in, lanes, from_s, length_s, limit_s)[1]
+        from_s = first_gap_among(busy, line_out, lanes, in_s, length_s, limit_s)[1]
+        if from_s == in_s:
+            break
+    return from_s
+
+
+@njit(cache=True)
+def reserve_line(
+    net: Network, timelines: Timelines, step: int, sender: int, receiver: int, start_s: int, end_s: int
+) -> bool:
+    """Reserve both stations' lines. Return whether they are free. If not, the caller must undo what was reserved."""
+    for first in (net.resources[LINE_OUT, sender], net.resources[LINE_IN, receiver]):
+        lane = first_gap_among(timelines.busy, first, net.stations.lanes, start_s, end_s - start_s, end_s)[0]
+        if reserve_first_gap(timelines, lane, start_s, end_s - start_s, end_s, tl.LINE, step) == NEVER:
+            return False
+    return True

@@ -111,6 +111,8 @@ class Bench:
                 clear = s.arrival_s < at_s or not lost.intersection(hop.to for hop in s.route)
                 if clear and has(s.source, s.output, s.pieces, s.route[0].end_s):
                     transfers.append(s)
-                    copies += (Copy(s.output, s.pieces, *at) for at in s.arrivals_s(self.validator.fleet).items())
+                    copies += (
+                        Copy(s.output, s.pieces, *at) for at in s.arrivals_s(self.validator.fleet).items()
+                    )
         lasting = tuple(copy for copy in copies if copy.node not in lost)
         return Progress(plan, frozenset(sound), frozenset(waiting), tuple(transfers), lasting)

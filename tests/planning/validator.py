@@ -54,7 +54,9 @@ class Validator:
             self._check_pass(plan, booked)
         product = chosen[job.product]
         places = plan.sites if self.fleet.ground else [GROUND]
-        assert len(set(plan.sites) & set(self.fleet.product_sites) - request.avoid) == 2 * bool(self.fleet.ground)
+        assert len(set(plan.sites) & set(self.fleet.product_sites) - request.avoid) == 2 * bool(
+            self.fleet.ground
+        )
         down_s = max(resting[product.output, i][place] for i in self.pieces(product) for place in places)
         assert math.isclose(plan.delivery_s, down_s, abs_tol=1)
         assert plan.delivery_s <= request.due_s - (0 if progress else 60)
@@ -66,9 +68,13 @@ class Validator:
         for transfer in plan.transfers:
             for sender, hop in zip(_senders(transfer.source, transfer.route), transfer.route, strict=True):
                 if self.fleet.ground and self.fleet.is_station(sender):
-                    size_mb = self.fleet.artifact(chosen[transfer.output.step].size_mb).size_of(len(transfer.pieces))
+                    size_mb = self.fleet.artifact(chosen[transfer.output.step].size_mb).size_of(
+                        len(transfer.pieces)
+                    )
                     share = 8 * size_mb / (hop.end_s - hop.start_s) / self.fleet.ground.backhaul_mbps
-                    slots += [(end, hop.start_s, hop.end_s, share) for end in ((sender, "out"), (hop.to, "in"))]
+                    slots += [
+                        (end, hop.start_s, hop.end_s, share) for end in ((sender, "out"), (hop.to, "in"))
+                    ]
                 else:
                     slots.append(((sender, hop.to, hop.opens_s), hop.start_s, hop.end_s, 1))
         if not progress:
@@ -108,7 +114,9 @@ class Validator:
     def resting(self, plan: Plan, tasks: list[Task], transfers: list[Transfer]) -> Resting:
         resting: Resting = defaultdict(dict)
         arrivals = [(t.output, self.pieces(t), t.node, t.end_s) for t in tasks]
-        arrivals += [(s.output, s.pieces, *place) for s in transfers for place in s.arrivals_s(self.fleet).items()]
+        arrivals += [
+            (s.output, s.pieces, *place) for s in transfers for place in s.arrivals_s(self.fleet).items()
+        ]
         arrivals += [(c.output, c.pieces, c.node, c.ready_s) for c in plan.copies]
         for output, pieces, node, time_s in arrivals:
             for holders in (resting[output, piece] for piece in pieces):

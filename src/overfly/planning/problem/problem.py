@@ -15,8 +15,8 @@ from overfly.model.plan import PlanRequest
 from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.problem.prices import Prices, congestion, link_price
-from overfly.resources.flight import FlightLimits
 from overfly.planning.problem.stations import stations_for
+from overfly.resources.flight import FlightLimits
 from overfly.resources.kinds import parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints

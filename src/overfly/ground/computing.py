@@ -49,8 +49,7 @@ class ComputingStation(StationCore, Worker):
                     self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
             case msg.LinePiece():
                 bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
-                self.custody.receive(message.station, bundle)
-                self._pass_on(bundle)
+                self._take(message.station, bundle)
             case msg.LineSignal():
                 self.custody.signal(message.station, message.signal)
             case msg.Resend():
@@ -188,9 +187,20 @@ class ComputingStation(StationCore, Worker):
         described = bundle.piece, bundle.source_route, bundle.loaded().data, bundle.sequence
         self.tell(peer, msg.LinePiece(self.host.name, *described))
 
+    def _take(self, peer: str, bundle: DataBundle) -> None:
+        """Store a piece that has come over the line, unless it is here already, as when a message is repeated."""
+        if self._has_intact(bundle.piece.output, bundle.piece.index):
+            self._transmit(peer, CustodySignal(accepted=(bundle.sequence,)))
+        else:
+            self.custody.receive(peer, bundle)
+        self._pass_on(bundle)
+
+    def _has_intact(self, output: Output, index: int) -> bool:
+        held = self.store.pieces(output).get(index)
+        return held is not None and self.store.read(held) is not None
+
     def _answer_turn(self, asked: msg.AskTurn) -> None:
-        held = self.store.pieces(asked.piece[0]).get(asked.piece[1]) if asked.piece else None
-        is_here = held is not None and self.store.read(held) is not None
+        is_here = asked.piece is not None and self._has_intact(*asked.piece)
         self.tell(asked.station, msg.TurnAnswer(asked.turn_id, "held") if is_here else self.line.grant(asked))
 
     def _serve_copy(self, request: msg.Fetch) -> None:

@@ -117,3 +117,14 @@ def test_a_frozen_station_sends_nothing(draft: Draft) -> None:
     draft.passes()
     draft.fault(330, "pause", "alpha", for_s=20)
     draft.breaks(Rule.LINE, "out of alpha")
+
+
+def test_a_product_may_wait_for_its_second_copy_only_while_a_line_is_full(draft: Draft) -> None:
+    """At 2 Mbps the product takes 40 minutes."""
+    with_ground(draft, backhaul_mbps=2)
+    draft.postpone(320.5, 2400)
+    draft.fault(3100, "dropout", "beta", 10)
+    draft.stored(15_000, "beta", "mask", "alpha")
+    draft.breaks(Rule.GROUND_COPIES, "had only alpha until 15000.0 s")
+    draft.events[-1]["t"] = 13_000
+    draft.passes()

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
-from overfly.audit.events import Failure, JobEvent, Ordered, Replanned
+from overfly.audit.events import Failure, JobEvent, Ordered, Replanned, Stored
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
@@ -78,6 +78,13 @@ class Audit:
     def contact_from(self) -> dict[tuple[str, str | None, float | None], Contact]:
         """Each contact, by either of its nodes, the other node and its start."""
         return {(a, b, c.start_s): c for c in self.record.contacts for a, b in ((c.a, c.b), (c.b, c.a))}
+
+    @cached_property
+    def between_stations(self) -> list[Stored]:
+        """The pieces that went from one station to another, in order of time."""
+        events = (event for events in self.record.job_events.values() for event in events)
+        stored = (event for event in events if type(event) is Stored and event.source in self.stations)
+        return sorted((event for event in stored if event.node in self.stations), key=lambda event: event.t)
 
     def _follow_repairs(self, events: Sequence[JobEvent]) -> None:
         """Add to `noticed` the failures that satellites learned of through the commands in one job's `events`.

@@ -5,6 +5,8 @@ The check works out what is saved, and so what is still needed, from which nodes
 """
 
 import math
+from bisect import bisect_right
+from collections import defaultdict
 from typing import NamedTuple, cast
 
 from overfly.audit.context import Audit
@@ -159,10 +161,28 @@ def overdue(audit: Audit, gap: Gap) -> bool:
     )
     single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
-        return single_s > min(SINGLE_LIMITS)[0]
+        return single_s - _lines_full_s(audit, gap) > min(SINGLE_LIMITS)[0]
     chances = _chances(audit, gap)
     has_let_one_go = any(start_s + _LEARN_S < c.start_s and c.end_s < end_s for c in chances)
     return has_let_one_go and any(single_s > limit_s and len(chances) >= n for limit_s, n in SINGLE_LIMITS)
+
+
+def _lines_full_s(audit: Audit, gap: Gap) -> float:
+    """Return for how much of `gap` other data filled the line out of its surviving station, or that into another.
+
+    A site that has lost its disk may need many hours of its line to get all its products back.
+    """
+    if (ground := audit.fleet.ground) is None:
+        return 0.0
+    crossed = audit.between_stations
+    first, last = (
+        bisect_right(crossed, t, key=lambda event: event.t) for t in (gap.lost.until_s, gap.until_s)
+    )
+    carried_mb: defaultdict[str | None, float] = defaultdict(float)
+    for event in crossed[first:last]:
+        carried_mb[event.node] += event.size_mb * (event.node != gap.survivor)
+        carried_mb[None] += event.size_mb * (event.source == gap.survivor)
+    return max(carried_mb.values(), default=0) * 8 / ground.backhaul_mbps / _USABLE_SHARE
 
 
 def _chances(audit: Audit, gap: Gap) -> list[Contact]:

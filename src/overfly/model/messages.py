@@ -1,5 +1,7 @@
 """The telecommands and the telemetry that ground control and a satellite exchange.
 
+A station that takes commands exchanges the same, and is then the satellite of what is said below.
+
 Both sides send whole states, never changes. A command is everything that one job needs from one satellite, and a
 report is everything that the satellite has of that job. So a control bundle may be lost, repeated or overtaken, and
 the next one makes up for it.

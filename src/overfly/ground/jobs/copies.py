@@ -107,7 +107,10 @@ class Copies:
         }
 
     def _seen(self, output: Output) -> dict[int, dict[str, float]]:
-        """Return the holders of each piece of `output`, each with the time of its report. Stations count as one."""
+        """Return the holders of each piece of `output`, each with the time of its report.
+
+        Where lines are not limited, stations count as one.
+        """
         seen: dict[int, dict[str, float]] = {}
         for node, report in self._reports():
             for piece in report.held.get(output, ()):
@@ -174,10 +177,11 @@ class Copies:
         )
 
     def _reports(self) -> Iterator[tuple[str, SatelliteReport]]:
-        """Yield the satellites that have stayed up since their latest report, each with that report."""
+        """Yield the nodes that have stayed up since their latest report, each with that report."""
         detector = self._state.detector
+        silent = self._state.unreachable_stations() if self._state.fleet.ground else ()
         for node, report in self._telemetry.satellites.items():
-            if report.boot_s >= detector.boot_s(node) and node not in detector.down:
+            if report.boot_s >= detector.boot_s(node) and node not in detector.down and node not in silent:
                 yield node, report
 
     def _is_due(self, asked_s: dict[str, float], node: str) -> bool:

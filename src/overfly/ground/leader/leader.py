@@ -204,6 +204,7 @@ class Leader:
         """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
         station = telemetry.node
         has_restarted = self._hear(station, telemetry.boot_s, -math.inf)
+        self.learning.heard(telemetry)
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):
                 self.jobs.reported(controller, telemetry, report)

@@ -1,0 +1,105 @@
+"""Jobs that finish on the ground, and what a station's faults cost them."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.cli.display import quote_line
+from overfly.model.plan import Task
+from overfly.model.principal import FIRST_OPERATOR
+from overfly.workloads.faults import Fault, Kind
+from tests.simulation.stage import Stage, job
+from tests.swarm.jobs import Json
+
+
+def two_tiles(key: str = "a") -> Json:
+    """Merging them takes ten minutes in orbit."""
+    tiles = job(
+        key,
+        ("cap", "capture"),
+        ("far", "capture"),
+        ("join", "mosaic", "cap", "far"),
+        ("diff", "change", "join"),
+        size_mb=2000,
+    )
+    tiles["steps"][1] |= {"lat": 10, "lon": 30}
+    return tiles
+
+
+def merging_on_the_ground(folder: Path, shape: str = "ground") -> tuple[Stage, Task]:
+    stage = Stage(folder, two_tiles(), shape=shape)
+    stage.until("booked")
+    join = next(task for task in stage.plan("a").tasks if task.output.step == "join")
+    assert stage.world.fleet.is_station(join.node)
+    return stage, join
+
+
+def stations_with_pieces(stage: Stage) -> set[str]:
+    return {
+        name
+        for name, m in stage.world.machines.items()
+        if stage.world.fleet.is_station(name) and m.core.store.jobs
+    }
+
+
+@pytest.mark.parametrize("shape", ["ground", "ground-slow-lines", "ground-outpost"])
+def test_a_job_is_merged_at_a_station_on_time_and_its_product_stays_where_the_plan_put_it(
+    tmp_path: Path, shape: str
+) -> None:
+    stage, join = merging_on_the_ground(tmp_path, shape)
+    plan = stage.plan("a")
+    assert stage.until("computed", step="join")["node"] == join.node
+    assert stage.until("delivered")["t"] == pytest.approx(plan.delivery_s, abs=10)
+    stage.run(60)
+    assert stations_with_pieces(stage) == set()
+    stage.run(3 * 3600)
+    stage.keeps_every_promise()
+    assert set(stage.record("a").delivery.sites) == set(plan.sites)
+    assert not [event for event in stage.all("stored") if event["t"] > plan.delivery_s + 10]
+
+
+def test_a_dry_run_says_which_steps_would_run_at_a_station(tmp_path: Path) -> None:
+    stage, _ = merging_on_the_ground(tmp_path)
+    quote = stage.world.machines["oregon"].core.service.quote(two_tiles("b"), FIRST_OPERATOR)
+    stage.run(60)
+    [station] = quote.result().stations
+    assert f"at the station {station}: join, diff" in quote_line(quote.result())
+
+
+@pytest.mark.parametrize("kind", ["reboot", "dropout", "rollback", "pause", "isolate"])
+def test_the_steps_of_a_station_that_fails_in_mid_merge_run_elsewhere_without_a_new_capture(
+    tmp_path: Path, kind: Kind
+) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    nodes = {"nodes": (join.node,)} if kind == "isolate" else {"node": join.node}
+    stage.inject(
+        Fault(join.start_s + 5, kind, for_s=4 * 3600, age_s=600 if kind == "rollback" else None, **nodes)
+    )
+    delivered = stage.until("delivered")
+    assert delivered["t"] < join.start_s + 3600
+    assert delivered["attempts"] | {"join": 0, "diff": 0} == {"cap": 1, "far": 1, "join": 0, "diff": 0}
+    assert stage.all("computed", step="join", attempt=delivered["attempts"]["join"])[0]["node"] != join.node
+    stage.keeps_every_promise()
+
+
+def test_a_product_whose_second_site_is_lost_goes_to_another_without_a_repair(tmp_path: Path) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    [second] = set(stage.plan("a").sites) - {join.node}
+    stage.until("computed", step="diff")
+    stage.strike("dropout", second, for_s=3600)
+    struck_s = stage.now_s
+    assert stage.until("delivered")["t"] < struck_s + 600
+    assert stage.all("replanned") == []
+    stage.keeps_every_promise()
+
+
+def test_an_erased_site_gets_its_products_back_at_the_rate_of_its_line(tmp_path: Path) -> None:
+    stage, join = merging_on_the_ground(tmp_path, "ground-slow-lines")
+    stage.until("delivered")
+    stage.run(600)
+    delivery = stage.record("a").delivery
+    stage.strike("dropout", join.node, for_s=30)
+    started_s = stage.until("started", node=join.node)["t"]
+    copied_s = stage.until("stored", node=join.node)["t"]
+    assert copied_s - started_s > stage.world.fleet.line_s(delivery.size_mb) > 90
+    stage.keeps_every_promise()

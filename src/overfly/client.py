@@ -35,6 +35,7 @@ from overfly.model.job import ErrorBody, JobRecord, Quote
 from overfly.model.job_format import job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
+from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
 from overfly.orders.recipes import DEFAULT_TERMS, Terms, write_job
 
@@ -252,6 +253,10 @@ class Client:
     def incidents(self, *, node: str | None = None, job: str | None = None, limit: int = 50) -> Incidents:
         """Return the latest incidents, or those about `node` or that set back `job`. This needs an operator's token."""
         return self._ask(Incidents, "GET", f"/v1/incidents?{_query_string(node=node, job=job, limit=limit)}")
+
+    def performance(self) -> list[Comparison]:
+        """Return the declared and the observed figures of each op and kind of link. This needs an operator's token."""
+        return self._ask(list[Comparison], "GET", "/v1/fleet/performance")
 
     def outages(self) -> PlannedOutages:
         """Return the planned outages that are not over yet. Only an operator may read or change them."""

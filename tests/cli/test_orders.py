@@ -16,6 +16,7 @@ from overfly.client import Client
 from overfly.model.errors import NoAnswer
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
+from overfly.model.performance import Comparison
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
@@ -25,6 +26,7 @@ MISSED = Failure("missed_contact", ("a-003", "a-004"), "a-004", 100, 130)
 DOWN = Incident("i", "outage", ("a-003",), "open", 80, None, {"missed_contact": 9}, (MISSED,), 1, ("k",))
 INCIDENTS = msgspec.to_builtins(Incidents(200, 0, (DOWN,)))
 QUOTE = dict.fromkeys(Quote.__struct_fields__, 600) | {"satellites": ["a-007"]}
+SLOW_MASK = msgspec.to_builtins(Comparison("op.cloud_mask.mb_per_s", 40, 32, 0.1, 900, has_drifted=True))
 DELIVERY = {"step": "ortho", "attempts": {}, "sha256": hashlib.sha256(b"pixels").hexdigest(), "size_mb": 1}
 
 
@@ -113,6 +115,7 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         (("status", "k"), (404, {"reason": "never admitted"}), 4, "never admitted"),
         (("status", "k"), (200, b"<html>"), 1, "check the URL"),
         (("status", "k"), (200, record("processing")), 0, "processing"),
+        (("performance",), (200, [SLOW_MASK]), 0, "drifted"),
         (("wait", "k"), (200, record("failed", reason="no access left")), 1, "no access left"),
         (("wait", "k", "--timeout", 0), (200, record("capturing")), 5, "capturing"),
         (("download", "k"), (200, record("capturing")), 4, "it is capturing"),
@@ -130,6 +133,11 @@ def test_each_outcome_has_its_exit_code_in_words_and_in_json(site, arguments, an
     assert words.exit_code == data.exit_code == exit_code
     assert said in words.output
     assert said in str(json.loads(data.stdout))
+
+
+def test_an_expected_delivery_comes_with_a_time_that_is_met_nine_times_in_ten(site):
+    site.script += [(200, record("processing", likely_by_s=2520))]
+    assert "nine in ten take at most 42" in overfly("status", "k").output
 
 
 def test_a_refusal_says_when_to_come_back_by_either_clock(site):

@@ -70,6 +70,7 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, data: Path, page: Pa
     expect(page.locator("#age")).to_contain_text("live")
     expect(page.locator("#contacts")).to_contain_text("crosslinks open")
     expect(page.locator("[data-figure='p95 latency'] b")).to_contain_text("min")
+    expect(page.locator("#performance")).to_contain_text("± 0%")
 
     fleet.ask("POST", "", JOB | {"key": "later", "not_before_s": 900})
     expect(page.locator("a.job").first).to_contain_text("later")
@@ -105,6 +106,8 @@ def test_a_small_screen_has_room_for_jobs_and_another_day_has_its_date(fleet: Up
     expect(page.locator("a.job", has_text="next week")).to_contain_text("Jan 1")
     expect(page.locator("[data-figure='Nodes down']")).to_be_visible()
     assert page.locator("#list").evaluate("list => list.clientHeight") >= 5 * 28
+    page.locator("a.job", has_text="next week").click()
+    expect(page.locator("[data-figure='Nine in ten by'] b")).to_contain_text("Jan 1")
 
 
 def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: Path, page: Page) -> None:
@@ -112,7 +115,14 @@ def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: 
     sign_in(page, token)
     expect(page.locator("#list")).to_contain_text("No jobs yet")
     expect(page.locator("#globe")).to_be_hidden()
-    for path in ("/v1/fleet/overview", "/v1/fleet/sky/0", "/v1/incidents", "/v1/outages", "/metrics"):
+    for path in (
+        "/v1/fleet/overview",
+        "/v1/fleet/performance",
+        "/v1/fleet/sky/0",
+        "/v1/incidents",
+        "/v1/outages",
+        "/metrics",
+    ):
         assert (
             fleet.http.get(fleet.urls[-1] + path, headers={"Authorization": f"Bearer {token}"}).status_code
             == 403
@@ -137,6 +147,9 @@ def test_metrics_checks_and_the_log(fleet: Up, data: Path) -> None:
     ):
         assert total(name) > 0, name
     eventually(lambda: total("leader") == 1)
+    eventually(lambda: total("figure_observed") == total("figure_declared") > 0)
+    figures = json.loads(command(data, "performance", "--json").stdout)
+    assert {(f["observed"] / f["declared"], f["spread"]) for f in figures if f["samples"]} == {(1, 0)}
     for path in ("/healthz", "/readyz"):
         eventually(lambda path=path: httpx.get(fleet.urls[1] + path, trust_env=False).is_success)
     lines = [json.loads(line) for line in (data / "overfly.log").read_text().split("\n")[:-1]]

@@ -19,6 +19,7 @@ from overfly.model.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.listing import Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
+from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
 
 Schema = dict[str, Any]
@@ -57,6 +58,7 @@ _CALLS = {
     "get /v1/fleet": _Call("application/json", (200,)),
     "get /v1/fleet/clock": _Call(dict[str, float], (200,)),
     "get /v1/fleet/overview": _Call(Overview, (200, 403)),
+    "get /v1/fleet/performance": _Call(list[Comparison], (200, 403)),
     "get /v1/fleet/sky/{number}": _Call("application/json", (200, 403, 404, 422)),
 }
 MEANINGS = {

@@ -13,9 +13,11 @@ from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_json, respond
 from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
+from overfly.model.overview import Overview
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 
 INTERVAL_S = 600
+_decode_overview = msgspec.json.Decoder(Overview).decode
 
 
 def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
@@ -59,6 +61,12 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         """Get the nodes that are taken to be down, each node's telemetry age, and the fullest resources."""
         answer = await awaited(site.operators.overview())
         return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
+
+    @routes.get("/performance", dependencies=[OPERATORS_ONLY])
+    async def performance() -> Response:
+        """Get the declared and the observed figures of each op and each kind of link."""
+        answer = await awaited(site.operators.overview())
+        return as_json(200, _decode_overview(answer.body).performance) if answer.body else respond(answer)
 
     @routes.get("/sky/{number}", dependencies=[OPERATORS_ONLY])
     async def sky(number: int) -> Response:

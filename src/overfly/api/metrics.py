@@ -6,11 +6,13 @@ the fleet are read when they are scraped, and are 0 at a site that is not the le
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
 
 from overfly.ground.products.scrubber import RepairProgress
 from overfly.ground.site import SiteCore
@@ -20,10 +22,31 @@ _LATENCIES_S = [60 * minutes for minutes in (10, 20, 30, 40, 50, 60, 75, 90, 110
 _PAUSES_S = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5)
 
 
+class _Figures(Collector):
+    """The declared and the observed figures of ops and links, which only the leader has."""
+
+    def __init__(self, site: SiteCore) -> None:
+        self._site = site
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        measured = [figure for figure in self._site.performance if figure.samples]
+        for name, field, words in (
+            ("declared", "declared", "A figure of the fleet file, once it has been measured."),
+            ("observed", "observed", "The value of that figure that would have been right on average."),
+            ("spread", "spread", "The standard deviation of its measurements, as a share of their mean."),
+            ("drifted", "has_drifted", "1 while the observed value is far from the declared one."),
+        ):
+            gauge = GaugeMetricFamily(f"overfly_figure_{name}", words, labels=["key"])
+            for figure in measured:
+                gauge.add_metric([figure.key], getattr(figure, field))
+            yield gauge
+
+
 class Metrics:
     def __init__(self, site: SiteCore) -> None:
         self._registry = CollectorRegistry()
         ProcessCollector(registry=self._registry)
+        self._registry.register(_Figures(site))
         own: dict[str, Any] = {"namespace": "overfly", "registry": self._registry}
         self._admitted = Counter("admissions", "Jobs admitted.", ["priority"], **own)
         self._refused = Counter("refusals", "Submissions refused for want of a plan.", ["priority"], **own)

@@ -16,6 +16,7 @@ from overfly.cli import (
     jobs,
     order,
     outages,
+    performance,
     reports,
     study,
     tokens,
@@ -74,6 +75,7 @@ _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
 _add(
     app,
     incidents.incidents,
+    performance.performance,
     reports.explain,
     reports.report,
     contacts.contacts,

@@ -78,6 +78,7 @@ def job_line(job: JobRecord) -> str:
         detail = f", expected {minutes(job.expected_s - job.start_s)} after its start"
         if job.status == "accepted" and job.submitted_s and job.start_s >= job.submitted_s + 60:
             detail += f", which is {minutes(job.start_s - job.submitted_s)} after it was ordered"
+        detail += _likely(job)
     setback = " (set back: `overfly explain` says why)" if job.setback and not job.reason else ""
     return f"{job.key}: {job.status}{detail}{setback}"
 
@@ -89,7 +90,7 @@ def job_table(jobs: Sequence[JobRecord]) -> str:
         wait_s = (job.expected_s if job.ended_s is None else job.ended_s) - job.start_s
         arrives = job.status == "delivered" or not job.ended
         marks = {
-            "expected": not job.ended,
+            f"expected{_likely(job)}": not job.ended,
             "urgent": job.priority == "urgent",
             "set back": job.setback,
             "late": arrives and job.start_s + wait_s > job.due_s,
@@ -108,8 +109,14 @@ def quote_line(quote: Quote) -> str:
         )
     return (
         f"It fits: captured by {', '.join(quote.satellites)} from {minutes(quote.first_capture_s - quote.start_s)} "
-        f"after its start, and delivered after {minutes(quote.expected_s - quote.start_s)}. Nothing is reserved."
+        f"after its start, and delivered after {minutes(quote.expected_s - quote.start_s)}{_likely(quote)}. "
+        "Nothing is reserved."
     ) + "".join(f"\n  {place}: {', '.join(there)}" for place, there in steps.items())
+
+
+def _likely(job: JobRecord | Quote) -> str:
+    by_s = job.likely_by_s
+    return "" if by_s is None else f" (nine in ten take at most {minutes(by_s - job.start_s)})"
 
 
 def _status_line(status: RunStatus) -> str:

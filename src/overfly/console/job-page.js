@@ -88,6 +88,8 @@ export class JobPage {
         html("span", { class: "bad" }, record.reason)),
       html("div", { class: "facts" },
         figure(hasEnded(record) ? "Latency" : "Expected latency", span(latencyS), `target ${span(targetS)}`, latencyS > targetS ? "warn" : "good"),
+        !hasEnded(record) && record.likely_by_s &&
+          figure("Nine in ten by", moment(record.likely_by_s, timeOfDay), `a latency of ${span(record.likely_by_s - record.start_s)}`),
         figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
         figure("First expected", moment(revisions[0].expected_s, timeOfDay),
           latencyS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),

@@ -6,7 +6,7 @@ import { Globe } from "./globe.js";
 import { drawIncidents } from "./incidents.js";
 import { JobList } from "./job-list.js";
 import { Jobs, hasEnded, isLate, percentile, latencyOf } from "./jobs.js";
-import { drawLoad, drawOutages } from "./panels.js";
+import { drawLoad, drawOutages, drawPerformance } from "./panels.js";
 import { Sky } from "./sky.js";
 import { JobPage } from "./job-page.js";
 import { clock, count, dateOf, span } from "./time.js";
@@ -106,7 +106,7 @@ function watchFleet() {
   repeat(1, async () => {
     [overview, overviewMs] = [await get("fleet/overview"), performance.now()];
     $("#sites").textContent = `served by ${fleet.site} · led by ${overview.leader}`;
-    for (const draw of [drawLoad, drawOutages]) draw(overview);
+    for (const draw of [drawLoad, drawOutages, drawPerformance]) draw(overview);
   });
 }
 

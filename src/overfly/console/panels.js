@@ -1,7 +1,7 @@
-// What is drawn from the leader's overview: the fullest resources and the planned outages.
+// What is drawn from the leader's overview: the fullest resources, the planned outages and the observed figures.
 
 import { $, bar, html, show } from "./dom.js";
-import { minuteOfDay, moment, span } from "./time.js";
+import { count, minuteOfDay, moment, span } from "./time.js";
 
 const OUTAGES_SHOWN = 5;
 
@@ -24,6 +24,16 @@ export function drawLoad({ load, at_s }) {
   }
   const gauges = load.stores.map((store) => gauge(store.satellite, store.at_s, store.share, "At its peak"));
   show($("#stores"), orElse(gauges, "Nothing is reserved."));
+}
+
+export function drawPerformance({ performance }) {
+  const rounded = (value) => Number(value.toPrecision(3));
+  show($("#performance ul"), performance.map(({ key, declared, observed, spread, samples, has_drifted }) =>
+    html("li", { title: `${count(samples)} measurements`, class: has_drifted ? "warn" : "" },
+      html("small", {}, key),
+      `${rounded(declared)} → `,
+      samples ? `${rounded(observed)} ± ${Math.round(100 * spread)}%` : "not seen yet",
+      has_drifted && " · drifted")));
 }
 
 export function drawOutages({ outages }) {

@@ -23,6 +23,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
+from overfly.model.performance import Comparison
 from overfly.model.ports import SiteHost, StationHost
 
 
@@ -63,6 +64,11 @@ class SiteCore(StationCore):
     def damage_reports(self) -> int:
         """How many damaged disks have been reported to this site since it began to lead."""
         return self.leader.incidents.damage_reports if self.leader else 0
+
+    @property
+    def performance(self) -> tuple[Comparison, ...]:
+        """The declared and the observed figures, if this site leads."""
+        return self.leader.learning.comparisons() if self.leader else ()
 
     @property
     def leads(self) -> bool:

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from overfly.model.outage import PlannedOutage
+from overfly.model.performance import Comparison
 from overfly.model.plan import BookedPass
 
 
@@ -53,3 +54,5 @@ class Overview(Struct, frozen=True):
     load: Load
     booked_passes: tuple[BookedPass, ...] = ()
     """The passes that are booked on demand, and are open now or begin in the next few minutes."""
+    performance: tuple[Comparison, ...] = ()
+    """The declared and the observed figures of each op and each kind of link."""

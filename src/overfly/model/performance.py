@@ -73,15 +73,23 @@ class Performance(Struct, frozen=True, dict=True):
     link_rate: dict[LinkKind, Factor] = {}
     """By kind of link: the rate that a contact carries, over its rate in the contact plan."""
 
-    def factors(self) -> dict[tuple[str, str], Factor]:
-        """Return every factor, by its quantity and its op or kind of link."""
-        return {
-            (quantity, name): factor
-            for quantity in self.__struct_fields__
-            for name, factor in getattr(self, quantity).items()
-        }
-
     @cached_property
     def spread(self) -> float:
         """The largest standard deviation of any factor, as a share of its mean. It is 0 in an exact world."""
-        return max((factor.spread for factor in self.factors().values()), default=0.0)
+        factors = *self.step_time.values(), *self.output_size.values(), *self.link_rate.values()
+        return max((factor.spread for factor in factors), default=0.0)
+
+
+class Comparison(Struct, frozen=True):
+    """One figure of the fleet file, beside what has been observed of it."""
+
+    key: str
+    """The figure's key in the fleet file, such as `op.cloud_mask.mb_per_s`."""
+    declared: float
+    observed: float | None
+    """The value that would have been right on average. It is None until something has been measured."""
+    spread: float
+    """The standard deviation of the measurements, as a share of their mean."""
+    samples: int
+    has_drifted: bool
+    """Whether the observed value is so far from the declared one that the alarm is raised."""

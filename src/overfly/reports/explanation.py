@@ -60,6 +60,7 @@ class Explanation(Struct, frozen=True):
     due_s: float | None = None
     ended_s: float | None = None
     expected_s: float | None = None
+    likely_by_s: float | None = None
     late: bool = False
     reason: str | None = None
     executions: tuple[Execution, ...] = ()

@@ -43,6 +43,7 @@ def explain_history(history: JobHistory) -> Explanation:
         record.due_s,
         record.ended_s,
         expected_s=None if record.ended else record.expected_s,
+        likely_by_s=None if record.ended else record.likely_by_s,
         late=arrives and arrival_s > record.due_s,
         reason=record.reason or record.setback,
         executions=tuple(sorted(executions, key=lambda execution: execution.start_s)),

@@ -58,6 +58,8 @@ def _opening(explanation: Explanation) -> Iterator[str]:
             yield f"{key} was still under way ({status}) when the record ended."
         case status:
             yield f"{key} is under way ({status}). It should take {took}, and arrive {margin}."
+            if explanation.likely_by_s is not None:
+                yield f"Nine in ten such jobs take at most {minutes(explanation.likely_by_s - explanation.start_s)}."
     if explanation.late:
         yield _why_late(explanation)
     if explanation.spent_s:

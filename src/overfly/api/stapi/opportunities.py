@@ -33,6 +33,7 @@ class PlanSummary(OpportunityProperties):
     satellites: list[str]
     first_capture: AwareDatetime
     expected_delivery: AwareDatetime
+    likely_delivery_by: AwareDatetime
 
 
 class Opportunities:
@@ -85,6 +86,7 @@ class Opportunities:
             satellites=list(quote.satellites),
             first_capture=date_of(self._service, quote.first_capture_s),
             expected_delivery=date_of(self._service, quote.expected_s),
+            likely_delivery_by=date_of(self._service, quote.likely_by_s or quote.expected_s),
         )
         order: Link = router.order_link(request, asked.model_copy(update={"datetime": span}))
         order.body["order_parameters"] = {}

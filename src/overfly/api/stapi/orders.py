@@ -105,7 +105,10 @@ class Orders:
                 "datetime": (date_of(self._service, record.start_s), date_of(self._service, record.due_s)),
                 "geometry": geometry,
             },
-            "opportunity_properties": {"expected_delivery": date_of(self._service, record.expected_s)},
+            "opportunity_properties": {
+                "expected_delivery": date_of(self._service, record.expected_s),
+                "likely_delivery_by": date_of(self._service, record.likely_by_s or record.expected_s),
+            },
             "order_parameters": {
                 "key": record.key,
                 "priority": record.priority,

@@ -10,6 +10,7 @@ from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
 from overfly.ground.jobs.events import OutageAnnounced
 from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.leader.learning import Learning
 from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, OperatorMessage, Withdraw
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Answer
@@ -33,9 +34,10 @@ class Admin:
         ledger: Ledger,
         incidents: IncidentLog,
         jobs: JobRunner,
+        learning: Learning,
     ) -> None:
         self._host, self._state, self._writer, self._contacts = host, state, writer, contacts
-        self._ledger, self._incidents, self._jobs = ledger, incidents, jobs
+        self._ledger, self._incidents, self._jobs, self._learning = ledger, incidents, jobs, learning
         self._overview = Answer(200)
         self._made_s = -math.inf
 
@@ -70,6 +72,7 @@ class Admin:
             tuple(outage for outage in state.outages if outage.until_s > now_s),
             load_of(fleet, self._contacts, self._ledger, now_s),
             self._jobs.passes.between(now_s, now_s + CARRYING_AHEAD_S),
+            performance=self._learning.comparisons(),
         )
 
     async def _announce(self, outage: PlannedOutage) -> Answer:

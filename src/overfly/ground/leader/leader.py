@@ -78,7 +78,14 @@ class Leader:
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
         self._admin = Admin(
-            host, state, self.writer, contacts, self.committer.ledger, self.incidents, self.jobs
+            host,
+            state,
+            self.writer,
+            contacts,
+            self.committer.ledger,
+            self.incidents,
+            self.jobs,
+            self.learning,
         )
 
     async def recover(self) -> None:

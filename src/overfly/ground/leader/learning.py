@@ -5,6 +5,7 @@ learned again, so it is in no backup, and nothing waits for it to be saved.
 """
 
 import math
+from collections.abc import Iterator
 
 from msgspec import Struct, msgpack
 
@@ -14,7 +15,7 @@ from overfly.ground.estimation.slips import Slips
 from overfly.ground.records.schema import LEARNED, encode
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.messages import Telemetry
-from overfly.model.performance import SURE_SAMPLES, Factor
+from overfly.model.performance import SURE_SAMPLES, Comparison, Factor
 from overfly.model.ports import SiteHost, sleep
 
 _STANDARD_ERRORS = 3
@@ -24,7 +25,7 @@ _STANDARD_ERRORS = 3
 class _Saved(Struct):
     estimator: PerformanceEstimator
     slips: Slips
-    drifted: list[tuple[str, str]]
+    drifted: list[str]
 
 
 class Learning:
@@ -34,14 +35,14 @@ class Learning:
         self._host, self._state, self._writer = host, state, writer
         self._policy = state.fleet.policy.learning
         self._estimator = PerformanceEstimator()
-        self.drifted: list[tuple[str, str]] = []
-        """The quantities whose alarm is raised, each with its op or kind of link."""
+        self._drifted: list[str] = []
+        """The keys of the figures whose alarm is raised."""
 
     async def recover(self) -> None:
         """Begin with what the last leader had learned."""
         if entry := await self._host.records.get(LEARNED):
             saved = msgpack.decode(entry.value, type=_Saved)
-            self._estimator, self._state.slips, self.drifted = saved.estimator, saved.slips, saved.drifted
+            self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
         self._state.performance = self._estimator.performance(self._state.fleet)
 
     def heard(self, telemetry: Telemetry) -> None:
@@ -61,19 +62,45 @@ class Learning:
                 await self._writer.write({LEARNED: latest})
                 saved = latest
 
+    def comparisons(self) -> tuple[Comparison, ...]:
+        """Return each declared figure beside what has been observed of it."""
+        return tuple(
+            Comparison(
+                key,
+                declared,
+                round(observed, 6) if factor.samples else None,
+                round(factor.spread, 3) if factor.samples else 0,
+                factor.samples,
+                key in self._drifted,
+            )
+            for key, declared, observed, factor in self._figures()
+        )
+
     def _encoded(self) -> bytes:
-        return encode(_Saved(self._estimator, self._state.slips, self.drifted))
+        return encode(_Saved(self._estimator, self._state.slips, self._drifted))
+
+    def _figures(self) -> Iterator[tuple[str, float, float, Factor]]:
+        """Yield each figure's key, its declared and its observed value, and the factor that relates them."""
+        fleet, performance = self._state.fleet, self._state.performance
+        for op, cost in fleet.ops.items():
+            time, size = performance.step_time[op], performance.output_size[op]
+            yield f"op.{op}.mb_per_s", cost.mb_per_s, cost.mb_per_s / time.mean, time
+            yield f"op.{op}.output_ratio", cost.output_ratio, cost.output_ratio * size.mean, size
+        for key, mbps, rate in (
+            ("crosslink.max_mbps", fleet.crosslink.max_mbps, performance.link_rate["crosslink"]),
+            ("ground_link.down_mbps", fleet.ground_link.down_mbps, performance.link_rate["pass"]),
+        ):
+            yield key, mbps, mbps * rate.mean, rate
 
     def _review_drift(self) -> None:
         """Raise the alarm for each mean that has left its figure, and end it once the mean is halfway back."""
-        for key, factor in self._state.performance.factors().items():
-            fields = {"quantity": key[0], "of": key[1], "mean": factor.mean, "deviation": factor.deviation}
-            if key not in self.drifted and self._has_drifted(factor):
-                self.drifted.append(key)
-                self._host.log("drifted", **fields)
-            elif key in self.drifted and abs(factor.mean - 1) < self._policy.drift_share / 2:
-                self.drifted.remove(key)
-                self._host.log("drift_ended", **fields)
+        for key, declared, observed, factor in self._figures():
+            if key not in self._drifted and self._has_drifted(factor):
+                self._drifted.append(key)
+                self._host.log("drifted", key=key, declared=declared, observed=round(observed, 6))
+            elif key in self._drifted and abs(factor.mean - 1) < self._policy.drift_share / 2:
+                self._drifted.remove(key)
+                self._host.log("drift_ended", key=key, declared=declared, observed=round(observed, 6))
 
     def _has_drifted(self, factor: Factor) -> bool:
         if factor.samples < SURE_SAMPLES:

@@ -1,0 +1,96 @@
+"""Plans for steps and links that have been seen to depart from their figures."""
+
+import pytest
+
+from overfly.model.performance import Factor, Performance
+from overfly.model.plan import Plan, PlanRequest
+from overfly.planning.headroom import Admission
+from overfly.planning.planner import Planner
+from overfly.resources.ledger import Ledger
+from tests.fleets import small, small_contacts
+from tests.planning.bench import HOUR_S, tiled
+
+JOB = tiled("a", 6, hours=6)
+
+
+def seen(time: Factor | None = None, size: Factor | None = None, rate: Factor | None = None) -> Performance:
+    ops = small().ops
+    return Performance(
+        dict.fromkeys(ops, time) if time else {},
+        dict.fromkeys(ops, size) if size else {},
+        {"crosslink": rate, "pass": rate} if rate else {},
+    )
+
+
+def planned(performance: Performance) -> Plan:
+    request = PlanRequest(JOB, 0, 0, JOB.deadline_s, performance=performance)
+    plan = Planner(small(), small_contacts()).plan(request)
+    assert isinstance(plan, Plan), plan
+    return plan
+
+
+def slot_s(plan: Plan, step: str) -> float:
+    return next(task.end_s - task.start_s for task in plan.tasks if task.output.step == step)
+
+
+def test_a_world_that_keeps_to_its_figures_gets_no_margin() -> None:
+    exact = Factor(1, 0, 500)
+    assert planned(seen(exact, exact, exact)) == planned(Performance())
+
+
+def test_a_step_is_booked_for_its_mean_time_on_the_inputs_that_are_expected() -> None:
+    declared, slow = planned(Performance()), planned(seen(Factor(1.5, 0, 50), Factor(1.2, 0, 50)))
+    assert slot_s(slow, "cap0") == slot_s(declared, "cap0")
+    assert slot_s(slow, "mask0") == pytest.approx(1.5 * slot_s(declared, "mask0"))
+    assert slot_s(slow, "ortho0") == pytest.approx(1.5 * 1.2 * slot_s(declared, "ortho0"))
+    # Every node works out the number of pieces from a task's size, so that must not follow the estimates.
+    assert [task.size_mb for task in slow.tasks] == [task.size_mb for task in declared.tasks]
+
+
+@pytest.mark.parametrize(
+    ("time", "booked"),
+    [
+        (Factor(0.5, 0, 50), 0.5),
+        (Factor(0.5, 0.1, 50), 0.8),
+        (Factor(0.9, 0.1, 50), 1),
+        (Factor(0.5, 0, 5), 1),
+    ],
+)
+def test_less_than_the_declared_time_is_booked_only_as_far_as_nearly_every_step_needs_less(
+    time: Factor, booked: float
+) -> None:
+    declared_s = slot_s(planned(Performance()), "mask0")
+    assert slot_s(planned(seen(time)), "mask0") == pytest.approx(booked * declared_s)
+
+
+def test_an_output_is_booked_to_leave_well_after_a_step_whose_time_varies() -> None:
+    plan = planned(seen(time=Factor(1, 0.2, 50)))
+    tasks = {task.output: task for task in plan.tasks if task.inputs}
+    sent = [(tasks[t.output], t.route[0].start_s) for t in plan.transfers if t.output in tasks]
+    assert sent
+    assert all(leaves_s >= task.end_s + 0.2 * (task.end_s - task.start_s) for task, leaves_s in sent)
+
+
+def test_a_slot_fits_its_contact_even_if_that_is_as_slow_as_contacts_often_are() -> None:
+    plan, fleet, hops = planned(seen(rate=Factor(0.7, 0.15, 50))), small(), 0
+    sizes_mb = {task.output: fleet.artifact(task.size_mb).size_of(1) for task in plan.tasks}
+    for transfer in plan.transfers:
+        for sender, hop in zip(
+            (transfer.source, *(h.to for h in transfer.route)), transfer.route, strict=False
+        ):
+            contacts = small_contacts().of(sender, hop.opens_s, hop.opens_s + 1)
+            contact = next(contact for contact in contacts if contact.peer == hop.to)
+            airtime_s = 8 * len(transfer.pieces) * sizes_mb[transfer.output] / contact.out_mbps
+            assert hop.end_s - hop.start_s >= airtime_s / 0.7
+            assert hop.start_s + airtime_s / 0.55 <= contact.end_s
+            hops += 1
+    assert hops > 10
+
+
+def test_admission_leaves_a_wider_margin_for_a_wider_spread() -> None:
+    def margin_s(spread: float) -> float:
+        request = PlanRequest(JOB, 0, 0, 3 * HOUR_S, performance=seen(time=Factor(1, spread, 50)))
+        return request.due_s - Admission(request, Ledger(small()), small().policy.admission).deliver_by_s
+
+    assert margin_s(0) == small().policy.admission.max_margin_s
+    assert margin_s(0) + 60 < margin_s(0.1) < margin_s(0.2) < margin_s(10) < HOUR_S

@@ -1,0 +1,55 @@
+"""Ground control learns how steps and links perform, plans with that, and tells operators and analysts."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.model.performance import Comparison
+from overfly.model.variation import Variation
+from tests.simulation.stage import SUBMITTED_S, Stage, chain
+
+SLOW = Variation(1, step_time=(1.5, 1.5), output_size=(1.2, 1.2), link_rate=(0.75, 0.75))
+
+
+def figures(stage: Stage) -> dict[str, Comparison]:
+    return {figure.key: figure for figure in stage.world.machines[stage.leader()].core.performance}
+
+
+def test_a_job_is_planned_for_what_an_earlier_leader_has_learned(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b"), gap_s=2 * 3600, variation=SLOW)
+    stage.until("delivered", job="a")
+    stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
+    learned, first_leader = figures(stage), stage.leader()
+    assert learned["op.cloud_mask.mb_per_s"].observed == pytest.approx(12 / 1.5)
+    assert learned["op.orthorectify.output_ratio"].observed == pytest.approx(0.5 * 1.2)
+    assert learned["crosslink.max_mbps"].observed == pytest.approx(0.75 * 200)
+
+    stage.strike("dropout", first_leader, for_s=3600)
+    stage.run(SUBMITTED_S + 2 * 3600 + 60 - stage.now_s)
+    assert stage.leader() != first_leader
+    mask = next(task for task in stage.plan("b").tasks if task.op == "cloud_mask")
+    assert mask.end_s - mask.start_s == pytest.approx(1.5 * 1200 / 12)
+    assert stage.keeps_every_promise().figures["delivered"] == 2
+    assert not stage.all("replanned", job="b")
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_figure_that_is_wrong_raises_one_alarm_whoever_leads(tmp_path: Path, is_slow: bool) -> None:
+    variation = Variation(1, link_rate=(0.7, 0.9) if is_slow else (1, 1))
+    stage = Stage(tmp_path, *map(chain, "abcdefghijkl"), gap_s=900, variation=variation)
+    stage.run(3 * 3600)
+    before = figures(stage)["crosslink.max_mbps"]
+    assert before.samples >= 30 and before.has_drifted == is_slow
+    stage.strike("reboot", stage.leader(), for_s=600)
+    stage.keeps_every_promise()
+    assert figures(stage)["crosslink.max_mbps"].has_drifted == is_slow
+    assert len(stage.all("drifted", key="crosslink.max_mbps")) == is_slow
+    assert not stage.all("drifted", key="op.cloud_mask.mb_per_s")
+
+
+def test_the_nine_in_ten_time_closes_in_on_the_plan_where_nothing_goes_wrong(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, *map(chain, "abcdefghijkl"), chain("z", size_mb=300), gap_s=1500)
+    assert stage.keeps_every_promise().figures["likely_by_met_share"] == 1
+    first, last = stage.record("a"), stage.record("z")
+    assert first.likely_by_s > first.expected_s + 120
+    assert last.expected_s < last.likely_by_s < last.expected_s + 30

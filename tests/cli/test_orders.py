@@ -25,7 +25,7 @@ ORDER = ("order", "change", "--aoi", EXAMPLES / "port.geojson")
 MISSED = Failure("missed_contact", ("a-003", "a-004"), "a-004", 100, 130)
 DOWN = Incident("i", "outage", ("a-003",), "open", 80, None, {"missed_contact": 9}, (MISSED,), 1, ("k",))
 INCIDENTS = msgspec.to_builtins(Incidents(200, 0, (DOWN,)))
-QUOTE = dict.fromkeys(Quote.__struct_fields__, 600) | {"satellites": ["a-007"]}
+QUOTE = dict.fromkeys(Quote.__struct_fields__, 600) | {"satellites": ["a-007"], "nodes": {}, "stations": []}
 SLOW_MASK = msgspec.to_builtins(Comparison("op.cloud_mask.mb_per_s", 40, 32, 0.1, 900, has_drifted=True))
 DELIVERY = {"step": "ortho", "attempts": {}, "sha256": hashlib.sha256(b"pixels").hexdigest(), "size_mb": 1}
 

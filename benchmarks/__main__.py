@@ -18,6 +18,7 @@ NAMES = (
     "scale",
     "weeks",
     "full_size",
+    "cloud_mask",
     "many_machines",
     "fault_check",
     "excuses",

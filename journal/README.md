@@ -33,7 +33,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
 | [guards](guards.md) | how much slack plans need for real processes |
-| [imaging](imaging.md) | real pixels, the same on every machine |
+| [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |
+| [cloud mask](cloud-mask.md) | what four bands can tell, on real labelled scenes |
 | **On the ground** | |
 | [ground records](ground-records.md), [archive](archive.md) | etcd on disks that may be old or empty; keeping it small |
 | [damaged records](damaged-records.md) | why etcd only orders commits, and the records are kept beside it |

@@ -1,8 +1,8 @@
 """A Python client for the HTTP API of a running fleet.
 
-    with Client.from_folder(Path("fleet-data")) as client:
-        job = client.wait(client.order("mosaic", json.loads(geojson)).key)
-        client.download(job.key, Path("out"))
+    with Client.from_folder("fleet-data") as client:
+        job = client.wait(client.order("mosaic", shapely.box(23.6, 37.92, 23.66, 37.96)).key)
+        client.download(job.key, "out")
 
 Any control site can answer any call, and every call is safe to repeat. So the client stays with a site that
 answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`.
@@ -16,6 +16,8 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing
+from datetime import UTC, datetime
+from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple, Self, TypeVar
@@ -29,17 +31,19 @@ from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
+from overfly.model.fields import suggestion
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, JobRecord, Quote
-from overfly.model.job_format import job_to_json, product_file
+from overfly.model.job_format import GEOJSON, GEOTIFF, job_to_json, product_file, product_type
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
-from overfly.orders.recipes import DEFAULT_TERMS, Terms, write_job
+from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
 
 T = TypeVar("T")
+AnyPath = str | PathLike[str]
 _ALL = Query()
 
 
@@ -58,12 +62,22 @@ class Update(NamedTuple):
     job: JobRecord
 
 
-def files_for(key: str, to: Path) -> Files:
+class _FleetFacts(msgspec.Struct):
+    """What `GET /v1/fleet` says that an order needs."""
+
+    epoch: datetime
+    resolution_m: dict[str, float]
+
+
+def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
     """Return the paths that `Client.download` would write for job `key`, and create their folder.
 
-    Raises `InputError` if the folder cannot be made, or if the STAC item would overwrite a file of another kind.
+    Raises `InputError` if the folder cannot be made, or if a file of another kind would be overwritten.
     """
-    product = to if to.suffix in (".tif", ".tiff") else to / product_file(key)
+    to = Path(to)
+    product = to if to.suffix in (".tif", ".tiff", ".geojson") else to / product_file(key, media_type)
+    if (product.suffix == ".geojson") != (media_type == GEOJSON):
+        product = product.with_suffix(Path(product_file(key, media_type)).suffix)
     files = Files(product, product.with_suffix(".png"), product.with_suffix(".json"))
     try:
         product.parent.mkdir(parents=True, exist_ok=True)
@@ -74,6 +88,8 @@ def files_for(key: str, to: Path) -> Files:
     # An area or a job file is often named after the key, as the STAC item is.
     if files.stac.exists() and b'"stac_version"' not in files.stac.read_bytes():
         raise InputError(f"{files.stac}: the STAC item would overwrite it; download to another folder")
+    if media_type == GEOJSON and product.exists() and b'"overfly:provenance"' not in product.read_bytes():
+        raise InputError(f"{product}: the product would overwrite it; download to another folder")
     return files
 
 
@@ -85,7 +101,7 @@ class Client:
         urls: Sequence[str],
         token: str,
         *,
-        ca: Path | None = None,
+        ca: AnyPath | None = None,
         retry_for_s: float = 30,
         timeout_s: float = 10,
     ) -> None:
@@ -112,9 +128,9 @@ class Client:
         )
 
     @classmethod
-    def from_folder(cls, data: Path, *, token: str | None = None, retry_for_s: float = 30) -> Self:
+    def from_folder(cls, data: AnyPath, *, token: str | None = None, retry_for_s: float = 30) -> Self:
         """Return a client for the data folder of `overfly up`, or for the endpoints.json in it."""
-        path = data if data.is_file() else data / ENDPOINTS
+        path = Path(data) if Path(data).is_file() else Path(data, ENDPOINTS)
         try:
             endpoints = msgspec.json.decode(path.read_bytes(), type=Endpoints)
         except (OSError, *UNDECODABLE) as error:
@@ -137,8 +153,27 @@ class Client:
         return self._ask(JobRecord, "POST", "/v1/jobs", json.dumps(job).encode())
 
     def order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> JobRecord:
-        """Order a "mosaic" or a "change" of an area, given as decoded GeoJSON."""
-        return self.submit(job_to_json(write_job(recipe, area, terms)))
+        """Order a "mosaic" or a "change" of an area: decoded GeoJSON, a Shapely geometry or a file's path."""
+        return self.submit(_job(recipe, area, terms))
+
+    def at_resolution(self, resolution_m: float, recipe: str, terms: Terms = DEFAULT_TERMS) -> Terms:
+        """Return `terms` with the `tile_mb` that gives this fleet's products of `recipe` pixels of that size."""
+        known = self._ask(_FleetFacts, "GET", "/v1/fleet").resolution_m
+        if recipe not in known:
+            raise InputError(f"this fleet has no recipe {recipe!r}; {suggestion(recipe, known)}")
+        if not 0.01 <= resolution_m <= 10_000:
+            raise InputError(f"a resolution must be from 0.01 to 10,000 m, not {resolution_m}")
+        return replace(terms, tile_mb=TILE_MB * (known[recipe] / resolution_m) ** 2)
+
+    def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
+        """Return `terms` with which a "change" goes back to a time, or to the capture of the product with that key."""
+        if isinstance(earlier, str):
+            item = self._call("GET", f"{_path(earlier)}/stac").json()
+            earlier = datetime.fromisoformat(item["properties"]["datetime"])
+        epoch = self._ask(_FleetFacts, "GET", "/v1/fleet").epoch
+        return replace(
+            terms, baseline_s=(earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds()
+        )
 
     def quote(self, job: object) -> Quote:
         """Do a dry run of `submit`. It reserves nothing, and raises `Refused` if the job does not fit."""
@@ -146,7 +181,7 @@ class Client:
 
     def quote_order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Quote:
         """Do a dry run of `order`."""
-        return self.quote(job_to_json(write_job(recipe, area, terms)))
+        return self.quote(_job(recipe, area, terms))
 
     def status(self, key: str) -> JobRecord:
         """Return a job's record. Raises `NotFound` if the job was never admitted."""
@@ -222,13 +257,15 @@ class Client:
         with TemporaryDirectory() as folder:
             return self.fetch_product(key, Path(folder, "product.tif")).read_bytes()
 
-    def download(self, key: str, to: Path) -> Files:
+    def download(self, key: str, to: AnyPath) -> Files:
         """Download a product, its quick look and its STAC item.
 
-        `to` is a folder, or a .tif file beside which the other two go. A download that was cut short is resumed.
+        `to` is a folder, or the product's file, beside which the other two go. An interrupted download is resumed.
         """
-        files = files_for(key, to)
-        self.fetch_product(key, files.product)
+        fetched = self._fetch(key, files_for(key, to).product)
+        with fetched.open("rb") as product:
+            files = files_for(key, to, product_type(product.read(1)))
+        fetched.replace(files.product)
         files.quicklook.write_bytes(self._call("GET", f"{_path(key)}/quicklook").content)
         item = self._call("GET", f"{_path(key)}/stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
@@ -286,11 +323,15 @@ class Client:
         """Return the jobs in one segment of the archive, for a backup. This needs an operator's token."""
         return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
 
-    def fetch_product(self, key: str, path: Path) -> Path:
+    def fetch_product(self, key: str, path: AnyPath) -> Path:
         """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.
 
         The bytes go to a temporary file, which is renamed to `path` only once it matches the product's checksum.
         """
+        return self._fetch(key, Path(path)).replace(path)
+
+    def _fetch(self, key: str, path: Path) -> Path:
+        """Return a file that holds the product of job `key`: `path` if that has it already, or else one beside it."""
         job = self.status(key)
         if job.delivery is None:
             raise NotFound(f"job {key!r} has no product: it is {job.status}")
@@ -299,7 +340,7 @@ class Client:
         tries, max_bytes = 0, 0
         while _sha256(path) != sha256:
             if _sha256(part) == sha256:
-                return part.replace(path)
+                return part
             if tries > len(self._urls):
                 raise NoAnswer(
                     f"no site sent a product of {key!r} that matches its checksum; try again later"
@@ -380,6 +421,12 @@ class Client:
                 raise NoAnswer(f"no control site could answer ({trouble}); {fix}")
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, 1)
+
+
+def _job(recipe: str, area: object, terms: Terms) -> dict[str, object]:
+    from overfly.orders.areas import as_geojson  # loads GEOS, which most calls can do without
+
+    return job_to_json(write_job(recipe, as_geojson(area), terms))
 
 
 def _path(key: str) -> str:

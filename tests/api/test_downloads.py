@@ -43,3 +43,19 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
                 await get("")
 
     with_api(scenario)
+
+
+@pytest.mark.parametrize("parts", [None, Parts(7, 4)], ids=["whole", "in more parts than bytes"])
+def test_detections_are_sent_as_geojson(parts: Parts | None) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async def part(_: JobRecord, index: int) -> bytes:
+            assert parts is not None
+            return b"{  }"[parts.start_byte(index) : parts.start_byte(index + 1)]
+
+        record = replace(RECORD, delivery=Delivery("ships", {}, "abc", 1, parts))
+        service.answer, service.part = Answer(200, record, body=None if parts else b"{  }"), part
+        for asked, body in (("", b"{  }"), ("bytes=2-", b" }")):
+            async with session.get(f"{url}/v1/jobs/k/product", headers={"Range": asked}) as response:
+                assert (response.content_type, await response.read()) == ("application/geo+json", body)
+
+    with_api(scenario)

@@ -10,8 +10,9 @@ import pytest
 import uvloop
 
 from overfly.api.stapi.geometry import LIMITS, GeometryWorker, Limits
+from overfly.imaging.footprints import footprint
 from overfly.model.errors import InputError, Unavailable
-from overfly.orders.areas import footprint, tiles_of
+from overfly.orders.areas import tiles_of
 
 POINT = {"type": "Point", "coordinates": [4.14, 51.95]}
 

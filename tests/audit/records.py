@@ -53,8 +53,8 @@ repoint_s = 10
 
 
 @cache
-def product_sha256() -> str:
-    imager = Imager(parse_fleet(FLEET, Path()))
+def product_sha256(fleet: str = FLEET) -> str:
+    imager = Imager(parse_fleet(fleet, Path()))
     raw = imager.capture(Shot(CAMERA, 0.0, TARGET_LON, 145.0, 5.0, 90.0), 1000, product=False)
     return hashlib.sha256(imager.compute("cloud_mask", [raw], 600, product=True)).hexdigest()
 

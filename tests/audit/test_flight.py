@@ -3,7 +3,7 @@
 import pytest
 
 from overfly.audit.verdict import Rule
-from tests.audit.records import CAMERA, TARGET_LON, WORKER, Draft
+from tests.audit.records import CAMERA, TARGET_LON, WORKER, Draft, product_sha256
 
 POWER = {"array_w": 1000, "battery_wh": 100, "reserve_wh": 90}
 LOADS = dict.fromkeys(("bus_w", "capture_w", "compute_w", "crosslink_w", "downlink_w"), 0)
@@ -22,6 +22,9 @@ def with_power(draft: Draft, **figures: float) -> None:
 def in_shadow(draft: Draft) -> None:
     """Leave the fleet where it is over the ground, nine months on, when it is midnight at the stations."""
     draft.fleet = draft.fleet.replace("2027-01-04T00:00:00Z", "2027-10-04T06:02:41Z")
+    for line in (*draft.events, *draft.history):
+        if "sha256" in line:
+            line["sha256"] = product_sha256(draft.fleet)  # A product has its date in it.
 
 
 def test_a_satellite_must_settle_between_two_captures(draft: Draft) -> None:

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.client import Client
-from overfly.model.errors import NoAnswer
+from overfly.model.errors import InputError, NoAnswer
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
 from overfly.model.performance import Comparison
@@ -215,6 +215,27 @@ def test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_n
     area.write_text('{"stac_version": "1.1.0"}')
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
     assert overfly("download", "k", "--out", tmp_path).exit_code == 0
+
+
+def test_the_client_takes_strings_for_paths_and_does_not_put_detections_over_the_area(site, tmp_path):
+    found = b'{"overfly:provenance": {}}'
+    delivered = 200, record("delivered", delivery=DELIVERY | {"sha256": hashlib.sha256(found).hexdigest()})
+    site.script += [delivered, (200, found), delivered, *EXTRAS]
+    (area := tmp_path / "k.geojson").write_text('{"type": "Point", "coordinates": [4, 52]}')
+    with Client.from_folder(str(tmp_path)) as client:
+        with pytest.raises(InputError, match="would overwrite"):
+            client.download("k", str(tmp_path))
+        assert "Point" in area.read_text()
+        area.unlink()
+        assert client.download("k", str(tmp_path)).product == area and area.read_bytes() == found
+
+
+def test_a_resolution_and_an_earlier_product_are_turned_into_the_terms_of_an_order(site, tmp_path):
+    fleet = 200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {"change": 100}}
+    site.script += [fleet, (200, {"properties": {"datetime": "2027-01-04T01:00:00Z"}}), fleet]
+    with Client.from_folder(tmp_path) as client:
+        terms = client.since("earlier", client.at_resolution(50, "change"))
+    assert (terms.tile_mb, terms.baseline_s) == (12_000, 3600)
 
 
 def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):

@@ -1,40 +1,66 @@
-"""The user's own operations and imagery."""
+"""The user's own operations."""
 
+import io
+import json
+import re
 import sys
 import tomllib
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 import rasterio
-from rasterio.transform import Affine
-from rasterio.warp import transform
+import shapely
+from msgspec.structs import replace
+from PIL import Image
+from rio_cogeo import cog_validate
+from shapely.geometry import shape
 
 from overfly.imaging.encoding import decode
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.product import describe
+from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
 from overfly.imaging.registry import GROUP, find_operation, installed_plug_ins
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleet_file import copy_fleet, load_fleet
-from tests.fleets import EXAMPLES
-from tests.imaging.scenes import FARMLAND, capture, fleet_with, step
+from overfly.model.fleet import OpCost
+from overfly.model.job_format import parse_job
+from tests.fleets import EXAMPLES, small
+from tests.imaging.scenes import FARMLAND, IMAGER, capture, fleet_with, step
 
 EXAMPLE = EXAMPLES / "ndvi"
 FAULTY = """
+import numpy as np
 from msgspec.structs import replace
+from overfly.imaging.raster import Band, Detections, Layers
 def raises(inputs, context): return 1 / 0
 def array(inputs, context): return inputs[0].pixels
 def floats(inputs, context): return replace(inputs[0], pixels=inputs[0].pixels / 2)
+def unchanged(inputs, context): return inputs[0]
+def bad_nodata(inputs, context): return replace(inputs[0].layers, nodata=-1)
+def not_features(inputs, context): return Detections([{"type": "Point", "coordinates": [4.2, 45]}])
+def in_metres(inputs, context): return Detections([_at(594_000, 4_983_000)])
+def too_many(inputs, context): return Detections([_at(4.2, 45)] * 1000)
+def two_points(inputs, context): return Detections([_at(4.2, 45), _at(4.16, 45.04)])
+
+def _at(x, y):
+    import shapely
+    return {"type": "Feature", "geometry": shapely.Point(x, y), "properties": {"score": np.float32(0.5)}}
+
+def in_three_bands(inputs, context):
+    values = np.nan_to_num(inputs[0].values * 1000, nan=-9999).astype(np.int16).repeat(3, axis=2)
+    return Layers(values, inputs[0].grid, tuple(Band(name, 0.001) for name in "abc"), -9999)
 """
 
 
 @pytest.fixture
 def plug_ins(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
-    """Install the example and some faulty plug-ins, as pip would."""
+    """Install the example and some other plug-ins, as pip would."""
     points = tomllib.loads((EXAMPLE / "pyproject.toml").read_text())["project"]["entry-points"][GROUP]
-    points |= {name: f"faulty:{name}" for name in ("raises", "array", "floats", "absent")}
+    points |= {name: f"faulty:{name}" for name in (*re.findall(r"def ([a-z]\w*)", FAULTY), "absent")}
     info = tmp_path / "plug_ins-1.dist-info"
     info.mkdir()
     (info / "METADATA").write_text("Name: plug-ins\nVersion: 1\n")
@@ -98,39 +124,100 @@ def test_only_an_operation_that_is_not_installed_has_a_stand_in() -> None:
     assert len({made(here, *call) for call in others}) == len(others)
 
 
-def write_utm_square(path: Path, dtype: str = "uint8") -> str:
-    """Ten kilometres around FARMLAND: red in the north half, blue in the south."""
-    [x], [y] = transform("EPSG:4326", "EPSG:32631", [FARMLAND[1]], [FARMLAND[0]])
-    planes = np.full((3, 100, 100), 20, dtype)
-    planes[0, :50] = planes[2, 50:] = 200
-    place = {"crs": "EPSG:32631", "transform": Affine(100, 0, x - 5000, 0, -100, y + 5000)}
-    with rasterio.open(path, "w", width=100, height=100, count=3, dtype=dtype, **place) as file:
-        file.write(planes)
-    return str(path)
+def run(op: str, *inputs: bytes, size_mb: float = 3000, product: bool = False, **cost: Any) -> bytes:
+    fleet = replace(fleet_with(), ops={op: OpCost(40, **{"output_ratio": 0.25} | cost)})
+    return Imager(fleet).compute(op, inputs, size_mb, product=product)
 
 
-def test_captures_can_be_cut_from_a_geotiff(tmp_path: Path) -> None:
-    (tmp_path / "maps").mkdir()
-    write_utm_square(tmp_path / "maps" / "own.tif")
-    text = (EXAMPLE.parent / "kestrel.toml").read_text() + '\n[overfly]\nimagery = "maps/own.tif"\n'
-    (tmp_path / "own.toml").write_text(text)
-    imager = Imager(load_fleet(copy_fleet(tmp_path / "own.toml", tmp_path / "record")))
-    product = imager.capture(Shot("a-000", *FARMLAND, 0, 35, 130), 3000, product=True)
-    with rasterio.MemoryFile(product) as memory, memory.open() as file:
-        north, south, outside = file.sample([(4.2, 45.01), (4.2, 44.99), (4.2, 45.07)])
-    assert (list(north), list(south), list(outside)) == ([200, 20, 20, 20], [20, 20, 200, 20], [0, 0, 0, 0])
+@pytest.mark.usefixtures("plug_ins")
+@pytest.mark.parametrize("apart_deg", [0.18, 2], ids=["side by side", "far apart"])
+def test_a_plug_in_may_return_other_bands_and_types(apart_deg: float, tmp_path: Path) -> None:
+    tiles = [step("cloud_mask", capture(45 + north, 4.2 + north, 7200)) for north in (0, apart_deg)]
+    index = run("ndvi_values", *tiles, yields="layers")
+    product = run("in_three_bands", index, size_mb=4500, yields="layers", product=True)
+    (tmp_path / "bands.tif").write_bytes(product)
+
+    red, _, _, infrared = np.moveaxis(decode(step("mosaic", *tiles)).pixels, 2, 0).astype(float)
+    assert cog_validate(tmp_path / "bands.tif", strict=True, quiet=True) == (True, [], [])
+    with rasterio.open(tmp_path / "bands.tif") as file:
+        assert (file.dtypes, file.nodata, file.descriptions) == (("int16",) * 3, -9999, ("a", "b", "c"))
+        read = file.read(1, masked=True) * file.scales[0]
+    assert (read.mask == (red == 0)).all()
+    assert read.compressed() == pytest.approx(
+        ((infrared - red) / (infrared + red + 1e-9))[red > 0], abs=0.002
+    )
+    assert Image.open(io.BytesIO(quicklook(product))).width == 512
 
 
-def test_unusable_imagery_is_found_before_the_run(tmp_path: Path) -> None:
-    with pytest.raises(InputError, match=r"imagery: .*cannot be read"):
-        check_ops(fleet_with(imagery=str(tmp_path / "absent.tif")))
-    with pytest.raises(InputError, match=r"imagery: .*uint16"):
-        check_ops(fleet_with(imagery=write_utm_square(tmp_path / "deep.tif", "uint16")))
+@pytest.mark.usefixtures("plug_ins")
+def test_detections_are_joined_and_delivered_as_geojson() -> None:
+    tiles = [capture(37.9, lon, size_mb=10_000) for lon in (23.5, 23.72)]
+    found = [run("water", tile, size_mb=10_000, yields="detections") for tile in tiles]
+    product = step("mosaic", *found, product=True)
+    water = shapely.union_all([shape(feature["geometry"]) for feature in json.loads(product)["features"]])
+    saronic_gulf, salamis, athens = shapely.points([(23.57, 37.84), (23.47, 37.92), (23.76, 37.96)])
+    assert list(shapely.contains(water, [saronic_gulf, salamis, athens])) == [True, False, False]
+    assert len(describe(product).shots) == 2
+    cut_short = product[: product.index(b"\n") + 20]
+    assert describe(cut_short) == describe(product) and quicklook(cut_short) != quicklook(product)
 
 
-@pytest.mark.parametrize("name", ["x" * 5000, "a\\u0000b"], ids=["too long", "with a null"])
-def test_an_impossible_path_to_imagery_is_an_error_in_the_fleet_file(tmp_path: Path, name: str) -> None:
-    text = (EXAMPLE.parent / "kestrel.toml").read_text() + f'\n[overfly]\nimagery = "{name}"\n'
-    (tmp_path / "fleet.toml").write_text(text)
-    with pytest.raises(InputError, match=r"`imagery` names .* which is not a file"):
-        load_fleet(tmp_path / "fleet.toml")
+@pytest.mark.usefixtures("plug_ins")
+def test_a_detection_outside_the_ordered_area_is_left_out() -> None:
+    triangle = (((4.15, 44.95), (4.25, 44.95), (4.2, 45.05)),)
+    tile = IMAGER.capture(Shot("a-000", *FARMLAND, 0, 0, 0, triangle), 3000, product=False)
+    [feature] = json.loads(run("two_points", tile, yields="detections", product=True))["features"]
+    assert feature["geometry"]["coordinates"] == [4.2, 45] and feature["properties"] == {"score": 0.5}
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_a_result_is_kept_at_its_own_size_within_its_limit_and_fails_beyond_it() -> None:
+    tile = step("orthorectify", capture(*FARMLAND), size_mb=4000)
+    assert describe(run("unchanged", tile, size_mb=3400, product=True)).width == 100
+    with pytest.raises(OverflyError, match=r"at most 1.25 times the 20,[0-9]+ bytes .* not 40,000"):
+        run("unchanged", tile, size_mb=2000, product=True)
+    assert describe(run("unchanged", tile, size_mb=2000, product=True, size_limit=2)).width == 100
+    # In a world that varies, a plug-in that keeps to what it declared may be asked for less.
+    assert describe(run("unchanged", tile, size_mb=2000, product=True, output_ratio=1)).width == 100
+
+
+@pytest.mark.usefixtures("plug_ins")
+@pytest.mark.parametrize(
+    ("op", "yields", "message"),
+    [
+        ("ndvi_values", "raster", "a Raster, since `yields` is 'raster' in the fleet file, not Layers"),
+        ("ndvi", "detections", "Detections, since"),
+        ("bad_nodata", "layers", "a nodata that uint8 can hold exactly, not -1"),
+        ("not_features", "detections", "number 0 is not one"),
+        ("in_metres", "detections", "feature 0 is not on Earth"),
+        ("too_many", "detections", "at most 1.25 times"),
+    ],
+)
+def test_a_result_of_the_wrong_kind_is_explained(op: str, yields: str, message: str) -> None:
+    with pytest.raises(OverflyError, match=f"plug-in for {op} must return .*{message}"):
+        run(op, capture(*FARMLAND), yields=yields)
+
+
+@pytest.mark.parametrize(
+    ("last", "inputs", "said"),
+    [
+        ("mosaic", ["ships"], None),
+        ("index", ["ships", "index"], None),
+        ("change", ["ships"], "change cannot read detections"),
+        ("mosaic", ["index"], "mosaic cannot read layers"),
+        ("mosaic", ["ships", "cap"], "mosaic cannot read detections and raster"),
+    ],
+)
+def test_a_job_may_not_give_a_built_in_operation_what_it_cannot_read(
+    last: str, inputs: list[str], said: str | None
+) -> None:
+    own = {"ships": OpCost(40, 0.1, yields="detections"), "index": OpCost(40, 0.1, yields="layers")}
+    fleet = replace(small(), ops=small().ops | own)
+    steps = [
+        {"id": "cap", "op": "capture", "lat": 45, "lon": 4, "size_mb": 100},
+        *({"id": op, "op": op, "inputs": ["cap"]} for op in own if op in inputs),
+        {"id": "last", "op": last, "inputs": inputs},
+        {"id": "out", "op": "downlink", "inputs": ["last"]},
+    ]
+    with pytest.raises(InputError, match=said) if said else nullcontext():
+        parse_job({"key": "k", "steps": steps}, fleet)

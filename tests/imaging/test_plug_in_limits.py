@@ -51,7 +51,7 @@ def compute(op: str, place: tuple[float, float] = FARMLAND, **limits: float) -> 
         ("stops_its_group", "did not finish within 2 s"),
         ("returns_a_point", "must return an area that covers some ground"),
         ("returns_no_grid", "must return a Raster with a Grid"),
-        ("returns_too_much", "as its `output_ratio` says"),
+        ("returns_too_much", "that its `output_ratio` declares"),
         ("swarms", "ran more than 32 processes"),
         ("escapes", "moved a process out of its process group"),
         ("import_hangs", "did not finish within 2 s"),

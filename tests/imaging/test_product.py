@@ -1,16 +1,20 @@
 """Products as GDAL reads them."""
 
+import io
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
+from PIL import Image
 from rasterio.enums import ColorInterp
 from rio_cogeo import cog_validate
 
 from overfly.imaging import cog
 from overfly.imaging.encoding import decode
-from overfly.imaging.product import describe, quicklook
+from overfly.imaging.operations import GAINED, LOST
+from overfly.imaging.product import describe
+from overfly.imaging.quicklook import LEGEND_HEIGHT, quicklook
 from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError
 from tests.imaging.scenes import FARMLAND, capture, step
@@ -59,10 +63,18 @@ def test_a_quicklook_is_the_picture_enlarged_with_clear_holes() -> None:
     expected = decode(step("orthorectify", masked, size_mb=1))
     png = quicklook(step("orthorectify", masked, size_mb=1, product=True))
     with rasterio.MemoryFile(png) as memory, memory.open() as file:
-        assert (file.driver, file.shape) == ("PNG", (512, 512))
-        picture = np.moveaxis(file.read(), 0, 2)[::8, ::8]
+        assert (file.driver, file.shape) == ("PNG", (512 + LEGEND_HEIGHT, 512))
+        picture = np.moveaxis(file.read(), 0, 2)[:512:8, ::8]
     assert (picture[:, :, :3] == expected.pixels[:, :, :3]).all()
     assert (picture[:, :, 3] == 255 * expected.has_data).all()
+
+
+def test_a_change_product_says_what_its_values_and_colours_mean() -> None:
+    product = step("change", capture(*FARMLAND), product=True)
+    with rasterio.MemoryFile(product) as memory, memory.open() as file:
+        assert (file.descriptions[3], file.scales[3], file.offsets[3]) == ("vegetation change", 1 / 128, -1)
+    legend = np.asarray(Image.open(io.BytesIO(quicklook(product))))[-LEGEND_HEIGHT:, :, :3]
+    assert all((legend == colour).all(axis=2).any() for colour in (GAINED, LOST))
 
 
 @pytest.mark.parametrize("length", [0, 5, 100, 400])

@@ -1,15 +1,19 @@
 import json
 from contextlib import suppress
 
+import numpy as np
 import pytest
 import shapely
 from hypothesis import given
 from hypothesis import strategies as st
 from shapely.geometry import mapping, shape
 
+from overfly.imaging.footprints import footprint, ground_of
 from overfly.model.errors import InputError
-from overfly.orders.areas import Tile, footprint, tiles_of
-from tests.fleets import EXAMPLES
+from overfly.model.job_format import job_to_json, parse_job
+from overfly.orders.areas import Tile, as_geojson, tiles_of
+from overfly.orders.recipes import write_job
+from tests.fleets import EXAMPLES, small
 
 PORT = json.loads((EXAMPLES / "port.geojson").read_text())
 
@@ -32,7 +36,41 @@ def test_every_wrapping_of_an_area_gives_the_same_tiles():
 
 def test_what_fits_in_one_tile_takes_one():
     assert tiles_of({"type": "Point", "coordinates": [4.14, 51.95, 30]}) == [Tile(51.95, 4.14)]
-    assert tiles_of(box(-0.08, -0.08, 0.08, 0.08)) == [Tile(0, 0)]
+    assert [tile[:2] for tile in tiles_of(box(-0.08, -0.08, 0.08, 0.08))] == [(0, 0)]
+
+
+def test_an_area_may_be_a_shapely_geometry_or_a_file():
+    for area in (shape(PORT["geometry"]), EXAMPLES / "port.geojson", str(EXAMPLES / "port.geojson")):
+        assert tiles_of(as_geojson(area)) == tiles_of(PORT)
+    with pytest.raises(InputError, match=r"absent\.geojson: No such file"):
+        as_geojson("absent.geojson")
+
+
+@pytest.mark.parametrize("radius_deg", [1e-7, 0.05, 0.6])
+def test_an_intricate_or_tiny_area_gives_a_valid_job_that_covers_it(radius_deg):
+    angles = np.linspace(0, 2 * np.pi, 2000, endpoint=False)
+    radii = radius_deg * (1 + 0.1 * np.sin(200 * angles))
+    area = shapely.Polygon(np.column_stack([radii * np.cos(angles), 40 + radii * np.sin(angles)]))
+    job = parse_job(job_to_json(write_job("mosaic", mapping(area))), small())
+    captures = [step for step in job.steps if step.op == "capture"]
+    assert sum(len(ring) for step in captures for ring in step.outline) <= 4096
+    assert shapely.union_all([ground_of(step) for step in captures]).covers(area)
+
+
+@pytest.mark.parametrize(
+    ("outline", "said"),
+    [
+        ([[[4, 45], [4.01, 45]]], "three or more positions"),
+        ([[[45, 4], [45.01, 4], [45, 4.01]]], "reaches beyond the tile"),
+        ([[[4, 45], [4.01, 45], [4.02, 45]]], "must span at least"),
+        ([[[4, 45], [4.01, 45], [4, 45.01]]] * 100, "300 positions"),
+    ],
+)
+def test_a_bad_outline_is_explained(outline, said):
+    job = job_to_json(write_job("mosaic", {"type": "Point", "coordinates": [4, 45]}))
+    job["steps"][0]["outline"] = outline
+    with pytest.raises(InputError, match=f"`outline` .*{said}"):
+        parse_job(job, small())
 
 
 def test_a_hole_is_not_captured():
@@ -45,7 +83,7 @@ def test_an_area_across_the_antimeridian_is_one_area():
         [shapely.box(179.95, -17, 180, -16.9), shapely.box(-180, -17, -179.9, -16.9)]
     )
     tiles = tiles_of(mapping(halves))
-    assert tiles == [Tile(-16.95, -179.975)]
+    assert [tile[:2] for tile in tiles] == [(-16.95, -179.975)]
     assert shape(footprint(tiles)).covers(halves)
 
 
@@ -59,6 +97,7 @@ def test_the_tiles_cover_the_area(lon, lat, offsets, filled):
     points = shapely.MultiPoint([(round(lon + x, 6), round(lat + y, 6)) for x, y in offsets])
     area = points.convex_hull if filled else points
     assert shape(footprint(tiles_of(mapping(area)))).covers(area)
+    parse_job(job_to_json(write_job("mosaic", mapping(area))), small())
 
 
 @pytest.mark.parametrize(

@@ -14,8 +14,13 @@ def test_a_recipe_writes_a_valid_job_on_the_terms_given(recipe, side_deg, count)
     terms = Terms(priority="urgent", deadline_s=5000, not_before_s=60, min_sun_elevation_deg=10, tile_mb=200)
     job = parse_job(job_to_json(write_job(recipe, area, terms)), small())
     assert (recipe_of(job), job.priority, job.deadline_s, job.not_before_s) == (recipe, "urgent", 5000, 60)
-    captures = [(s.lat, s.lon, s.size_mb, s.min_sun_elevation_deg) for s in job.steps if s.op == "capture"]
-    assert captures == [(*tile, 200, 10) for tile in tiles_of(area)] and len(captures) == count
+    captures = [
+        (s.lat, s.lon, s.outline, s.size_mb, s.min_sun_elevation_deg) for s in job.steps if s.op == "capture"
+    ]
+    assert (
+        captures == [(*tile, pytest.approx(200 * tile.share), 10) for tile in tiles_of(area)]
+        and len(captures) == count
+    )
     assert {step.op for step in job.steps} == RECIPES[recipe].ops | {"capture", "downlink"}
 
 

@@ -8,7 +8,8 @@ from pystac.validation import JsonSchemaSTACValidator
 from shapely.geometry import Point, shape
 
 from overfly.imaging.imager import Imager
-from overfly.imaging.product import HEAD_BYTES, describe, quicklook
+from overfly.imaging.product import HEAD_BYTES, describe
+from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
 from overfly.model.job import Delivery, JobRecord
 from overfly.orders.stac import EXTENSIONS, stac_item

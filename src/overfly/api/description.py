@@ -41,7 +41,7 @@ _CALLS = {
     "get /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404)),
     "delete /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404, 409)),
     "get /v1/jobs/{key}/history": _Call(JobHistory, (200, 403, 404, 409)),
-    "get /v1/jobs/{key}/product": _Call("image/tiff", (*_ABOUT_A_PRODUCT, 206, 416)),
+    "get /v1/jobs/{key}/product": _Call("image/tiff application/geo+json", (*_ABOUT_A_PRODUCT, 206, 416)),
     "get /v1/jobs/{key}/stac": _Call("application/geo+json", _ABOUT_A_PRODUCT),
     "get /v1/jobs/{key}/quicklook": _Call("image/png", _ABOUT_A_PRODUCT),
     "get /v1/changes": _Call("text/event-stream", (200, 422)),
@@ -133,7 +133,9 @@ def _typed(description: Schema) -> Schema:
     description.setdefault("components", {}).setdefault("schemas", {}).update(named)
 
     def content(kind: object) -> Schema:
-        return {kind: {}} if isinstance(kind, str) else {"application/json": {"schema": schema_of[kind]}}
+        if isinstance(kind, str):
+            return {media_type: {} for media_type in kind.split()}
+        return {"application/json": {"schema": schema_of[kind]}}
 
     for path, operations in description["paths"].items():
         for method, operation in operations.items():

@@ -14,8 +14,8 @@ from starlette.types import Send
 
 from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery, Parts
+from overfly.model.job_format import product_type
 
-_TIFF = "image/tiff"
 _ONE_RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})", re.ASCII | re.IGNORECASE)
 _CHUNK_BYTES = 1 << 20
 
@@ -32,14 +32,14 @@ class _Stream(StreamingResponse):
 
 def send_whole(product: bytes, delivery: Delivery, asked: Mapping[str, str]) -> Response:
     span, code, headers = _choose(len(product), delivery, asked)
-    return Response(product[span.start : span.stop], code, headers, _TIFF)
+    return Response(product[span.start : span.stop], code, headers, product_type(product))
 
 
 async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Mapping[str, str]) -> Response:
     """Stream a large product. Raises `Unavailable` if its first part cannot be read."""
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
-    async def chunks() -> AsyncIterator[bytes]:
+    async def chunks(span: range) -> AsyncIterator[bytes]:
         for index in range(parts.count):
             start, stop = parts.start_byte(index), parts.start_byte(index + 1)
             if stop <= span.start or start >= span.stop:
@@ -56,9 +56,10 @@ async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Ma
         async for chunk in rest:
             yield chunk
 
-    body = chunks()
+    body = chunks(span)
     first = await anext(body)
-    return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, _TIFF)
+    media_type = product_type(await anext(chunks(range(1))) if span.start else first)
+    return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, media_type)
 
 
 def _choose(

@@ -15,6 +15,7 @@ from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
 from overfly.model.overview import Overview
 from overfly.orbits.ephemeris import KNOT_S, Propagator
+from overfly.orders.resolution import resolutions_m
 
 INTERVAL_S = 600
 _decode_overview = msgspec.json.Decoder(Overview).decode
@@ -42,6 +43,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "epoch": fleet.epoch,
             "satellites": satellites,
             "stations": fleet.stations,
+            "resolution_m": resolutions_m(fleet),
         }
         here = {
             "site": host.name,

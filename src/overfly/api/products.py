@@ -8,7 +8,7 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_json, key_in, respond
 from overfly.ground.service.jobs import JobService
-from overfly.imaging.product import HEAD_BYTES, quicklook
+from overfly.imaging.product import HEAD_BYTES
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
 
@@ -34,11 +34,16 @@ def product_routes(service: JobService) -> APIRouter:
                 break
         return Answer(200, record, body=head)
 
-    # Import GEOS only when it is needed, because satellites are forked from the process that loads this module.
+    # GEOS and Pillow are imported late, because satellites are forked from the process that loads this module.
     def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
         from overfly.orders.stac import stac_item
 
         return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook")
+
+    def png_of(head: bytes) -> bytes:
+        from overfly.imaging.quicklook import quicklook
+
+        return quicklook(head)
 
     @routes.get("/stac")
     async def stac(request: Request, key: str) -> Response:
@@ -52,10 +57,10 @@ def product_routes(service: JobService) -> APIRouter:
 
     @routes.get("/quicklook")
     async def picture(request: Request, key: str) -> Response:
-        """Get the product as a PNG, which is transparent where clouds were cut out."""
+        """Get the product as a PNG with a legend. It is transparent where clouds were cut out."""
         answer = await head_of(request, key)
         if answer.body is None:
             return respond(answer)
-        return Response(await asyncio.to_thread(quicklook, answer.body), media_type="image/png")
+        return Response(await asyncio.to_thread(png_of, answer.body), media_type="image/png")
 
     return routes

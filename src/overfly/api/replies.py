@@ -13,6 +13,7 @@ from starlette.requests import ClientDisconnect
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.job import Answer, ErrorBody
+from overfly.model.job_format import product_type
 
 BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
@@ -66,7 +67,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
     if not isinstance(answer, Answer):
         return as_json(200, answer)
     if answer.body is not None:
-        return Response(answer.body, answer.code, media_type="image/tiff")
+        return Response(answer.body, answer.code, media_type=product_type(answer.body))
     if answer.code < 300:
         return as_json(answer.code, answer.record)
     complaint = ErrorBody(

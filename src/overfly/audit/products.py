@@ -64,7 +64,14 @@ class Products:
             return
         shots = {
             event.step: Shot(
-                event.node, step.lat, step.lon, event.start, event.off_nadir_deg, event.azimuth_deg
+                event.node,
+                step.lat,
+                step.lon,
+                event.start,
+                event.off_nadir_deg,
+                event.azimuth_deg,
+                step.outline,
+                step.baseline_s,
             )
             for event in log.all(Captured)
             if accepted.attempts[event.step] == event.attempt

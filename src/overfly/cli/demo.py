@@ -126,7 +126,7 @@ def _cgroup_limit(name: str) -> list[int]:
 
 
 def _draw_quicklooks(products: Path) -> int:
-    from overfly.imaging.product import quicklook
+    from overfly.imaging.quicklook import quicklook
 
     paths = sorted(products.glob("*.tif"))[:QUICKLOOKS]
     for path in paths:

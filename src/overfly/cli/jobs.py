@@ -93,7 +93,9 @@ def wait(
 def download(
     address: FleetAddress,
     key: Key,
-    out: Annotated[Path, typer.Option("--out", "-o", help="A .tif file, or a folder for KEY.tif.")] = Path(),
+    out: Annotated[
+        Path, typer.Option("--out", "-o", help="A file, or a folder for KEY.tif or KEY.geojson.")
+    ] = Path(),
     as_json: AsJson = False,
 ) -> None:
     """Fetch a product, with a picture and a STAC item. It resumes if cut short, and checks the checksum."""

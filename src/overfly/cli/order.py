@@ -12,7 +12,7 @@ from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_js
 from overfly.cli.options import AsJson, positive
 from overfly.model.errors import InputError
 from overfly.model.job_format import DAYLIGHT_DEG, job_to_json
-from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, Terms, write_job
+from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, Terms, job_over
 
 RecipeName = StrEnum("RecipeName", list(RECIPES))  # type: ignore[misc]
 _WINDOW = "2027-01-05T09:00Z/2027-01-05T12:00Z"
@@ -61,9 +61,19 @@ def order(
             "--or-best", help="If --max-cloud cannot be met in time, deliver the clearest captures."
         ),
     ] = False,
+    resolution: Annotated[
+        float | None, typer.Option(min=0.01, max=10_000, help="The size of the product's pixels, in metres.")
+    ] = None,
     tile_mb: Annotated[
-        float, typer.Option(callback=positive, help="The size of each capture.")
+        float,
+        typer.Option(callback=positive, help="The size of a whole tile's capture, without --resolution."),
     ] = DEFAULT_TERMS.tile_mb,
+    since: Annotated[
+        str | None,
+        typer.Option(
+            metavar="TIME|KEY", help="For change: go back to this time, or to an earlier product's."
+        ),
+    ] = None,
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
@@ -71,8 +81,12 @@ def order(
 
     It is captured in daylight, and its deadline counts from the next daylight.
     """
+    from overfly.orders.areas import tiles_of  # loads GEOS, which most commands can do without
+
     if best_effort and max_cloud is None:
         raise InputError("--or-best applies to a limit on cloud; give --max-cloud too")
+    if since is not None and recipe.value != "change":
+        raise InputError("--since says what a change is measured from; order `change`, or leave it out")
     terms = Terms(
         key=key,
         priority="urgent" if urgent else "routine",
@@ -88,11 +102,30 @@ def order(
     )
     area = read_json(aoi, "examples/port.geojson")
     try:
-        job = write_job(recipe.value, area, terms)
+        tiles = tiles_of(area)
     except InputError as error:
         raise InputError(f"{aoi}: {error}") from None
     with address.connect() as client:
-        place(client, job_to_json(job), dry_run, then_wait, download, timeout, as_json)
+        if resolution is not None:
+            terms = client.at_resolution(resolution, recipe.value, terms)
+        if since is not None:
+            terms = client.since(_time_or_key(since), terms)
+        place(
+            client,
+            job_to_json(job_over(tiles, recipe.value, terms)),
+            dry_run,
+            then_wait,
+            download,
+            timeout,
+            as_json,
+        )
+
+
+def _time_or_key(since: str) -> datetime | str:
+    try:
+        return datetime.fromisoformat(since)
+    except ValueError:
+        return since
 
 
 def _times(window: str) -> tuple[datetime, datetime]:

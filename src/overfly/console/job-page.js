@@ -125,13 +125,14 @@ export class JobPage {
     return [
       this.#picture && html("img", { src: this.#picture, alt: "A quick look at the product" }),
       html("dl", {}, Object.entries(facts).flatMap(([name, value]) => [html("dt", {}, name), html("dd", { title: value }, value)])),
-      html("button", { onclick: () => download(record.key) }, "Download the GeoTIFF"),
+      html("button", { onclick: () => download(record.key) }, "Download the product"),
     ];
   }
 }
 
 async function download(key) {
-  const href = URL.createObjectURL(await (await call(`${jobPath(key)}/product`, 600)).blob());
-  html("a", { href, download: `${key}.tif` }).click();
+  const product = await (await call(`${jobPath(key)}/product`, 600)).blob();
+  const href = URL.createObjectURL(product);
+  html("a", { href, download: `${key}.${product.type === "image/tiff" ? "tif" : "geojson"}` }).click();
   URL.revokeObjectURL(href);
 }

@@ -4,17 +4,34 @@ from typing import Protocol
 
 from overfly.imaging.grid import Bounds, Grid, cos_deg, lon_stretch, wrap_lon
 from overfly.imaging.raster import Raster, Shot, Words, as_pixels
+from overfly.model.job import Outline, beside
 
 TILE_DEG = 0.186
 """A tile's side in degrees of latitude: 20.7 km, so that tiles 20 km apart overlap a little."""
 
 
 class Earth(Protocol):
-    """A source of imagery: the synthetic terrain, or the user's own GeoTIFF."""
+    """A source of imagery: the synthetic terrain, or the user's own scenes."""
 
-    def seen(self, grid: Grid, time_s: float) -> Words: ...
+    def seen(self, grid: Grid, time_s: float) -> Words:
+        """Return what a camera sees at that time."""
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words: ...
+    def cloudless(self, grid: Grid, time_s: float) -> Words:
+        """Return the ground as it was at that time."""
+
+    def earlier(self, grid: Grid, time_s: float) -> Words:
+        """Return the cloudless ground that a capture of that time is compared with, unless it names a baseline."""
+
+
+class Framed(Protocol):
+    """A tile's centre, and the outline of what is wanted of it, as a capture's step and its shot have them."""
+
+    @property
+    def lat(self) -> float: ...
+    @property
+    def lon(self) -> float: ...
+    @property
+    def outline(self) -> Outline: ...
 
 
 def tile_bounds(lat: float, lon: float) -> Bounds:
@@ -24,21 +41,38 @@ def tile_bounds(lat: float, lon: float) -> Bounds:
     return Bounds(west, max(lat - half_lat, -90.0), west + 2 * half_lon, min(lat + half_lat, 90.0))
 
 
+def window_of(shot: Framed) -> Bounds:
+    """Return the ground that the camera reads out: the box around the shot's outline, or else its whole tile."""
+    if not shot.outline:
+        return tile_bounds(shot.lat, shot.lon)
+    lons, lats = zip(*(position for ring in rings_of(shot) for position in ring), strict=True)
+    west = wrap_lon(min(lons))
+    return Bounds(west, min(lats), west + (max(lons) - min(lons)), max(lats))
+
+
+def rings_of(shot: Framed) -> Outline:
+    """Return the shot's outline, with longitudes that run on past 180 degrees so that it is in one piece."""
+    return tuple(tuple((beside(lon, shot.lon), lat) for lon, lat in ring) for ring in shot.outline)
+
+
 def photograph(earth: Earth, shot: Shot, pixels: int) -> Raster:
     """Return the image of `earth` that the camera takes in `shot`, with about `pixels` pixels."""
-    area = tile_bounds(shot.lat, shot.lon)
-    half_lat = TILE_DEG / 2
-    half_lon = half_lat * lon_stretch(shot.lat)
+    area = window_of(shot)
+    half_lon, half_lat = (area.east - area.west) / 2, (area.north - area.south) / 2
 
-    # A square, stretched by 1 / cos(off nadir) along the azimuth, then grown to hold the whole tile.
+    # The window, stretched by 1 / cos(off nadir) along the azimuth, then grown to hold all of it.
     stretch = 1 / max(cos_deg(shot.off_nadir_deg), 0.25)
     east, north = cos_deg(shot.azimuth_deg - 90), cos_deg(shot.azimuth_deg)
     wide, tall = 1 + (stretch - 1) * east * east, 1 + (stretch - 1) * north * north
     shear = (stretch - 1) * east * north
     grow = 1.02 * (max(wide, tall) + abs(shear)) / stretch
     x, y = half_lon * grow, half_lat * grow
-    corner_lon, corner_lat = area.west + half_lon + x * (shear - wide), shot.lat + y * (tall - shear)
+    corner_lon, corner_lat = (
+        area.west + half_lon + x * (shear - wide),
+        area.south + half_lat + y * (tall - shear),
+    )
     footprint = Grid(2, 2, corner_lon, corner_lat, x * wide, -y * tall, -x * shear, y * shear)
 
-    grid = footprint.resized(pixels)
+    across, down = area.sides_deg
+    grid = footprint.resized(pixels, across / down)
     return Raster(as_pixels(earth.seen(grid, shot.time_s)), grid, area, shots=(shot,))

@@ -1,81 +1,88 @@
 """Writes a product: a Cloud Optimized GeoTIFF in EPSG:4326, with its provenance as JSON in the description.
 
 All directories come first, then the tiles, smallest overview first. This module writes the bytes itself, without
-compression, because its checksum must not depend on a machine's version of GDAL or zlib.
+compression, because its checksum must not depend on a machine's version of GDAL or zlib. A *sparse* product, of an
+area that fills little of its box, has small tiles and leaves out those without data.
 """
 
 import math
 import struct
+from collections.abc import Sequence
+from datetime import datetime, timedelta
+from functools import lru_cache
 from html import escape
+from typing import Any
 
 import msgspec
-import numpy as np
+from numpy.typing import NDArray
 
-from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.raster import BANDS, Pixels, Raster, Shot
+from overfly.imaging.provenance import provenance_of
+from overfly.imaging.raster import Band, Layers, filled, has_data
 
-TILE = 512
+TILE, SPARSE_TILE = 512, 64
+SMALLEST_OVERVIEW_BYTES = 1 << 20
+"""Overviews are added until one is no larger than this, and no more than `TILE` pixels across."""
 BIG_BYTES = 2**32 - 2**24
 """The size of pixel data from which a product is written as a BigTIFF, because offsets may not fit in 32 bits."""
 
 _Field = tuple[str, list[int] | list[float] | bytes]
 """A TIFF field: the `struct` letter of its type, and its values."""
 _TYPE_CODES = {"B": 2, "H": 3, "I": 4, "d": 12, "Q": 16}
+_SAMPLE_FORMATS = {"u": 1, "i": 2, "f": 3}
 _GEO_KEYS = [1, 1, 0, 3, 1024, 0, 1, 2, 1025, 0, 1, 1, 2048, 0, 1, 4326]
 """The GeoTIFF key directory. It says that coordinates are geographic, in EPSG:4326, and that a pixel is an area."""
 
 
-class Provenance(msgspec.Struct, frozen=True):
-    """The metadata that a product carries."""
-
-    bounds: Bounds
-    width: int
-    height: int
-    bands: tuple[str, ...]
-    shots: tuple[Shot, ...]
-    lineage: str
-    """A digest of every operation and input behind the product."""
+def write_cog(layers: Layers, lineage: bytes, epoch: datetime, *, sparse: bool = False) -> bytes:
+    """Return `layers` as a Cloud Optimized GeoTIFF. The times of its shots count from `epoch`."""
+    side = SPARSE_TILE if sparse else TILE
+    steps = [2**level for level in range(len(level_shapes(layers)))]
+    levels = [_cut(layers.values[::step, ::step], layers.nodata, side, sparse=sparse) for step in steps]
+    head = cog_head(layers, lineage, epoch, [[tile is not None for tile in tiles] for tiles in levels], side)
+    return b"".join([head, *(tile.data for tiles in reversed(levels) for tile in tiles if tile is not None)])
 
 
-def write_cog(raster: Raster, lineage: bytes) -> bytes:
-    """Return `raster` as a Cloud Optimized GeoTIFF. Its grid must be north-up and cover exactly `raster.area`."""
-    steps = [2**level for level in reversed(range(len(level_shapes(raster.grid))))]
-    tiles = (tile.data for step in steps for tile in _cut(raster.pixels[::step, ::step]))
-    return b"".join([cog_head(raster, lineage), *tiles])
-
-
-def level_shapes(grid: Grid) -> list[tuple[int, int]]:
+def level_shapes(layers: Layers) -> list[tuple[int, int]]:
     """Return the height and width of the image, and then of each overview."""
-    shapes = [(grid.height, grid.width)]
-    while max(shapes[-1]) > TILE:
+    shapes = [(layers.grid.height, layers.grid.width)]
+    while max(shapes[-1]) > TILE or math.prod(shapes[-1]) * _pixel_bytes(layers) > SMALLEST_OVERVIEW_BYTES:
         shapes.append(((shapes[-1][0] + 1) // 2, (shapes[-1][1] + 1) // 2))
     return shapes
 
 
-def tile_shape(height: int, width: int) -> tuple[int, int]:
+def tile_shape(height: int, width: int, side: int = TILE) -> tuple[int, int]:
     """Return a tile's height and width. A small image is one tile, padded to TIFF's multiple of 16 pixels."""
-    return min(TILE, height + -height % 16), min(TILE, width + -width % 16)
+    return min(side, height + -height % 16), min(side, width + -width % 16)
 
 
 def tile_count(height: int, width: int) -> int:
     return -(-height // TILE) * -(-width // TILE)
 
 
-def cog_head(raster: Raster, lineage: bytes) -> bytes:
-    """Return the TIFF header and directories, which come before the pixel data and do not depend on its values."""
-    shapes = level_shapes(raster.grid)
-    counts = [tile_count(*shape) for shape in shapes]
-    tile_bytes = [math.prod(tile_shape(*shape)) * BANDS for shape in shapes]
-    sizes = [count * size for count, size in zip(counts, tile_bytes, strict=True)]
-    big = sum(sizes) >= BIG_BYTES
-    directories = [_image_fields(*shape) for shape in shapes]
-    directories[0] |= _main_fields(raster, lineage)
+def cog_head(
+    layers: Layers, lineage: bytes, epoch: datetime, present: Sequence[Sequence[bool]], side: int = TILE
+) -> bytes:
+    """Return the TIFF header and directories, which come before the pixel data and do not depend on its values.
 
-    def head(data_start: int) -> bytes:
-        for i, fields in enumerate(directories):
-            first = data_start + sum(sizes[i + 1 :])
-            offsets = list(range(first, first + sizes[i], tile_bytes[i]))
+    `present` says which tiles are stored, for the image and then for each overview.
+    """
+    shapes = level_shapes(layers)
+    sizes = [
+        [math.prod(tile_shape(*shape, side)) * _pixel_bytes(layers) * is_there for is_there in tiles]
+        for shape, tiles in zip(shapes, present, strict=True)
+    ]
+    big = sum(map(sum, sizes)) >= BIG_BYTES
+    directories = [_image_fields(layers, *shape, side) for shape in shapes]
+    directories[0] |= _main_fields(layers, lineage, epoch)
+
+    def head(start: int) -> bytes:
+        for fields, tiles in zip(reversed(directories), reversed(sizes), strict=True):
+            offsets = []
+            for size in tiles:
+                offsets.append(start if size else 0)
+                start += size
             fields[324] = "Q" if big else "I", offsets  # TileOffsets
+            fields[325] = "I", tiles  # TileByteCounts
         out = b"II" + (struct.pack("<HHHQ", 43, 8, 0, 16) if big else struct.pack("<HI", 42, 8))
         for fields in directories:
             out += _directory(fields, len(out), big=big, last=fields is directories[-1])
@@ -84,53 +91,72 @@ def cog_head(raster: Raster, lineage: bytes) -> bytes:
     return head(len(head(0)))
 
 
-def _cut(pixels: Pixels) -> list[Pixels]:
-    """Cut an image into tiles, row by row."""
-    height, width, _ = pixels.shape
-    down, across = tile_shape(height, width)
-    tiles = []
+def _pixel_bytes(layers: Layers) -> int:
+    return len(layers.bands) * layers.values.itemsize
+
+
+def _cut(values: NDArray[Any], nodata: float, side: int, *, sparse: bool) -> list[NDArray[Any] | None]:
+    """Cut an image into tiles, row by row. If it is `sparse`, a tile without data is None."""
+    height, width, bands = values.shape
+    down, across = tile_shape(height, width, side)
+    tiles: list[NDArray[Any] | None] = []
     for top in range(0, height, down):
+        strip = values[top : top + down]
+        used = has_data(strip, nodata) if sparse else None
         for left in range(0, width, across):
-            part = pixels[top : top + down, left : left + across]
-            tiles.append(np.zeros((down, across, BANDS), np.uint8))
-            tiles[-1][: part.shape[0], : part.shape[1]] = part
+            if used is not None and not used[:, left : left + across].any():
+                tiles.append(None)
+                continue
+            part, tile = strip[:, left : left + across], filled((down, across, bands), nodata, values.dtype)
+            tile[: part.shape[0], : part.shape[1]] = part
+            tiles.append(tile)
     return tiles
 
 
-def _image_fields(height: int, width: int) -> dict[int, _Field]:
-    down, across = tile_shape(height, width)
-    return {
+def _image_fields(layers: Layers, height: int, width: int, side: int) -> dict[int, _Field]:
+    (down, across), bands, kind = tile_shape(height, width, side), len(layers.bands), layers.values.dtype
+    colours = 3 if [band.name for band in layers.bands[:3]] == ["red", "green", "blue"] else 1
+    fields: dict[int, _Field] = {
         254: ("I", [1]),  # NewSubfileType: an overview
         256: ("I", [width]),  # ImageWidth
         257: ("I", [height]),  # ImageLength
-        258: ("H", [8] * BANDS),  # BitsPerSample
+        258: ("H", [8 * kind.itemsize] * bands),  # BitsPerSample
         259: ("H", [1]),  # Compression: none
-        262: ("H", [2]),  # PhotometricInterpretation: RGB
-        277: ("H", [BANDS]),  # SamplesPerPixel
+        262: ("H", [2 if colours == 3 else 1]),  # PhotometricInterpretation: RGB, or grey
+        277: ("H", [bands]),  # SamplesPerPixel
         284: ("H", [1]),  # PlanarConfiguration: bands interleaved
         322: ("H", [across]),  # TileWidth
         323: ("H", [down]),  # TileLength
-        325: ("I", [down * across * BANDS] * tile_count(height, width)),  # TileByteCounts
-        338: ("H", [0]),  # ExtraSamples: the fourth band is not alpha
-        42113: ("B", b"0\0"),  # GDAL_NODATA
+        42113: ("B", f"{layers.nodata:.17g}\0".encode()),  # GDAL_NODATA
     }
+    if bands > colours:
+        fields[338] = "H", [0] * (bands - colours)  # ExtraSamples: none of them is alpha
+    if kind.kind != "u":
+        fields[339] = "H", [_SAMPLE_FORMATS[kind.kind]] * bands  # SampleFormat
+    return fields
 
 
-def _main_fields(raster: Raster, lineage: bytes) -> dict[int, _Field]:
-    grid, bands = raster.grid, ("red", "green", "blue", raster.measure)
-    provenance = Provenance(raster.area, grid.width, grid.height, bands, raster.shots, lineage.hex())
-    names = "".join(
-        f'<Item name="DESCRIPTION" sample="{i}" role="description">{escape(name)}</Item>'
-        for i, name in enumerate(bands)
-    )
+def _main_fields(layers: Layers, lineage: bytes, epoch: datetime) -> dict[int, _Field]:
+    grid, captured = layers.grid, epoch + timedelta(seconds=min(shot.time_s for shot in layers.shots))
     return {
         254: ("I", [0]),  # NewSubfileType: the image itself
-        270: ("B", msgspec.json.encode(provenance) + b"\0"),  # ImageDescription
+        270: ("B", msgspec.json.encode(provenance_of(layers, lineage)) + b"\0"),  # ImageDescription
+        306: ("B", f"{captured:%Y:%m:%d %H:%M:%S}\0".encode()),  # DateTime
         33550: ("d", [grid.lon_per_column, -grid.lat_per_row, 0]),  # ModelPixelScale
         33922: ("d", [0, 0, 0, grid.lon, grid.lat, 0]),  # ModelTiepoint
         34735: ("H", _GEO_KEYS),  # GeoKeyDirectory
-        42112: ("B", f"<GDALMetadata>{names}</GDALMetadata>\0".encode()),  # GDAL_METADATA
+        42112: ("B", _gdal_metadata(layers.bands)),  # GDAL_METADATA
     }
+
+
+@lru_cache(maxsize=16)
+def _gdal_metadata(bands: tuple[Band, ...]) -> bytes:
+    items = "".join(
+        f'<Item name="{role.upper()}" sample="{i}" role="{role}">{escape(str(value))}</Item>'
+        for i, band in enumerate(bands)
+        for role, value in (("description", band.name), ("scale", band.scale), ("offset", band.offset))
+    )
+    return f"<GDALMetadata>{items}</GDALMetadata>\0".encode()
 
 
 def _directory(fields: dict[int, _Field], start: int, *, big: bool, last: bool) -> bytes:

@@ -1,40 +1,84 @@
-"""The format of an output between steps: a length, a MessagePack header, and the raw pixels."""
+"""The format of an output between steps: a length, a MessagePack header, and the raw pixels or the features as JSON.
+
+A *sparse* image, of an area that fills little of its box, keeps only the pixels that have data. They follow the
+lengths of its runs of pixels, which are in turn without data and with it.
+"""
 
 from collections.abc import Sequence
 from hashlib import blake2b
+from typing import Any
 
 import google_crc32c
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.raster import BANDS, Raster, Shot
+from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
 
 
 class _Header(msgspec.Struct, array_like=True):
     lineage: bytes
+    shots: tuple[Shot, ...]
+    runs: int
+    """How many runs a sparse image has. It is 0 for any other output."""
+
+
+class _RasterHeader(_Header, tag=0):
     grid: Grid
     area: Bounds
     measure: str
-    shots: tuple[Shot, ...]
+    scale: float
+    offset: float
+
+
+class _LayersHeader(_Header, tag=1):
+    grid: Grid
+    bands: tuple[Band, ...]
+    nodata: float
+    data_type: str
+
+
+class _DetectionsHeader(_Header, tag=2):
+    pass
 
 
 _LINEAGE_BYTES = 16
+_ALIGNMENT = 8
+"""Kernels read whole pixels, so they start at a multiple of this many bytes."""
 _write_header = msgspec.msgpack.Encoder().encode
-_read_header = msgspec.msgpack.Decoder(_Header).decode
+_read_header = msgspec.msgpack.Decoder(_RasterHeader | _LayersHeader | _DetectionsHeader).decode
 
 
-def encode(raster: Raster, lineage: bytes) -> bytes:
-    header = _write_header(_Header(lineage, raster.grid, raster.area, raster.measure, raster.shots))
-    padding = bytes(-len(header) % BANDS)  # kernels read whole pixels, so keep them aligned
-    return b"".join((len(header).to_bytes(4, "little"), header, padding, raster.pixels.data))
+def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
+    if isinstance(result, Detections):
+        return _joined(_DetectionsHeader(lineage, result.shots, 0), msgspec.json.encode(result.features))
+    values, runs = result.pixels if isinstance(result, Raster) else result.values, np.zeros(0, np.int64)
+    if sparse:
+        has_data = result.has_data
+        edges = np.flatnonzero(np.diff(has_data.ravel(), prepend=False))
+        values, runs = values[has_data], np.diff(edges, prepend=0, append=has_data.size)
+    common = lineage, result.shots, len(runs), result.grid
+    header = (
+        _RasterHeader(*common, result.area, result.measure, result.scale, result.offset)
+        if isinstance(result, Raster)
+        else _LayersHeader(*common, result.bands, result.nodata, values.dtype.name)
+    )
+    return _joined(header, runs.data, values.data)
 
 
-def decode(data: bytes) -> Raster:
+def decode(data: bytes) -> Result:
     end = _header_end(data)
-    header = _read_header(data[4:end])
-    pixels = np.ndarray((header.grid.height, header.grid.width, BANDS), np.uint8, data, end + -end % BANDS)
-    return Raster(pixels, header.grid, header.area, header.measure, header.shots)
+    header, body = _read_header(data[4:end]), memoryview(data)[end + -end % _ALIGNMENT :]
+    if isinstance(header, _RasterHeader):
+        pixels = _image(body, header, BANDS, "uint8", 0)
+        return Raster(
+            pixels, header.grid, header.area, header.measure, header.shots, header.scale, header.offset
+        )
+    if isinstance(header, _LayersHeader):
+        values = _image(body, header, len(header.bands), header.data_type, header.nodata)
+        return Layers(values, header.grid, header.bands, header.nodata, header.shots)
+    return Detections(msgspec.json.decode(body), header.shots)
 
 
 def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
@@ -47,6 +91,27 @@ def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
     for data in inputs:
         digest.update(data[: _header_end(data)] + google_crc32c.value(data).to_bytes(4, "little"))
     return digest.digest()
+
+
+def _joined(header: _Header, *body: bytes | memoryview) -> bytes:
+    packed = _write_header(header)
+    return b"".join(
+        (len(packed).to_bytes(4, "little"), packed, bytes(-(4 + len(packed)) % _ALIGNMENT), *body)
+    )
+
+
+def _image(
+    body: memoryview, header: _RasterHeader | _LayersHeader, bands: int, data_type: str, nodata: float
+) -> NDArray[Any]:
+    shape = header.grid.height, header.grid.width, bands
+    if not header.runs:
+        return np.ndarray(shape, data_type, body)
+    runs = np.frombuffer(body, np.int64, header.runs)
+    values = filled(shape, nodata, data_type)
+    has_data = np.repeat(np.arange(len(runs)) % 2 == 1, runs).reshape(shape[:2])
+    values[has_data] = np.frombuffer(body[runs.nbytes :], data_type).reshape(-1, bands)
+    values.setflags(write=False)
+    return values
 
 
 def _header_end(data: bytes) -> int:

@@ -10,14 +10,14 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-MIN_SIDE = 64
-"""The minimum width and height of a raster in pixels, however much `byte_scale` shrinks the data."""
-MAX_ASPECT = 6.0
-"""The maximum ratio of a raster's sides, in pixels.
-
-A thinner area gets oblong pixels, because otherwise `MIN_SIDE` on its short side could make the pixel count
-arbitrarily large.
-"""
+KM_PER_DEG = 111.2
+"""The length of a degree of latitude."""
+MAX_ACROSS_KM = 400
+"""The largest width or height of an order. Tiles that lie much further apart are shown in one coarse overview."""
+MIN_PIXELS = 64 * 64
+"""About the fewest pixels that a raster has, however much `byte_scale` shrinks the data."""
+MAX_EMPTY_PIXELS = 2**26
+"""The most pixels that a grid spends on ground between its tiles. They take memory, but are not stored or sent."""
 
 
 def cos_deg(angle_deg: float) -> float:
@@ -46,6 +46,17 @@ class Bounds(Struct, frozen=True, array_like=True):
             return -180, self.south, 180, self.north
         return self.west, self.south, self.east - 360 if self.east > 180 else self.east, self.north
 
+    @property
+    def sides_deg(self) -> tuple[float, float]:
+        """The width and height on the ground, both in degrees of latitude."""
+        return (self.east - self.west) / lon_stretch((self.south + self.north) / 2), self.north - self.south
+
+    @property
+    def ground(self) -> float:
+        """How much ground it covers, in square degrees of latitude."""
+        wide, tall = self.sides_deg
+        return wide * tall
+
 
 class Grid(Struct, frozen=True, array_like=True):
     """The size of an image, and the affine map from its pixels to longitude and latitude.
@@ -63,9 +74,34 @@ class Grid(Struct, frozen=True, array_like=True):
     lon_per_row: float = 0.0
     lat_per_column: float = 0.0
 
-    def resized(self, pixels: int) -> "Grid":
-        """Return a grid with the same footprint and about this many pixels."""
-        width, height = _shape(pixels, self.width / self.height)
+    @property
+    def is_north_up(self) -> bool:
+        return self.lon_per_row == self.lat_per_column == 0 and self.lat_per_row < 0 < self.lon_per_column
+
+    @property
+    def bounds(self) -> Bounds:
+        """The edges of a north-up grid."""
+        south, east = self.lat + self.height * self.lat_per_row, self.lon + self.width * self.lon_per_column
+        return Bounds(self.lon, max(south, -90.0), east, self.lat)
+
+    def window(self, top: int, left: int, rows: int, columns: int, step: int = 1) -> "Grid":
+        """Return the grid of `rows` by `columns` pixels at (`top`, `left`), in this grid coarsened by `step`."""
+        return Grid(
+            columns,
+            rows,
+            self.lon + step * (left * self.lon_per_column + top * self.lon_per_row),
+            self.lat + step * (left * self.lat_per_column + top * self.lat_per_row),
+            step * self.lon_per_column,
+            step * self.lat_per_row,
+            step * self.lon_per_row,
+            step * self.lat_per_column,
+        )
+
+    def resized(self, pixels: int, aspect: float | None = None) -> "Grid":
+        """Return a grid with the same footprint and about this many pixels, `aspect` times as many across as down."""
+        pixels, aspect = max(pixels, MIN_PIXELS), aspect or self.width / self.height
+        width = min(max(round(math.sqrt(pixels * aspect)), 1), pixels)
+        height = round(pixels / width)
         across, down = self.width / width, self.height / height
         return Grid(
             width,
@@ -79,18 +115,17 @@ class Grid(Struct, frozen=True, array_like=True):
         )
 
 
-def grid_over(area: Bounds, pixels: int) -> Grid:
-    """Return a north-up grid of about this many pixels, square on the ground, that fits the area exactly."""
-    lons, lats = area.east - area.west, area.north - area.south
-    width, height = _shape(pixels, lons / lon_stretch((area.south + area.north) / 2) / lats)
-    return Grid(width, height, area.west, area.north, lons / width, -lats / height)
+def grid_over(area: Bounds, pixels: int, ground: float | None = None) -> Grid:
+    """Return a north-up grid that fits the area exactly, with pixels that are square on the ground.
 
-
-def _shape(pixels: int, aspect: float) -> tuple[int, int]:
-    ratio = min(max(aspect, 1 / aspect), MAX_ASPECT)
-    short = max(MIN_SIDE, round(math.sqrt(pixels / ratio)))
-    long = round(short * ratio)
-    return (long, short) if aspect > 1 else (short, long)
+    About `pixels` of them lie on `ground`, in square degrees of latitude, which is by default all of the area. So a
+    pixel's size does not depend on how much of the area lies between the tiles.
+    """
+    wide, tall = area.sides_deg
+    in_all = pixels if ground is None else min(pixels * wide * tall / ground, pixels + MAX_EMPTY_PIXELS)
+    per_deg = math.sqrt(max(in_all, MIN_PIXELS) / (wide * tall))
+    width, height = (max(math.ceil(side * per_deg - 0.001), 1) for side in (wide, tall))
+    return Grid(width, height, area.west, area.north, (area.east - area.west) / width, -tall / height)
 
 
 def union(areas: Sequence[Bounds]) -> Bounds:

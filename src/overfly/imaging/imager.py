@@ -6,29 +6,41 @@ order, give different bytes.
 A plan needs only an operation's cost, so a workload can be run before its algorithms are written. An operation that
 is not installed then has a *stand-in*: a mosaic of its inputs, with the operation's own name in its lineage.
 
+A product is clipped to the outlines of its captures. Its pixels are as small as its size allows for the ground that was
+captured, however that ground lies.
+
 Built-in operations run in the caller's process. A plug-in is imported and run only in a child process.
 """
 
+import math
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
+from typing import Any
 
 from msgspec.structs import replace
 
-from overfly.imaging.camera import Earth, photograph
+from overfly.imaging.camera import Earth, photograph, window_of
+from overfly.imaging.clipping import ordered
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
-from overfly.imaging.grid import grid_over
-from overfly.imaging.operations import Context, Operation, mosaic, orthorectify
+from overfly.imaging.feature_collection import write_collection
+from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, grid_over, union
+from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
-from overfly.imaging.raster import BANDS, Raster, Shot
+from overfly.imaging.raster import BANDS, Detections, Layers, Raster, Result, Shot, as_pixels, blank, filled
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
+
+_SPARSE_FROM = 1.5
+"""An output is stored without its empty parts if its box is this many times the ground that was captured."""
+
+_Work = Callable[[list[Any], Context], Result]
 
 
 class PlugInProcess(LimitedProcess):
@@ -58,7 +70,7 @@ class Imager:
     """Computes the output bytes of captures and processing steps.
 
     In its methods, `size_mb` is the output's size in the mission model, which `byte_scale` reduces to a real size. If
-    `product` is true, the output is the job's final GeoTIFF.
+    `product` is true, the output is the job's final GeoTIFF or GeoJSON.
     """
 
     def __init__(self, fleet: Fleet, stand_ins: Collection[str] | None = None) -> None:
@@ -66,27 +78,29 @@ class Imager:
         self._stand_ins = not_installed(fleet.ops) if stand_ins is None else stand_ins
         self._pixels_per_mb = 1e6 / fleet.settings.byte_scale / BANDS
         self._settings = fleet.settings
+        self._epoch = fleet.epoch
         self._ops = fleet.ops
         self._earth = _earth_of(fleet)
 
     def capture(self, shot: Shot, size_mb: float, *, product: bool) -> bytes:
         if self._settings.is_large(size_mb):
             return b"".join(self.stream(shot, size_mb, product=product).chunks)
-        context = self._context(size_mb)
-        return _output(photograph(self._earth, _in_floats(shot), context.pixels), b"", context, product)
+        return self._output(photograph(self._earth, _in_floats(shot), self._pixels(size_mb)), b"", product)
 
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
         """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
-        return stream_capture(self._earth, _in_floats(shot), self._context(size_mb).pixels, product=product)
+        pixels = self._pixels(size_mb)
+        return stream_capture(self._earth, _in_floats(shot), pixels, self._epoch, product=product)
 
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
         """Run operation `op` and return its output.
 
-        `inputs` are earlier steps' outputs, in the step's order. An input cannot be a finished GeoTIFF product.
+        `inputs` are earlier steps' outputs, in the step's order. An input cannot be a finished product.
         """
         if self.is_plug_in(op):
             return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
-        return self._apply(mosaic if op in self._stand_ins else BUILT_IN[op], op, inputs, size_mb, product)
+        work = partial(_stand_in, self._ops[op].yields) if op in self._stand_ins else partial(_built_in, op)
+        return self._apply(work, op, inputs, size_mb, product)
 
     def is_plug_in(self, op: str) -> bool:
         return op not in BUILT_IN and op not in self._stand_ins
@@ -94,25 +108,46 @@ class Imager:
     def start_plug_in(self, call: PlugInCall) -> PlugInProcess:
         """Start a plug-in operation in a child process, and return that process without waiting for its result."""
         warm_up()  # Otherwise each child would compile the kernels again, within the plug-in's time.
-        operation = partial(_run_plug_in, call.op)
-        work = partial(self._apply, operation, call.op, call.inputs, call.size_mb, call.product)
-        real_bytes = sum(map(len, call.inputs)) + self._context(call.size_mb).pixels * BANDS
-        return PlugInProcess(call.op, work, limits_of(self._ops[call.op], real_bytes))
+        cost, input_bytes = self._ops[call.op], sum(map(len, call.inputs))
 
-    def _apply(
-        self, operation: Operation, op: str, inputs: Sequence[bytes], size_mb: float, product: bool
-    ) -> bytes:
-        rasters, context = [decode(data) for data in inputs], self._context(size_mb)
-        shots = tuple(dict.fromkeys([shot for raster in rasters for shot in raster.shots]))
-        result = replace(operation(rasters, context), shots=shots)
-        return _output(result, lineage_of(op, inputs), context, product)
+        def run_plug_in(inputs: list[Any], context: Context) -> Result:
+            operation = find_operation(call.op)
+            try:
+                result: object = operation(inputs, context)
+            except Exception as error:
+                raise OverflyError(f"the plug-in for {call.op} failed: {error!r}") from error
+            return checked(call.op, result, cost, context, _shots_of(inputs), input_bytes)
 
-    def _context(self, size_mb: float) -> Context:
-        return Context(round(size_mb * self._pixels_per_mb), self._earth)
+        work = partial(self._apply, run_plug_in, call.op, call.inputs, call.size_mb, call.product)
+        return PlugInProcess(call.op, work, limits_of(cost, input_bytes + self._pixels(call.size_mb) * BANDS))
+
+    def _apply(self, work: _Work, op: str, inputs: Sequence[bytes], size_mb: float, product: bool) -> bytes:
+        results = [decode(data) for data in inputs]
+        shots = _shots_of(results)
+        ground, sparse = _ground_of(shots)
+        result = replace(work(results, Context(self._pixels(size_mb), self._earth, ground)), shots=shots)
+        return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
+
+    def _pixels(self, size_mb: float) -> int:
+        return round(size_mb * self._pixels_per_mb)
+
+    def _output(self, result: Result, lineage: bytes, product: bool, *, sparse: bool = False) -> bytes:
+        if isinstance(result, Detections):
+            return write_collection(result, lineage) if product else encode(result, lineage)
+        # Many viewers misplace a skewed GeoTIFF, so a product is always rectified.
+        if isinstance(result, Raster) and product and not result.fits_its_area:
+            result = orthorectify([result], Context(result.grid.width * result.grid.height, self._earth))
+        if (sparse and result.grid.is_north_up) or (product and any(shot.outline for shot in result.shots)):
+            result = _clipped(result)
+        if not product:
+            return encode(result, lineage, sparse=sparse)
+        return write_cog(
+            result.layers if isinstance(result, Raster) else result, lineage, self._epoch, sparse=sparse
+        )
 
 
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
-    """Raise InputError if an operation or the imagery file that `fleet` names cannot be loaded.
+    """Raise InputError if an operation or the imagery that `fleet` names cannot be loaded.
 
     This finds the problem at startup, before a job fails on it. With `stand_ins`, operations that are not installed
     are allowed.
@@ -148,35 +183,59 @@ def _in_floats(shot: Shot) -> Shot:
     A shot that has been through JSON may have 5 for 5.0, or 0 for -0.0.
     """
     numbers = shot.lat, shot.lon, shot.time_s, shot.off_nadir_deg, shot.azimuth_deg
-    return Shot(shot.satellite, *[float(number) + 0.0 for number in numbers])
+    lat, lon, time_s, off_nadir_deg, azimuth_deg = (number + 0.0 for number in numbers)
+    outline = tuple(tuple((x + 0.0, y + 0.0) for x, y in ring) for ring in shot.outline)
+    baseline_s = None if shot.baseline_s is None else shot.baseline_s + 0.0
+    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, outline, baseline_s)
 
 
 def _earth_of(fleet: Fleet) -> Earth:
-    if not fleet.settings.imagery:
+    if not fleet.scenes:
         return Terrain()
     from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
-    return Imagery(fleet.settings.imagery)
+    return Imagery(fleet.scenes, fleet.epoch)
 
 
-def _output(raster: Raster, lineage: bytes, context: Context, product: bool) -> bytes:
-    if not product:
-        return encode(raster, lineage)
-    # Many viewers misplace a skewed GeoTIFF, so a product is always rectified.
-    if raster.grid != grid_over(raster.area, context.pixels):
-        raster = replace(orthorectify([raster], context), shots=raster.shots)
-    return write_cog(raster, lineage)
+def _shots_of(results: Sequence[Result]) -> tuple[Shot, ...]:
+    return tuple(dict.fromkeys([shot for result in results for shot in result.shots]))
+
+
+def _ground_of(shots: Sequence[Shot]) -> tuple[float | None, bool]:
+    """Return the `Context.ground` of a step with these shots, and whether its output is sparse."""
+    if len(shots) == 1:
+        return None, False
+    areas = list(dict.fromkeys(map(window_of, shots)))
+    box, ground = union(areas), math.fsum(area.ground for area in areas)
+    if max(box.sides_deg) * KM_PER_DEG > 1.25 * MAX_ACROSS_KM:
+        return None, False
+    return ground, box.ground > _SPARSE_FROM * ground
+
+
+def _clipped(image: Raster | Layers) -> Raster | Layers:
+    layers = image.layers if isinstance(image, Raster) else image
+    inside = ordered(image.grid, image.shots)
+    values = filled(layers.values.shape, layers.nodata, layers.values.dtype)
+    values[inside] = layers.values[inside]
+    return replace(image, pixels=values) if isinstance(image, Raster) else replace(image, values=values)
+
+
+def _built_in(op: str, inputs: list[Any], context: Context) -> Result:
+    """Run a built-in operation. `parse_job` has made sure that it gets rasters, or is a mosaic of detections."""
+    if isinstance(inputs[0], Detections):
+        return Detections([feature for found in inputs for feature in found.features])
+    return BUILT_IN[op](inputs, context)
+
+
+def _stand_in(yields: Yield, inputs: list[Any], context: Context) -> Result:
+    if yields == "detections":
+        return Detections([])
+    area = union([window_of(shot) for shot in _shots_of(inputs)])
+    nothing = Raster(as_pixels(blank(grid := grid_over(area, 0))), grid, area)
+    picture = mosaic([given for given in inputs if isinstance(given, Raster)] or [nothing], context)
+    return picture if yields == "raster" else picture.layers
 
 
 def _import_plug_in(op: str) -> bytes:
     find_operation(op)
     return b""
-
-
-def _run_plug_in(op: str, inputs: Sequence[Raster], context: Context) -> Raster:
-    operation = find_operation(op)
-    try:
-        result: object = operation(inputs, context)
-    except Exception as error:
-        raise OverflyError(f"the plug-in for {op} failed: {error!r}") from error
-    return checked(op, result, context.pixels)

@@ -1,63 +1,180 @@
-"""Captures cut from the user's own GeoTIFF, named by `imagery` in the fleet file's `[overfly]` table.
+"""Captures cut from the user's own GeoTIFFs, named by `imagery` in the fleet file's `[overfly]` table.
 
-Bands 1 to 3 are red, green and blue. Band 4 is near infrared; without one, green stands in. Outside the file there is
-no data. The file shows the same ground at all times, so it also serves as the earlier image that `change` compares
-with. GDAL does the reprojection: these products are the same bit for bit only under the same version of it.
+Each file is a *scene* of one date. A capture shows, at each place, the latest scene that is not in its future, and
+`change` compares that with the scene before. A lone scene needs no date, and is shown at all times.
+
+GDAL does the reprojection: these products are the same bit for bit only under the same version of it.
 """
 
+import math
+import re
 import warnings
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
 
 import numpy as np
 import rasterio
 from rasterio.enums import ColorInterp, Resampling
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.transform import Affine
-from rasterio.warp import reproject
+from rasterio.warp import reproject, transform_bounds
 
-from overfly.imaging.grid import Grid
-from overfly.imaging.raster import BANDS, Words
+from overfly.imaging.clouds import without_clouds
+from overfly.imaging.grid import Bounds, Grid
+from overfly.imaging.operations import VEGETATION_CHANGE
+from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, blank
 from overfly.model.errors import InputError
+from overfly.model.job import beside
+
+_NAMES = ({"red", "b04"}, {"green", "b03"}, {"blue", "b02"}, {NEAR_INFRARED, "nir", "b08"})
+"""The descriptions by which a file may name its bands."""
+_USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "float32": 1.0, "float64": 1.0}
+"""The reflectance of one count, in a file that gives no scale or offset."""
+_DATE = re.compile(
+    r"(?<![0-9a-z])((?:19|20)\d\d)[-:]?(\d\d)[-:]?(\d\d)(?:[T ](\d\d):?(\d\d):?(\d\d))?(?![0-9a-z])"
+)
 
 
-class Imagery:
-    def __init__(self, path: str) -> None:
-        self._path = path
-        place = f"fleet file, [overfly] imagery: {path}"
+class Scene:
+    """One GeoTIFF of the user's, with what is needed to read it as a raster's four bands."""
+
+    def __init__(self, path: Path) -> None:
+        self.path, self.place = path, f"fleet file, [overfly] imagery: {path}"
         try:
             with (
                 warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
                 rasterio.open(path) as file,
             ):
-                crs, types, colours = file.crs, file.dtypes, file.colorinterp
+                self._check(file)
+                self._bands = _bands_of(file)
+                usual = _USUAL_SCALES[file.dtypes[0]], 0.0
+                given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
+                self._scaling = [usual if scaling == (1, 0) else scaling for scaling in given]
+                self._nodata = 0 if file.nodata is None else file.nodata
+                west, south, east, north = transform_bounds(file.crs, "EPSG:4326", *file.bounds)
+                self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
+                self.date = _date_in(path.stem) or _date_in(file.tags().get("TIFFTAG_DATETIME", ""))
         except RasterioError as error:
-            raise InputError(f"{place} cannot be read ({error}). Name a GeoTIFF.") from error
-        if crs is None:
-            raise InputError(f"{place} has no coordinate system. Give it one with `rio edit-info --crs`.")
-        if len(types) < 3 or set(types) != {"uint8"}:
-            raise InputError(
-                f"{place} has {len(types)} band(s) of {types[0]}, but needs red, green and blue as uint8. "
-                "`rio stack` and `rio convert --dtype uint8` can make such a file."
-            )
-        has_infrared = len(types) > 3 and colours[3] != ColorInterp.alpha
-        self._bands = [1, 2, 3, 4 if has_infrared else 2]
+            raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
 
-    def seen(self, grid: Grid, time_s: float) -> Words:
-        transform = Affine(
-            grid.lon_per_column, grid.lon_per_row, grid.lon, grid.lat_per_column, grid.lat_per_row, grid.lat
+    def overlaps(self, grid: Grid) -> bool:
+        """Return whether the scene may have data within `grid`."""
+        half_lon = (grid.width * grid.lon_per_column / 2, grid.height * grid.lon_per_row / 2)
+        half_lat = (grid.width * grid.lat_per_column / 2, grid.height * grid.lat_per_row / 2)
+        west, south, east, north = (
+            self.bounds.west,
+            self.bounds.south,
+            self.bounds.east,
+            self.bounds.north,
         )
-        planes = np.zeros((BANDS, grid.height, grid.width), np.uint8)
+        lon, lat = beside(grid.lon + sum(half_lon), (west + east) / 2), grid.lat + sum(half_lat)
+        wide, tall = sum(map(abs, half_lon)), sum(map(abs, half_lat))
+        return west - wide < lon < east + wide and south - tall < lat < north + tall
+
+    def read(self, grid: Grid) -> Raster:
+        planes = np.full((BANDS, grid.height, grid.width), np.nan, np.float32)
         # Opened each time, because a GDAL handle does not survive a fork.
-        with rasterio.open(self._path) as file:
+        with rasterio.open(self.path) as file:
             reproject(
                 rasterio.band(file, self._bands),
                 planes,
-                dst_transform=transform,
+                dst_transform=affine_of(grid),
                 dst_crs="EPSG:4326",
-                dst_nodata=0,
+                src_nodata=self._nodata,
+                dst_nodata=math.nan,
                 resampling=Resampling.bilinear,
             )
-        pixels = np.stack(list(np.maximum(planes, planes.any(axis=0))), axis=2)
-        return pixels.view(np.uint32).reshape(grid.height, grid.width)
+        counts = [
+            np.nan_to_num((plane * scale + offset) * FULL_REFLECTANCE).round().clip(1, 255).astype(np.uint8)
+            for plane, (scale, offset) in zip(planes, self._scaling, strict=True)
+        ]
+        pixels = np.dstack(counts)
+        pixels[np.isnan(planes).all(axis=0)] = 0
+        return Raster(pixels, grid, self.bounds)
+
+    def _check(self, file: rasterio.DatasetReader) -> None:
+        if file.crs is None:
+            raise InputError(
+                f"{self.place} has no coordinate system. Give it one with `rio edit-info --crs`."
+            )
+        if file.count < 3 or file.dtypes[0] not in _USUAL_SCALES:
+            raise InputError(
+                f"{self.place} has {file.count} band(s) of {file.dtypes[0]}, but needs red, green and blue as one of "
+                f"{', '.join(_USUAL_SCALES)}. `rio stack` and `rio convert` can make such a file."
+            )
+        if VEGETATION_CHANGE in file.descriptions:
+            raise InputError(f"{self.place} is a change product, and does not show the ground. Use a mosaic.")
+
+
+class Imagery:
+    """The Earth as the user's scenes show it. Outside them there is no data."""
+
+    def __init__(self, paths: Sequence[str], epoch: datetime) -> None:
+        scenes = [Scene(Path(path)) for path in paths]
+        dated = [(_seconds(scene, epoch) if len(scenes) > 1 else -math.inf, scene) for scene in scenes]
+        self._latest_first = sorted(dated, key=lambda entry: -entry[0])
+        if (first := self._latest_first[-1])[0] > 0:
+            raise InputError(
+                f"{first[1].place} is the earliest scene, but is later than the fleet's `epoch`, so the first captures "
+                "would be empty. Move the epoch, or add an earlier scene."
+            )
+
+    def seen(self, grid: Grid, time_s: float) -> Words:
+        picture = blank(grid)
+        for layer in self._layers(grid, time_s):
+            np.copyto(picture, layer.words, where=picture == 0)
+            if picture.all():
+                break
+        return picture
 
     def cloudless(self, grid: Grid, time_s: float) -> Words:
-        return self.seen(grid, time_s)
+        return self._clear_ground(grid, time_s, skipped=0)
+
+    def earlier(self, grid: Grid, time_s: float) -> Words:
+        return self._clear_ground(grid, time_s, skipped=1)
+
+    def _clear_ground(self, grid: Grid, time_s: float, skipped: int) -> Words:
+        """Return each pixel from the latest scene in which it is clear, but for the `skipped` latest that have it."""
+        picture, newer = blank(grid), np.zeros((grid.height, grid.width), np.int32)
+        for layer in self._layers(grid, time_s):
+            np.copyto(picture, without_clouds(layer), where=(picture == 0) & (newer >= skipped))
+            newer += layer.has_data
+            if picture.all():
+                break
+        return picture
+
+    def _layers(self, grid: Grid, time_s: float) -> Iterator[Raster]:
+        for date_s, scene in self._latest_first:
+            if date_s <= time_s and scene.overlaps(grid):
+                yield scene.read(grid)
+
+
+def affine_of(grid: Grid) -> Affine:
+    return Affine(
+        grid.lon_per_column, grid.lon_per_row, grid.lon, grid.lat_per_column, grid.lat_per_row, grid.lat
+    )
+
+
+def _bands_of(file: rasterio.DatasetReader) -> list[int]:
+    """Return the numbers of the file's red, green, blue and near infrared bands. Green stands in for the last."""
+    described = [(text or "").lower() for text in file.descriptions]
+    named = [next((i for i, text in enumerate(described, 1) if text in names), 0) for names in _NAMES]
+    if all(named[:3]):
+        return [*named[:3], named[3] or named[1]]
+    return [1, 2, 3, 4 if file.count > 3 and file.colorinterp[3] != ColorInterp.alpha else 2]
+
+
+def _date_in(text: str) -> datetime | None:
+    for found in _DATE.finditer(text):
+        with suppress(ValueError):
+            year, month, day, hour, minute, second = (int(number or 0) for number in found.groups())
+            return datetime(year, month, day, hour, minute, second, tzinfo=UTC)
+    return None
+
+
+def _seconds(scene: Scene, epoch: datetime) -> float:
+    if scene.date is None:
+        raise InputError(f"{scene.place} has no date. Put one in its name, as in forest-2026-06-30.tif.")
+    return (scene.date - epoch).total_seconds()

@@ -1,6 +1,6 @@
 """The built-in image operations. A plug-in operation is a function with the same signature.
 
-An operation takes one or more rasters of any kind, from anywhere on Earth, and returns one. It must be pure: `overfly
+An operation takes one or more rasters, from anywhere on Earth, and returns one. It must be pure: `overfly
 check` runs it again, perhaps on another machine, and expects the same bytes.
 """
 
@@ -11,16 +11,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numba import njit
 
-from overfly.imaging.camera import Earth
+from overfly.imaging.camera import Earth, window_of
 from overfly.imaging.clouds import without_clouds
-from overfly.imaging.grid import grid_over, union
+from overfly.imaging.grid import Bounds, Grid, grid_over, union
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
-from overfly.imaging.raster import Raster, Words, as_pixels, blank
-from overfly.imaging.warp import paint, resample
+from overfly.imaging.raster import BANDS, Raster, Shot, Words, as_pixels, blank
+from overfly.imaging.warp import paint, resample, windows
 
-ARCHIVE_AGE_S = 30 * 86400
+VEGETATION_CHANGE = "vegetation change"
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is reported, in 256ths."""
+GAINED, LOST = (30, 220, 90), (245, 60, 40)
+"""The colours in which `change` marks vegetation that has grown and gone."""
 
 _VEGETATION_SCALE = np.array([0, *(65536 // total for total in range(1, 511))], np.int32)
 
@@ -32,6 +34,17 @@ class Context(Struct, frozen=True):
     """About how many pixels the output should have, so that its real size matches the size that was planned for it."""
     earth: Earth
     """The source of past imagery: `earth.cloudless(grid, time_s)` returns the ground as it was at that time."""
+    ground: float | None = None
+    """How much ground was captured, in square degrees of latitude. None stands for all of the output's area."""
+
+    @property
+    def size_bytes(self) -> int:
+        """The real size that was planned for the output."""
+        return self.pixels * BANDS
+
+    def grid_over(self, area: Bounds, bytes_per_pixel: int = BANDS) -> Grid:
+        """Return the north-up grid over `area` that gives the output its planned size."""
+        return grid_over(area, self.size_bytes // bytes_per_pixel, self.ground)
 
 
 Operation = Callable[[Sequence[Raster], Context], Raster]
@@ -40,11 +53,11 @@ Operation = Callable[[Sequence[Raster], Context], Raster]
 def mosaic(inputs: Sequence[Raster], context: Context) -> Raster:
     """Put all the inputs on one north-up grid. Later ones lie on top, and earlier ones fill their holes."""
     area = union([raster.area for raster in inputs])
-    grid = grid_over(area, context.pixels)
+    grid = context.grid_over(area)
     canvas = blank(grid)
     for raster in inputs:
         paint(canvas, grid, raster)
-    return Raster(as_pixels(canvas), grid, area, inputs[-1].measure)
+    return replace(inputs[-1], pixels=as_pixels(canvas), grid=grid, area=area)
 
 
 def orthorectify(inputs: Sequence[Raster], context: Context) -> Raster:
@@ -57,30 +70,46 @@ def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
     if len(inputs) > 1:
         return mosaic([cloud_mask([raster], context) for raster in inputs], context)
     [raster] = inputs
-    grid = raster.grid.resized(context.pixels)
+    grid = context.grid_over(raster.area) if raster.fits_its_area else raster.grid.resized(context.pixels)
     # Clouds are found first, since resampling blends bright land and blue water into the colour of haze.
     clear = replace(raster, pixels=as_pixels(without_clouds(raster)))
-    return Raster(as_pixels(resample(clear, grid)), grid, raster.area, raster.measure)
+    return replace(raster, pixels=as_pixels(resample(clear, grid)), grid=grid)
 
 
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
     """Show where vegetation has grown (green) or gone (red), over the ground in grey.
 
     At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
-    it is compared with the cloudless imagery of a month before. The fourth band is 128 plus the change of the
-    vegetation index, in 128ths.
+    it is compared with past imagery: see `_baseline`. The fourth band is the change of the vegetation index, NDVI.
     """
     area = union([raster.area for raster in inputs])
-    grid = grid_over(area, context.pixels)
-    first_s = min(shot.time_s for raster in inputs for shot in raster.shots)
-    before, after = context.earth.cloudless(grid, first_s - ARCHIVE_AGE_S), blank(grid)
+    grid = context.grid_over(area)
+    before = _baseline(grid, [shot for raster in inputs for shot in raster.shots], context.earth)
+    after = blank(grid)
     paint(after, grid, inputs[0])
     for raster in inputs[1:]:
         layer = blank(grid)
         paint(layer, grid, raster)
         np.copyto(before, after, where=(layer != 0) & (after != 0))
         np.copyto(after, layer, where=layer != 0)
-    return Raster(as_pixels(_compare(before, after)), grid, area, "vegetation change")
+    return Raster(
+        as_pixels(_compare(before, after)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
+    )
+
+
+def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:
+    """Return the ground under each shot as it was at the shot's baseline, or else as last seen before the shot."""
+    past = blank(grid)
+    latest_first = sorted(shots, key=lambda shot: -shot.time_s)
+    for area, shot in {window_of(shot): shot for shot in latest_first}.items():
+        for _, (top, bottom, left, right) in windows(grid, area):
+            part = grid.window(top, left, bottom - top, right - left)
+            past[top:bottom, left:right] = (
+                earth.earlier(part, shot.time_s)
+                if shot.baseline_s is None
+                else earth.cloudless(part, shot.baseline_s)
+            )
+    return past
 
 
 @njit(cache=True)
@@ -93,7 +122,7 @@ def _vegetation(word: int) -> int:
 @njit(cache=True)
 def _compare(before: Words, after: Words) -> Words:
     height, width = after.shape
-    out = np.zeros_like(after)
+    out = np.zeros(after.shape, np.uint32)
     for row in range(height):
         for column in range(width):
             word = after[row, column]
@@ -106,7 +135,7 @@ def _compare(before: Words, after: Words) -> Words:
             grey = 40 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3)
             colour = spread(pixel(grey, grey, grey + 4, 0))
             if abs(gain) >= CHANGE_THRESHOLD:
-                mark = pixel(30, 220, 90, 0) if gain > 0 else pixel(245, 60, 40, 0)
+                mark = pixel(*GAINED, 0) if gain > 0 else pixel(*LOST, 0)
                 colour = mix(colour, spread(mark), min(120 + 2 * abs(gain), 256))
             out[row, column] = gather(colour) | clamp(128 + (gain >> 1), 1, 255) << 24
     return out

@@ -1,12 +1,16 @@
-"""The time and memory limits of a plug-in operation, and the checks that make its result safe for later steps."""
+"""The limits of a plug-in operation, and the checks that make its result safe for later steps."""
 
 import math
+from collections.abc import Sequence
+from typing import Any, Literal, TypeVar
 
 import msgspec
 import numpy as np
+from msgspec import Struct
 
-from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.raster import BANDS, Raster
+from overfly.imaging.grid import MIN_PIXELS, Bounds, Grid
+from overfly.imaging.operations import Context
+from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, has_data
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import OpCost
 from overfly.processes.limited import Limits
@@ -15,15 +19,27 @@ TIME_S, TIME_S_PER_MB = 10, 1
 MEMORY_MB, MEMORY_MB_PER_MB = 1000, 20
 """A plug-in's default time and memory limits, and the increase in each per MB of the step's real inputs and output."""
 
-_SPARE_PIXELS = 1_000_000
-_MAX_PIXELS_SHARE = 4
-"""A plug-in's result may have this many times the planned number of pixels, plus `_SPARE_PIXELS`.
+SIZE_LIMIT = 1.25
+"""By default, a plug-in's result may be this many times the size that its `output_ratio` declares."""
 
-The pieces of a larger output would exceed the size that a radio accepts.
-"""
+_MAX_BANDS = 32
+_DATA_TYPES = ("uint8", "int16", "uint16", "int32", "uint32", "float32", "float64")
+_KINDS = {"raster": Raster, "layers": Layers, "detections": Detections}
 _MIN_SPAN_DEG = 1e-4
 """The minimum extent of a plug-in result's grid or area, about 10 m. Resampling divides by that extent."""
-_MAX_MEASURE_CHARS = 200
+_MAX_NAME_CHARS = 200
+
+_T = TypeVar("_T")
+
+
+class _Feature(Struct):
+    type: Literal["Feature"]
+    geometry: dict[str, Any]
+    properties: dict[str, Any] | None = None
+
+
+class _Wrong(Exception):
+    """What a plug-in must return, and did not."""
 
 
 def limits_of(cost: OpCost, real_bytes: int) -> Limits:
@@ -35,43 +51,133 @@ def limits_of(cost: OpCost, real_bytes: int) -> Limits:
     )
 
 
-def checked(op: str, result: object, wanted_pixels: int) -> Raster:
+def checked(
+    op: str, result: object, cost: OpCost, context: Context, shots: Sequence[Shot], input_bytes: int
+) -> Result:
     """Return a plug-in's result in plain types, or raise an `OverflyError` that says what is wrong with it.
 
     Later built-in steps read the result inside the satellite's main process, so anything that could crash them must
-    be rejected here.
+    be rejected here. A result is never resampled to fit: it is kept at its own size, or it is too large.
     """
-    must = f"the plug-in for {op} must return"
-    if not isinstance(result, Raster):
-        raise OverflyError(f"{must} a Raster, not {type(result).__name__}")
     try:
-        described = msgspec.to_builtins((result.grid, result.area, result.measure), enc_hook=_plain)
-        grid, area, measure = msgspec.convert(described, tuple[Grid, Bounds, str])
-    except (TypeError, msgspec.ValidationError) as error:
-        raise OverflyError(f"{must} a Raster with a Grid, Bounds and a text as measure ({error})") from error
-    pixels, shape = np.ascontiguousarray(result.pixels), (grid.height, grid.width, BANDS)
+        plain = _in_plain_types(result, cost, shots)
+        declared = max(context.size_bytes, round(cost.output_ratio * input_bytes), MIN_PIXELS * BANDS)
+        if isinstance(plain, Detections):
+            size = len(msgspec.json.encode(plain.features))
+        else:
+            size = (plain.pixels if isinstance(plain, Raster) else plain.values).nbytes
+            planned = context.grid_over(plain.area)  # This is larger, if there are gaps between the tiles.
+            declared = max(declared, planned.width * planned.height * BANDS)
+        if size > (limit := cost.size_limit or SIZE_LIMIT) * declared:
+            raise _Wrong(
+                f"at most {limit:g} times the {declared:,} bytes that its `output_ratio` declares, not {size:,}; "
+                "return less, or raise `output_ratio` or `size_limit`"
+            )
+    except _Wrong as wrong:
+        raise OverflyError(f"the plug-in for {op} must return {wrong}") from None
+    return plain
+
+
+def _in_plain_types(result: object, cost: OpCost, shots: Sequence[Shot]) -> Result:
+    match result, cost.yields:
+        case Raster() as raster, "raster":
+            return _raster(raster)
+        case Layers() as layers, "layers":
+            return _layers(layers)
+        case Detections() as detections, "detections":
+            return _detections(detections, shots)
+    wanted = "a Raster" if cost.yields == "raster" else _KINDS[cost.yields].__name__
+    raise _Wrong(
+        f"{wanted}, since `yields` is {cost.yields!r} in the fleet file, not {type(result).__name__}"
+    )
+
+
+def _raster(raster: Raster) -> Raster:
+    grid, area, band = _plain(
+        (raster.grid, raster.area, (raster.measure, raster.scale, raster.offset)),
+        tuple[Grid, Bounds, Band],
+        "a Raster with a Grid, Bounds, a text as measure, and numbers as scale and offset",
+    )
+    pixels, shape = np.ascontiguousarray(raster.pixels), (grid.height, grid.width, BANDS)
     if pixels.dtype != np.uint8 or pixels.shape != shape:
-        raise OverflyError(
-            f"{must} uint8 pixels of shape {shape}, to fit their grid, not {pixels.dtype} of shape {pixels.shape}"
+        raise _Wrong(
+            f"uint8 pixels of shape {shape}, to fit their grid, not {pixels.dtype} of shape {pixels.shape}; "
+            "other bands and types go in Layers"
         )
-    if grid.height * grid.width > _MAX_PIXELS_SHARE * wanted_pixels + _SPARE_PIXELS:
-        raise OverflyError(
-            f"{must} about {wanted_pixels} pixels, as its `output_ratio` says, not {grid.height * grid.width}"
-        )
-    if not _is_on_earth(grid):
-        raise OverflyError(f"{must} a grid that covers some ground, not {grid}")
-    if not _is_a_place(area):
-        raise OverflyError(f"{must} an area that covers some ground, with west in [-180, 180), not {area}")
-    if len(measure) > _MAX_MEASURE_CHARS or not measure.isprintable():
-        raise OverflyError(f"{must} a measure of at most {_MAX_MEASURE_CHARS} printable characters")
+    _check_image(grid, area, [band])
     # 0 means "no data", so raise any band at 0 to 1 in a pixel whose other bands have data.
-    return Raster(np.maximum(pixels, pixels.any(axis=2, keepdims=True)), grid, area, measure)
+    pixels = np.maximum(pixels, has_data(pixels, 0)[:, :, None])
+    return Raster(pixels, grid, area, band.name, scale=band.scale, offset=band.offset)
 
 
-def _plain(value: object) -> object:
-    if isinstance(value, np.generic):
-        return value.item()
+def _layers(layers: Layers) -> Layers:
+    grid, bands, nodata = _plain(
+        (layers.grid, layers.bands, layers.nodata),
+        tuple[Grid, tuple[Band, ...], float],
+        "Layers with a Grid, a tuple of Bands, and a number as nodata",
+    )
+    values, shape = np.asarray(layers.values), (grid.height, grid.width, len(bands))
+    if values.dtype.name not in _DATA_TYPES or values.shape != shape or not 1 <= len(bands) <= _MAX_BANDS:
+        raise _Wrong(
+            f"values of shape {shape}, in 1 to {_MAX_BANDS} bands of one of {', '.join(_DATA_TYPES)}, "
+            f"not {values.dtype} of shape {values.shape}"
+        )
+    with np.errstate(all="ignore"):
+        stored = float(np.float64(nodata).astype(values.dtype))
+    if stored != nodata and not (math.isnan(stored) and math.isnan(nodata)):
+        raise _Wrong(f"a nodata that {values.dtype} can hold exactly, not {nodata}")
+    if not grid.is_north_up:
+        raise _Wrong("Layers on a north-up grid, such as `mosaic` and `context.grid_over` give")
+    _check_image(grid, grid.bounds, bands)
+    return Layers(np.ascontiguousarray(values, values.dtype.name), grid, bands, nodata)
+
+
+def _detections(detections: Detections, shots: Sequence[Shot]) -> Detections:
+    """Return the detections that touch the ground that was ordered."""
+    import shapely  # Only the plug-in's own process loads GEOS.
+
+    from overfly.imaging.footprints import ground_of
+
+    features = _plain(detections.features, list[dict[str, Any]], "Detections with a list of GeoJSON features")
+    ordered = [ground_of(shot) for shot in shots]
+    kept = []
+    for number, feature in enumerate(features):
+        try:
+            geometry = shapely.from_geojson(msgspec.json.encode(msgspec.convert(feature, _Feature).geometry))
+        except (msgspec.ValidationError, shapely.errors.GEOSException, UnicodeError) as error:
+            raise _Wrong(f"GeoJSON features, but number {number} is not one ({error})") from None
+        if not (np.abs(shapely.get_coordinates(geometry)) <= (180, 90)).all():
+            raise _Wrong(f"positions as [longitude, latitude], but feature {number} is not on Earth")
+        if shapely.intersects(geometry, ordered).any():
+            kept.append({"type": "Feature", "properties": None} | feature)
+    return Detections(kept)
+
+
+def _plain(value: object, kind: type[_T], wanted: str) -> _T:
+    try:
+        return msgspec.convert(msgspec.to_builtins(value, enc_hook=_built_in, str_keys=True), kind)
+    except (TypeError, msgspec.ValidationError) as error:
+        raise _Wrong(f"{wanted} ({error})") from None
+
+
+def _built_in(value: object) -> object:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if hasattr(value, "__geo_interface__"):
+        return value.__geo_interface__
     raise TypeError(f"it has a {type(value).__name__}")
+
+
+def _check_image(grid: Grid, area: Bounds, bands: Sequence[Band]) -> None:
+    if not _is_on_earth(grid):
+        raise _Wrong(f"a grid that covers some ground, not {grid}")
+    if not _is_a_place(area):
+        raise _Wrong(f"an area that covers some ground, with west in [-180, 180), not {area}")
+    for band in bands:
+        if len(band.name) > _MAX_NAME_CHARS or not band.name.isprintable():
+            raise _Wrong(f"a measure or band name of at most {_MAX_NAME_CHARS} printable characters")
+        if not (math.isfinite(band.scale) and math.isfinite(band.offset)):
+            raise _Wrong(f"a finite scale and offset for {band.name!r}")
 
 
 def _is_on_earth(grid: Grid) -> bool:

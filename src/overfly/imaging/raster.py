@@ -1,14 +1,21 @@
-"""The raster: the one type that every step produces, and so the one that every operation takes."""
+"""What steps produce. A capture and every built-in operation give a `Raster`, and a plug-in may also give `Layers` or
+`Detections`.
+"""
+
+import math
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from overfly.imaging.grid import Bounds, Grid
+from overfly.model.job import Outline
 
 BANDS = 4
 FULL_REFLECTANCE = 400
 """The count that stands for a reflectance of 1. A band ends at 255, which only cloud, snow and salt exceed."""
+NEAR_INFRARED = "near infrared"
 
 Pixels = NDArray[np.uint8]
 """An image, indexed by row, column and band."""
@@ -16,7 +23,7 @@ Words = NDArray[np.uint32]
 """An image as one 32-bit integer for each pixel, indexed by row and column, with red in the lowest byte."""
 
 
-class Shot(Struct, frozen=True):
+class Shot(Struct, frozen=True, omit_defaults=True):
     """Everything that determines a capture: the satellite, the target, the time and the viewing angles."""
 
     satellite: str
@@ -25,6 +32,48 @@ class Shot(Struct, frozen=True):
     time_s: float
     off_nadir_deg: float
     azimuth_deg: float
+    outline: Outline = ()
+    baseline_s: float | None = None
+    """This and `outline` are those of the capture's `Step`."""
+
+
+class Band(Struct, frozen=True, array_like=True):
+    """What one band of an image measures. A stored value stands for `value * scale + offset`."""
+
+    name: str
+    scale: float = 1.0
+    offset: float = 0.0
+
+
+_REFLECTANCES = tuple(Band(name, 1 / FULL_REFLECTANCE) for name in ("red", "green", "blue", NEAR_INFRARED))
+_COLOURS = Band("red"), Band("green"), Band("blue")
+
+
+class Layers(Struct, frozen=True):
+    """Measurements of a part of the Earth, in any number of bands of one numeric type, on a north-up grid."""
+
+    values: NDArray[Any]
+    """The values by row, column and band."""
+    grid: Grid
+    bands: tuple[Band, ...]
+    nodata: float
+    """The value that a pixel without data has in every band. It may be NaN."""
+    shots: tuple[Shot, ...] = ()
+
+    @property
+    def area(self) -> Bounds:
+        return self.grid.bounds
+
+    @property
+    def has_data(self) -> NDArray[np.bool_]:
+        return has_data(self.values, self.nodata)
+
+
+class Detections(Struct, frozen=True):
+    """Things that were found on the ground, as GeoJSON features in longitude and latitude."""
+
+    features: list[dict[str, Any]]
+    shots: tuple[Shot, ...] = ()
 
 
 class Raster(Struct, frozen=True):
@@ -40,9 +89,30 @@ class Raster(Struct, frozen=True):
     area: Bounds
     """The area that was ordered. A raw capture's grid is skewed and covers more than this, until it is orthorectified.
     """
-    measure: str = "near infrared"
+    measure: str = NEAR_INFRARED
+    """While this is near infrared, all four bands are reflectances: see `FULL_REFLECTANCE`."""
     shots: tuple[Shot, ...] = ()
     """The captures that this raster was made from. Overfly fills this in, so an operation need not."""
+    scale: float = 1.0
+    offset: float = 0.0
+    """Any other measure is the fourth band times `scale`, plus `offset`."""
+
+    @property
+    def fits_its_area(self) -> bool:
+        """Whether the grid is north-up, and its edges lie within half a pixel of the area's."""
+        grid, area, edges = self.grid, self.area, self.grid.bounds
+        return (
+            grid.is_north_up
+            and 2 * max(abs(edges.west - area.west), abs(edges.east - area.east)) <= grid.lon_per_column
+            and 2 * max(abs(edges.south - area.south), abs(edges.north - area.north)) <= -grid.lat_per_row
+        )
+
+    @property
+    def layers(self) -> Layers:
+        """The same pixels, with what each band means."""
+        is_natural = self.measure == NEAR_INFRARED
+        bands = _REFLECTANCES if is_natural else (*_COLOURS, Band(self.measure, self.scale, self.offset))
+        return Layers(self.pixels, self.grid, bands, 0, self.shots)
 
     @property
     def has_data(self) -> NDArray[np.bool_]:
@@ -55,6 +125,23 @@ class Raster(Struct, frozen=True):
         # Always read-only, or numba would compile each kernel twice.
         words.setflags(write=False)
         return words
+
+
+Result = Raster | Layers | Detections
+"""What a step produces."""
+
+
+def has_data(values: NDArray[Any], nodata: float) -> NDArray[np.bool_]:
+    """Return which pixels of an image, by row and column, have something other than `nodata` in a band."""
+    found = np.zeros(values.shape[:2], np.bool_)
+    for band in np.moveaxis(values, 2, 0):  # Much quicker than `any` along so short an axis.
+        found |= ~np.isnan(band) if math.isnan(nodata) else band != nodata
+    return found
+
+
+def filled(shape: tuple[int, ...], nodata: float, data_type: DTypeLike) -> NDArray[Any]:
+    """Return an image without data. If `nodata` is 0, it takes no memory until it is written to."""
+    return np.full(shape, nodata, data_type) if nodata else np.zeros(shape, data_type)
 
 
 def blank(grid: Grid) -> Words:

@@ -6,15 +6,17 @@ one. The whole image is never in memory, so it cannot be rectified or downsample
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
 
 from overfly.imaging.camera import Earth, photograph
+from overfly.imaging.clipping import ordered
 from overfly.imaging.cog import cog_head, level_shapes, tile_count, tile_shape
 from overfly.imaging.encoding import encode
-from overfly.imaging.grid import Grid, grid_over
+from overfly.imaging.grid import grid_over
 from overfly.imaging.raster import BANDS, Raster, Shot
 
 _STRIP_PIXELS = 1 << 18
@@ -38,27 +40,29 @@ class StreamedCapture:
             yield part
 
 
-def stream_capture(earth: Earth, shot: Shot, pixels: int, *, product: bool) -> StreamedCapture:
+def stream_capture(
+    earth: Earth, shot: Shot, pixels: int, epoch: datetime, *, product: bool
+) -> StreamedCapture:
     thumbnail = photograph(earth, shot, 0)
     grid = (
         grid_over(thumbnail.area, round(pixels * _IMAGE_SHARE)) if product else thumbnail.grid.resized(pixels)
     )
     frame = replace(thumbnail, pixels=thumbnail.pixels[:0], grid=grid)
-    return (_tiled if product else _in_rows)(earth, frame, shot.time_s)
+    return _tiled(earth, frame, shot.time_s, epoch) if product else _in_rows(earth, frame, shot.time_s)
 
 
 def _in_rows(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
     grid, head = frame.grid, encode(frame, b"")
     rows = max(1, _STRIP_PIXELS // grid.width)
     strips = (
-        earth.seen(_window(grid, 1, top, 0, min(rows, grid.height - top), grid.width), time_s).tobytes()
+        earth.seen(grid.window(top, 0, min(rows, grid.height - top), grid.width), time_s).tobytes()
         for top in range(0, grid.height, rows)
     )
     return StreamedCapture(len(head) + grid.width * grid.height * BANDS, chain([head], strips))
 
 
-def _tiled(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
-    shapes = level_shapes(frame.grid)
+def _tiled(earth: Earth, frame: Raster, time_s: float, epoch: datetime) -> StreamedCapture:
+    shapes = level_shapes(frame.layers)
 
     def tiles() -> Iterator[bytes]:
         for level, (height, width) in reversed(list(enumerate(shapes))):
@@ -67,24 +71,13 @@ def _tiled(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
                 for left in range(0, width, across):
                     rows, columns = min(down, height - top), min(across, width - left)
                     tile = np.zeros((down, across), np.uint32)
-                    window = _window(frame.grid, 2**level, top, left, rows, columns)
+                    window = frame.grid.window(top, left, rows, columns, 2**level)
                     tile[:rows, :columns] = earth.seen(window, time_s)
+                    if frame.shots[0].outline:
+                        tile[:rows, :columns] *= ordered(window, frame.shots)
                     yield tile.tobytes()
 
-    head = cog_head(frame, b"")
+    present = [[True] * tile_count(*shape) for shape in shapes]
+    head = cog_head(frame.layers, b"", epoch, present)
     pixels = sum(tile_count(*shape) * int(np.prod(tile_shape(*shape))) for shape in shapes)
     return StreamedCapture(len(head) + pixels * BANDS, chain([head], tiles()))
-
-
-def _window(grid: Grid, step: int, top: int, left: int, rows: int, columns: int) -> Grid:
-    """Return the grid of a window of `rows` by `columns` pixels at (`top`, `left`), in `grid` coarsened by `step`."""
-    return Grid(
-        columns,
-        rows,
-        grid.lon + step * (left * grid.lon_per_column + top * grid.lon_per_row),
-        grid.lat + step * (left * grid.lat_per_column + top * grid.lat_per_row),
-        step * grid.lon_per_column,
-        step * grid.lat_per_row,
-        step * grid.lon_per_row,
-        step * grid.lat_per_column,
-    )

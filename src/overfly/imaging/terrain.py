@@ -22,6 +22,8 @@ from overfly.imaging.raster import Words, blank
 
 CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""
+ARCHIVE_AGE_S = 30 * 86400
+"""How far back `change` looks, unless a capture names its baseline."""
 WIND = 640
 """The speed at which clouds drift east, in coordinate units (2**32 to 360 degrees) per second. It is about 6 m/s."""
 FINE_PIXEL_DEG = 0.0004
@@ -66,13 +68,16 @@ _DARK = int.from_bytes((6, 8, 16, 4), "little")
 
 
 class Terrain:
-    """The synthetic Earth that captures show, unless the fleet file names a GeoTIFF as its `imagery`."""
+    """The synthetic Earth that captures show, unless the fleet file has its own `imagery`."""
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)
 
     def cloudless(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=False)
+
+    def earlier(self, grid: Grid, time_s: float) -> Words:
+        return self.cloudless(grid, time_s - ARCHIVE_AGE_S)
 
 
 def _render(grid: Grid, time_s: float, *, cloudy: bool) -> Words:

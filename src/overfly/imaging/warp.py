@@ -1,17 +1,18 @@
 """Resamples images from one grid to another: bilinearly, or by nearest neighbour next to a pixel without data."""
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 from numba import njit
 
-from overfly.imaging.grid import Grid
+from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.packed import clamp, gather, mix, spread
 from overfly.imaging.raster import Raster, Words, blank
 
 _ONE = 1 << 24
 """The length of one source pixel, in the fixed-point coordinates that `_warp` uses."""
-_Window = tuple[int, int, int, int]
+Window = tuple[int, int, int, int]
 """A rectangle of the output image: its top, bottom, left and right, in pixels."""
 _Step = tuple[int, int]
 """A position or an offset in the source image, as (column, row) in fixed point."""
@@ -27,17 +28,25 @@ def resample(source: Raster, grid: Grid) -> Words:
 def paint(canvas: Words, grid: Grid, source: Raster) -> None:
     """Draw `source`, cropped to its area, onto `canvas`, whose `grid` is north-up. Pixels without data are skipped."""
     area = source.area
+    is_speck = area.east - area.west < grid.lon_per_column and area.south - area.north > grid.lat_per_row
+    for turn_deg, window in windows(grid, area):
+        if is_speck:
+            _paint_speck(canvas, source, window)
+        else:
+            _paint_window(canvas, grid, source, turn_deg, window)
+
+
+def windows(grid: Grid, area: Bounds) -> Iterator[tuple[float, Window]]:
+    """Yield the pixels of a north-up grid that lie in `area`, with what must be added to its longitudes to get there.
+
+    There is one such window, or none, unless the grid goes all round the Earth.
+    """
     top, bottom = (area.north - grid.lat) / grid.lat_per_row, (area.south - grid.lat) / grid.lat_per_row
     for turn_deg in (0.0, 360.0, -360.0):
         left = (area.west + turn_deg - grid.lon) / grid.lon_per_column
         right = (area.east + turn_deg - grid.lon) / grid.lon_per_column
-        if right <= 0 or left >= grid.width:
-            continue
-        window = *_span(top, bottom, grid.height), *_span(left, right, grid.width)
-        if right - left < 1 or bottom - top < 1:
-            _paint_speck(canvas, source, window)
-        else:
-            _paint_window(canvas, grid, source, turn_deg, window)
+        if right > 0 and left < grid.width and bottom > 0 and top < grid.height:
+            yield turn_deg, (*_span(top, bottom, grid.height), *_span(left, right, grid.width))
 
 
 def _span(start: float, end: float, size: int) -> tuple[int, int]:
@@ -46,7 +55,7 @@ def _span(start: float, end: float, size: int) -> tuple[int, int]:
     return first, min(max(math.ceil(end - 0.5), first + 1), size)
 
 
-def _paint_speck(canvas: Words, source: Raster, window: _Window) -> None:
+def _paint_speck(canvas: Words, source: Raster, window: Window) -> None:
     """Paint a source that is smaller than a pixel, as in a mosaic across a continent, in its mean colour."""
     data = source.pixels[source.has_data]
     if len(data):
@@ -55,7 +64,7 @@ def _paint_speck(canvas: Words, source: Raster, window: _Window) -> None:
         canvas[top:bottom, left:right] = int.from_bytes(bytes(mean.tolist()), "little")
 
 
-def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, window: _Window) -> None:
+def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, window: Window) -> None:
     old = source.grid
     scale = _ONE / (old.lon_per_column * old.lat_per_row - old.lon_per_row * old.lat_per_column)
 
@@ -74,7 +83,7 @@ def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, wi
 
 
 @njit(cache=True)
-def _warp(canvas: Words, source: Words, window: _Window, first: _Step, across: _Step, down: _Step) -> None:
+def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _Step, down: _Step) -> None:
     """Resample `source` bilinearly into the rectangle `window` of `canvas`.
 
     `first` is where the canvas's first pixel lies in the source, and `across` and `down` are the steps per column and

@@ -7,7 +7,7 @@ field with a default is optional. So adding a key to the file format takes only 
 import math
 from datetime import datetime
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -155,7 +155,7 @@ class Weather(Table, frozen=True):
     seed: Annotated[int, Meta(ge=0, le=2**31)] | None = None
     """The seed from which moving weather is made up."""
     grib: Text | None = None
-    """In place of `seed`, a GRIB file with the total cloud cover. The loader makes the path absolute."""
+    """In place of `seed`, a GRIB file with the total cloud cover."""
     forecast_skill: Annotated[float, Meta(ge=0, le=0.99)] = 0.7
     """The correlation between the forecast and the true cloud cover, one day ahead. At 0 there is no forecast."""
 
@@ -168,12 +168,20 @@ class Weather(Table, frozen=True):
         return self.seed is not None or self.grib is not None
 
 
+Yield = Literal["raster", "layers", "detections"]
+"""The kinds of output, which `imaging/raster.py` defines."""
+BUILT_IN_OPS = ("cloud_mask", "orthorectify", "mosaic", "change")
+
+
 class OpCost(Table, frozen=True):
     mb_per_s: Annotated[float, Meta(ge=0.001, le=LARGEST)]
     output_ratio: Positive
     time_limit_s: Positive | None = None
     memory_limit_mb: Positive | None = None
-    """The memory that one plug-in step may use on the host. `imaging/plug_ins.py` has the defaults of both limits."""
+    """The memory that one plug-in step may use on the host. `imaging/plug_ins.py` has the defaults of all limits."""
+    size_limit: Annotated[float, Meta(ge=1, le=4)] | None = None
+    """How many times its declared size a plug-in's result may be. Much larger pieces would not pass a radio."""
+    yields: Yield = "raster"
 
     def duration_s(self, output_mb: float) -> float:
         """Return how long a step takes, by these figures, that yields `output_mb` by them."""
@@ -260,7 +268,7 @@ class Settings(Table, frozen=True):
     archive_after_h: Positive = 3
     """A job that ended this long ago moves from the replicated records to the control sites' archives."""
     imagery: str = ""
-    """A GeoTIFF to cut captures from, in place of synthetic scenes. The loader makes the path absolute."""
+    """A GeoTIFF, or a folder of dated ones, to cut captures from in place of synthetic scenes."""
 
     def is_large(self, output_mb: float) -> bool:
         """Return whether an output's real bytes are too many to hold in memory at once."""
@@ -278,6 +286,8 @@ class Fleet(Struct, frozen=True, dict=True):
     ops: dict[str, OpCost]
     settings: Settings = Settings()
     policy: Policy = Policy()
+    scenes: tuple[str, ...] = ()
+    """The paths of the GeoTIFFs that `settings.imagery` names."""
     weather: Weather | None = None
     ground: Ground | None = None
     """Without this, every step runs in orbit and the lines between stations are not limited."""

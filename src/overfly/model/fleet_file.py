@@ -4,7 +4,9 @@ import json
 import math
 import os
 import re
+import zlib
 from collections import Counter
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated
@@ -17,6 +19,7 @@ from overfly.model.element_file import parse_elements
 from overfly.model.errors import InputError
 from overfly.model.fields import Table, Text, ZonedTime, convert
 from overfly.model.fleet import (
+    BUILT_IN_OPS,
     GROUND,
     SMALLEST_PIECE_MB,
     Crosslink,
@@ -122,9 +125,14 @@ def copy_fleet(path: Path, folder: Path) -> Path:
         if name != elements:
             line = f"elements = {json.dumps(name, ensure_ascii=False)}"
             text = re.sub(r"""(?m)^[ \t]*["']?elements["']?[ \t]*=.*$""", lambda _: line, text, count=1)
-    if fleet.settings.imagery:
-        (folder / "imagery.tif").write_bytes(Path(fleet.settings.imagery).read_bytes())
-        text = re.sub(r"""(\bimagery["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", r'\1"imagery.tif"', text)
+    if fleet.scenes:
+        # The scenes keep their names, which may hold their dates, in a folder that no other set of scenes has used.
+        scenes = [Path(scene) for scene in fleet.scenes]
+        name = f"imagery-{zlib.crc32(os.fsencode('/'.join(scene.name for scene in scenes))):08x}"
+        (folder / name).mkdir(exist_ok=True)
+        for scene in scenes:
+            (folder / name / f"{scene.stem}.tif").write_bytes(scene.read_bytes())
+        text = re.sub(r"""(\bimagery["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", rf'\1"{name}"', text)
     copy = folder / "fleet.toml"
     copy.write_text(text, encoding="utf-8")
     return copy
@@ -146,12 +154,11 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
         raise InputError(f"{place}: the name `{name}` {why}; give each shell and station a name of its own")
     settings, chosen = fleet.settings, raw.get("overfly", {})
     if "imagery" in chosen:
-        path = folder / settings.imagery
-        if not os.path.isfile(path):  # noqa: PTH113 (`Path.is_file` raises if the name is too long)
-            raise InputError(
-                f"{place}, [overfly]: `imagery` names {path}, which is not a file; check the path"
-            )
-        settings = replace(settings, imagery=str(path.resolve()))
+        scenes = scenes_at(folder / settings.imagery, f"{place}, [overfly]")
+        fleet = replace(fleet, scenes=tuple(str(scene.absolute()) for scene in scenes))
+    for op in BUILT_IN_OPS:
+        if op in fleet.ops and fleet.ops[op].yields != "raster":
+            raise InputError(f"{place}, [op], [{op}]: a built-in operation has no `yields`; remove it")
     if "piece_mb" not in chosen:
         settings = replace(settings, piece_mb=_fitting_piece_mb(fleet))
         if settings.piece_mb < SMALLEST_PIECE_MB:
@@ -181,6 +188,18 @@ def _walker_delta(shell: _Shell, epoch: datetime) -> list[Elements]:
         name, raan_deg = f"{shell.name}-{i:03d}", 360 * plane / planes
         satellites.append(Elements(name, epoch, shell.inclination_deg, raan_deg, anomaly_deg, rev_per_day))
     return satellites
+
+
+def scenes_at(path: Path, place: str) -> list[Path]:
+    """Return the GeoTIFF at `path`, or those in that folder."""
+    if os.path.isfile(path):  # noqa: PTH113 (`Path.is_file` raises if the name is too long)
+        return [path]
+    with suppress(OSError, ValueError):
+        if scenes := sorted(file for file in path.iterdir() if file.suffix.lower() in (".tif", ".tiff")):
+            return scenes
+    raise InputError(
+        f"{place}: `imagery` names {path}, which is not a file, nor a folder of .tif files; check the path"
+    )
 
 
 def _check_crosslink(link: Crosslink, settings: Settings, place: str) -> None:

@@ -24,6 +24,13 @@ Start = Literal["now", "when_possible"]
 """Whether a job starts `not_before_s` after its submission, or then waits for its captures' daylight and window."""
 IfCloudy = Literal["fail", "deliver_best"]
 """What becomes of a job when a tile has been too cloudy, and there is no time left to capture it again."""
+Outline = tuple[tuple[tuple[float, float], ...], ...]
+"""An area, as rings of (longitude, latitude). A ring within another is a hole in it."""
+
+
+def beside(lon: float, other_lon: float) -> float:
+    """Return `lon`, moved by 360 degrees if that brings it nearer to the other."""
+    return lon + 360 * round((other_lon - lon) / 360)
 
 
 class Step(Struct, frozen=True, omit_defaults=True):
@@ -39,6 +46,10 @@ class Step(Struct, frozen=True, omit_defaults=True):
     max_off_nadir_deg: float | None = None
     max_cloud_percent: float | None = None
     """The most cloud that the mask on board may find in a capture. One with more is taken again."""
+    outline: Outline = ()
+    """The part of a capture's tile that is wanted, if not all. `size_mb` is then that of the box around it."""
+    baseline_s: float | None = None
+    """The mission time of the past imagery that `change` compares a capture with, if not the default."""
 
     def window_s(self, epoch: datetime) -> tuple[float, float]:
         """Return `window` in mission seconds. Without one, it is all of time."""

@@ -5,8 +5,9 @@ beyond what any fleet could serve. They only keep absurd input away from the pla
 """
 
 import hashlib
+import math
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from datetime import UTC, datetime
 from itertools import accumulate
 from typing import Annotated, Literal
@@ -27,8 +28,8 @@ from overfly.model.fields import (
     shown,
     suggestion,
 )
-from overfly.model.fleet import FULL_LIGHT_DEG, Fleet
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
+from overfly.model.fleet import BUILT_IN_OPS, FULL_LIGHT_DEG, Fleet
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step, beside
 
 MAX_STEPS = 500
 MAX_SIZE_MB = 1e12
@@ -38,6 +39,13 @@ MAX_NOT_BEFORE_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 10_800.0
 DAYLIGHT_DEG = 10.0
 """How high the Sun must be at the captures of an order that does not say."""
+MAX_OUTLINE_POSITIONS = 256
+"""The most positions in a capture's outline, which goes up to the satellite with each command."""
+MIN_OUTLINE_DEG, _OUTLINE_REACH_DEG = 0.00015, 0.1
+"""The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
+GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
+_RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
+_Ring = Annotated[tuple[tuple[Longitude, Latitude], ...], Meta(min_length=3)]
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
 _WINDOW = 'two times with their zones, such as ["2027-01-04T09:00:00Z", "2027-01-04T12:00:00Z"]'
@@ -81,11 +89,31 @@ class _CaptureJson(Table, frozen=True):
     window: Annotated[tuple[str, str], Meta(description=_WINDOW)] | None = None
     max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)] | None = None
     max_cloud_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
+    outline: Annotated[tuple[_Ring, ...], Meta(description=_RINGS)] = ()
+    baseline_s: Annotated[float, Meta(ge=-1e10, le=1e10)] | None = None
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
 
     def __post_init__(self) -> None:
         if self.inputs:
             raise ValueError("a capture takes no `inputs`; remove them")
+        if self.outline:
+            self._check_outline()
+
+    def _check_outline(self) -> None:
+        lons, lats = zip(*((beside(x, self.lon), y) for ring in self.outline for x, y in ring), strict=True)
+        if len(lats) > MAX_OUTLINE_POSITIONS:
+            raise ValueError(f"`outline` has {len(lats)} positions; simplify it to {MAX_OUTLINE_POSITIONS}")
+        narrowing = max(math.cos(math.radians(self.lat)), 0.05)
+        for values, centre, scale in ((lons, self.lon, narrowing), (lats, self.lat, 1)):
+            if max(max(values) - centre, centre - min(values)) * scale > _OUTLINE_REACH_DEG:
+                raise ValueError(
+                    "`outline` reaches beyond the tile, which is 20 km across and centred on `lat` and `lon`; "
+                    "cut it to fit, and give each position as [longitude, latitude]"
+                )
+            if max(values) - min(values) < MIN_OUTLINE_DEG:
+                raise ValueError(
+                    f"`outline` must span at least {MIN_OUTLINE_DEG:.5f} degrees each way; widen it"
+                )
 
 
 class _OperationJson(Table, frozen=True):
@@ -116,6 +144,7 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
     parsed = Job(
         job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
     )
+    _check_inputs(parsed.steps, fleet)
     for step in parsed.steps:
         if step.max_cloud_percent is not None:
             _check_cloud_limit(parsed, step, fleet)
@@ -276,18 +305,53 @@ def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
     return tuple(ordered.values())
 
 
+def _check_inputs(steps: Sequence[Step], fleet: Fleet) -> None:
+    """Raise `InputError` if a built-in operation would get an input that it cannot read, or nothing to compare with."""
+    yields = dict.fromkeys((step.id for step in steps), "raster")
+    for step in steps:
+        if step.op in BUILT_IN_OPS:
+            kinds = {yields[source] for source in step.inputs}
+            if kinds != {"raster"} and (step.op, kinds) != ("mosaic", {"detections"}):
+                raise InputError(
+                    f"step {step.id!r}: {step.op} cannot read {' and '.join(sorted(kinds))}; built-in operations "
+                    "take rasters, and mosaic also joins detections, so move this step before the plug-in"
+                )
+            yields[step.id] = kinds.pop()
+        elif step.op in fleet.ops:
+            yields[step.id] = fleet.ops[step.op].yields
+        if step.op == "change" and len(fleet.scenes) == 1:
+            raise InputError(
+                f"step {step.id!r}: the fleet's `imagery` is one scene, so change has nothing to compare it with; "
+                "name a folder of dated scenes in the fleet file"
+            )
+
+
 def _step_to_json(step: Step) -> dict[str, object]:
     if step.op != CAPTURE:
         return {"id": step.id, "op": step.op, "inputs": list(step.inputs)}
-    names = "lat", "lon", "size_mb", "min_sun_elevation_deg", "max_off_nadir_deg", "max_cloud_percent"
+    names = (
+        "lat",
+        "lon",
+        "size_mb",
+        "min_sun_elevation_deg",
+        "max_off_nadir_deg",
+        "max_cloud_percent",
+        "baseline_s",
+    )
     numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
     window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
-    return {"id": step.id, "op": step.op, **numbers, **window}
+    rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
+    return {"id": step.id, "op": step.op, **numbers, **window, **({"outline": rings} if rings else {})}
 
 
-def product_file(key: str) -> str:
+def product_type(product: bytes) -> str:
+    """Return the media type of a product, from its first byte."""
+    return GEOJSON if product.startswith(b"{") else GEOTIFF
+
+
+def product_file(key: str, media_type: str = GEOTIFF) -> str:
     """Return the file name for the product of job `key`. The key is escaped, so it cannot name another folder."""
     name = quote(key, safe="")
     if len(name) > 200:
         name = f"{name[:160]}-{hashlib.sha256(key.encode()).hexdigest()[:16]}"
-    return f"{name}.tif"
+    return name + (".geojson" if media_type == GEOJSON else ".tif")

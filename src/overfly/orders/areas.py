@@ -4,10 +4,13 @@
   it touches.
 - As RFC 7946 recommends, an area that crosses the antimeridian must be given in two parts, one on each side.
 - Tiles are centred on the area and not on a world grid, so an area no larger than a tile needs only one.
+- A tile that polygons cover in part has their outline, and only that is captured. Points and lines take whole tiles.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
+from os import PathLike
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -16,18 +19,22 @@ import shapely
 from shapely.affinity import translate
 from shapely.geometry.base import BaseGeometry
 
-from overfly.imaging.camera import tile_bounds
-from overfly.imaging.grid import lon_stretch, wrap_lon
+from overfly.imaging.camera import TILE_DEG, tile_bounds, window_of
+from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, lon_stretch, wrap_lon
+from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
+from overfly.model.job import Outline, beside
+from overfly.model.job_format import MAX_OUTLINE_POSITIONS, MIN_OUTLINE_DEG
 
 PITCH_DEG = 0.18
 """The distance between tile centres, in degrees of latitude. It is 20 km, a little less than a tile's side."""
 MAX_TILES = 64
-MAX_ACROSS_KM = 400
-"""The largest width or height of an area. A product is one picture, so distant parts would leave it mostly empty."""
 
-_KM_PER_DEG = 111.2
+_MAX_POSITIONS = 4096
+"""The most positions in all the outlines of an order, so that its job fits in one request."""
+_MARGIN_DEG = 1e-5
+"""An outline is widened by at least this, about a metre, so that rounding its positions loses nothing."""
 _MAX_NESTING = 8
 _SPLIT = "split it into several orders"
 _FORMS = {
@@ -41,10 +48,16 @@ _FORMS = {
 
 
 class Tile(NamedTuple):
-    """The centre of a tile."""
+    """The centre of a tile, and the outline of what is wanted of it, if that is not all."""
 
     lat: float
     lon: float
+    outline: Outline = ()
+
+    @property
+    def share(self) -> float:
+        """How much of the tile the camera reads out."""
+        return window_of(self).ground / TILE_DEG**2 if self.outline else 1
 
 
 def tiles_of(geojson: object) -> list[Tile]:
@@ -53,11 +66,11 @@ def tiles_of(geojson: object) -> list[Tile]:
     # Keep the parts separate. Their union could be huge, as it has a vertex wherever two lines cross.
     west, south, east, north = map(float, shapely.total_bounds(parts))
     nearest_equator = min(max(south, 0), north)
-    across_km = _KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
+    across_km = KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
     if across_km > MAX_ACROSS_KM and lon_stretch(nearest_equator) == lon_stretch(90):
         raise InputError(
             f"area: spans {east - west:.0f} degrees of longitude, and this near a pole an order may span "
-            f"{MAX_ACROSS_KM / _KM_PER_DEG * lon_stretch(90) // 1:.0f}; {_SPLIT}"
+            f"{MAX_ACROSS_KM / KM_PER_DEG * lon_stretch(90) // 1:.0f}; {_SPLIT}"
         )
     if across_km > MAX_ACROSS_KM:
         raise InputError(
@@ -69,18 +82,44 @@ def tiles_of(geojson: object) -> list[Tile]:
         raise InputError(
             f"area: is too large, at {len(tiles)} tiles of 20 km when the most is {MAX_TILES}; {_SPLIT}"
         )
-    return tiles
+    most_positions = min(MAX_OUTLINE_POSITIONS, _MAX_POSITIONS // len(tiles))
+    return [tile._replace(outline=_outline(parts, tile, most_positions)) for tile in tiles]
 
 
-def footprint(tiles: Sequence[Tile]) -> dict[str, object]:
-    """Return the ground that these tiles cover, as a GeoJSON polygon or multipolygon."""
-    boxes = []
-    for tile in tiles:
-        west, south, east, north = (round(edge, 5) for edge in tile_bounds(tile.lat, tile.lon).bbox)
-        spans = [(west, east)] if west < east else [(west, 180), (-180, east)]
-        boxes += [shapely.box(start, south, end, north) for start, end in spans if start < end]
-    ground = shapely.orient_polygons(shapely.union_all(boxes).simplify(0))
-    return msgspec.json.decode(shapely.to_geojson(ground), type=dict[str, object])
+def as_geojson(area: object) -> object:
+    """Return an area as decoded GeoJSON. It may be the path of a file, or have a `__geo_interface__` as in Shapely."""
+    if not isinstance(area, str | PathLike):
+        return getattr(area, "__geo_interface__", area)
+    try:
+        return decode_json(Path(area).read_bytes())
+    except (OSError, ValueError) as error:
+        why = error.strerror if isinstance(error, OSError) else f"not JSON ({error})"
+        raise InputError(f"{str(area)[:200]}: {why}; name a GeoJSON file") from None
+
+
+def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int) -> Outline:
+    """Return rings that enclose all that `parts` have in the tile, or none if the whole tile is wanted."""
+    area, (west, _, east, _) = tile_bounds(tile.lat, tile.lon), shapely.total_bounds(parts)
+    half_lon = (area.east - area.west) / 2
+    lon = min((tile.lon + turn for turn in (-360, 0, 360)), key=lambda lon: max(west - lon, lon - east))
+    frame = shapely.box(lon - half_lon, area.south, lon + half_lon, area.north)
+    touching = [part for part in parts if frame.intersects(part)]
+    if {part.geom_type for part in touching} != {"Polygon"}:
+        return ()
+    wanted, margin_deg = shapely.union_all(shapely.intersection(touching, frame)), _MARGIN_DEG
+    while True:
+        # The outline is widened by more than it is then simplified, until it is simple enough and not too small.
+        widened = wanted.simplify(margin_deg / 4).buffer(margin_deg, join_style="mitre", mitre_limit=2)
+        if widened.covers(frame):
+            return ()
+        ground = (widened.simplify(margin_deg / 8) & frame).normalize()
+        rings = [
+            np.round(ring.coords[:-1], 6).tolist() for ring in shapely.get_rings(shapely.get_parts(ground))
+        ]
+        spans_deg = np.ptp(np.concatenate(rings), axis=0) if rings else [0]
+        if sum(map(len, rings)) <= most_positions and min(spans_deg) > 1.1 * MIN_OUTLINE_DEG:
+            return tuple(tuple((round(beside(x, 0), 6), y) for x, y in ring) for ring in rings)
+        margin_deg *= 2
 
 
 def _parts(geojson: object, depth: int = 0) -> Iterator[BaseGeometry]:

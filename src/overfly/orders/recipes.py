@@ -6,7 +6,7 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 import secrets
 from collections.abc import Iterable
 from datetime import datetime
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,6 +15,9 @@ from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
 from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+
+if TYPE_CHECKING:
+    from overfly.orders.areas import Tile
 
 TILE_MB = 3000.0
 _FOR_EACH_TILE = {"mask": CLOUD_MASK, "ortho": "orthorectify"}
@@ -26,14 +29,21 @@ class Recipe(Struct, frozen=True):
     """The operations that combine the processed tiles, in order. The recipe is named after the last one."""
 
     @property
+    def chain(self) -> tuple[str, ...]:
+        """The operations that each capture goes through, in order."""
+        return *_FOR_EACH_TILE.values(), *self.joining
+
+    @property
     def ops(self) -> set[str]:
         """Return the operations that a fleet must have for this recipe."""
-        return {*_FOR_EACH_TILE.values(), *self.joining}
+        return set(self.chain)
 
 
 RECIPES = {
     "mosaic": Recipe("The area in colour and near infrared, with clouds cut out.", ("mosaic",)),
-    "change": Recipe("Where vegetation came (green) or went (red) in the last month.", ("mosaic", "change")),
+    "change": Recipe(
+        "Where vegetation came (green) or went (red) since the last imagery.", ("mosaic", "change")
+    ),
 }
 
 
@@ -53,6 +63,8 @@ class Terms(Struct, frozen=True, kw_only=True):
     max_cloud_percent: float | None = None
     if_cloudy: IfCloudy = "fail"
     tile_mb: float = TILE_MB
+    """The size of a capture of a whole tile. One of a part of a tile is smaller in proportion."""
+    baseline_s: float | None = None
 
 
 DEFAULT_TERMS = Terms()
@@ -70,20 +82,21 @@ def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
     return job_over(tiles_of(area), recipe, terms)
 
 
-def job_over(tiles: Iterable[tuple[float, float]], recipe: str, terms: Terms) -> Job:
-    """Return the job for a recipe and a list of tiles, each of which is a latitude and a longitude."""
+def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
+    """Return the job for a recipe and a list of tiles."""
     steps, ends = [], []
     capture = Step(
         "",
         CAPTURE,
-        size_mb=terms.tile_mb,
+        baseline_s=terms.baseline_s,
         min_sun_elevation_deg=terms.min_sun_elevation_deg,
         window=terms.window,
         max_off_nadir_deg=terms.max_off_nadir_deg,
         max_cloud_percent=terms.max_cloud_percent,
     )
-    for number, (lat, lon) in enumerate(tiles):
-        steps.append(replace(capture, id=f"cap{number}", lat=lat, lon=lon))
+    for number, tile in enumerate(tiles):
+        size_mb = terms.tile_mb * round(tile.share, 12)
+        steps.append(replace(capture, id=f"cap{number}", size_mb=size_mb, **tile._asdict()))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

@@ -7,14 +7,15 @@ view furthest off nadir, and `overfly:captures` lists every tile's.
 
 from datetime import timedelta
 
-from overfly.imaging.cog import Provenance
+from overfly.imaging.footprints import footprint
 from overfly.imaging.product import describe
+from overfly.imaging.provenance import Provenance
 from overfly.model.fleet import Fleet
 from overfly.model.job import JobRecord
-from overfly.orders.areas import Tile, footprint
+from overfly.model.job_format import GEOJSON
 
 COG_TYPE = "image/tiff; application=geotiff; profile=cloud-optimized"
-EXTENSIONS = {"file": "2.1.0", "projection": "2.0.0", "view": "1.0.0"}
+EXTENSIONS = {"file": "2.1.0", "projection": "2.0.0", "raster": "1.1.0", "view": "1.0.0"}
 
 _SHA256_MULTIHASH = "1220"
 
@@ -32,26 +33,44 @@ def stac_item(
         "stac_extensions": [
             f"https://stac-extensions.github.io/{name}/v{version}/schema.json"
             for name, version in EXTENSIONS.items()
+            if not (shown.is_detections and name in ("projection", "raster"))
         ],
         "id": record.key,
         "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
-        "geometry": footprint([Tile(shot.lat, shot.lon) for shot in shown.shots]),
+        "geometry": footprint(shown.shots),
         "properties": _properties(fleet, shown, record.ended_s)
         | {"overfly:attempts": record.delivery.attempts},
         "links": [],
         "assets": {
             "product": {
                 "href": product_href,
-                "type": COG_TYPE,
                 "roles": ["data"],
-                "bands": [{"name": name} for name in shown.bands],
-                "data_type": "uint8",
-                "nodata": 0,
+                **({"type": GEOJSON} if shown.is_detections else _image_asset(shown)),
                 "file:size": record.delivery.parts.size_bytes if record.delivery.parts else len(head),
                 "file:checksum": _SHA256_MULTIHASH + record.delivery.sha256,
             },
             "quicklook": {"href": quicklook_href, "type": "image/png", "roles": ["thumbnail", "overview"]},
         },
+    }
+
+
+def _image_asset(shown: Provenance) -> dict[str, object]:
+    stored = {"data_type": shown.data_type, "nodata": "nan" if shown.nodata is None else shown.nodata}
+    return stored | {
+        "type": COG_TYPE,
+        "bands": [{"name": name} for name in shown.bands],
+        "raster:bands": [
+            stored | {"scale": scale, "offset": offset}
+            for scale, offset in zip(shown.scales, shown.offsets, strict=True)
+        ],
+    }
+
+
+def _grid_properties(shown: Provenance) -> dict[str, object]:
+    return {
+        "gsd": round(shown.pixel_m, 3),
+        "proj:code": "EPSG:4326",
+        "proj:shape": [shown.height, shown.width],
     }
 
 
@@ -71,8 +90,7 @@ def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, 
         **({"platform": satellites[0]} if len(satellites) == 1 else {}),
         "view:off_nadir": round(steepest.off_nadir_deg, 2),
         "view:azimuth": round(steepest.azimuth_deg % 360, 2),
-        "proj:code": "EPSG:4326",
-        "proj:shape": [shown.height, shown.width],
+        **({} if shown.is_detections else _grid_properties(shown)),
         "overfly:satellites": satellites,
         "overfly:captures": [
             {

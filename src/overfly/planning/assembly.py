@@ -101,7 +101,9 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             size_mb=graph.declared_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
-            target=Target(step.lat, step.lon, window_end_s) if step.op == CAPTURE else None,
+            target=Target(step.lat, step.lon, window_end_s, step.outline, step.baseline_s)
+            if step.op == CAPTURE
+            else None,
         )
     return tasks
 

@@ -16,8 +16,8 @@ from overfly.planning.placement.draft import Draft
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import COMMAND_QUEUE
 
-_TASK_BYTES, _HOP_BYTES, _COMMAND_BYTES = 150, 40, 200
-"""Upper estimates of the encoded size of one task, one hop, and the fixed part of a command."""
+_TASK_BYTES, _POSITION_BYTES, _HOP_BYTES, _COMMAND_BYTES = 150, 20, 40, 200
+"""Upper estimates of the encoded size of a task, a position of its outline, a hop, and a command's fixed part."""
 
 Duties = dict[str, list[Task | Transfer]]
 
@@ -81,11 +81,17 @@ def command_routes(draft: Draft, reach: Reach, duties: Duties, before: Duties) -
             continue
         # A satellite gets new work only if a command can reach it. So one without a route is only losing work.
         if way := reach.command_route(satellite):
-            size = sum(_TASK_BYTES if isinstance(d, Task) else _HOP_BYTES * (1 + len(d.route)) for d in now)
+            size = sum(map(_command_bytes, now))
             if not _reserve_command(draft, way, _COMMAND_BYTES + size + _HOP_BYTES * len(way.route)):
                 raise UplinkFull(way.route[0].start_s)
             routes[satellite] = way
     return routes
+
+
+def _command_bytes(duty: Task | Transfer) -> int:
+    if isinstance(duty, Transfer):
+        return _HOP_BYTES * (1 + len(duty.route))
+    return _TASK_BYTES + (_POSITION_BYTES * sum(map(len, duty.target.outline)) if duty.target else 0)
 
 
 def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from overfly.model.future import Future, spawn
 from overfly.model.job import JobRecord
-from overfly.model.job_format import key_of, product_file
+from overfly.model.job_format import key_of, product_file, product_type
 from overfly.model.ports import Clock, sleep
 from overfly.runs.calls import Call, Caller, Transport
 from overfly.runs.record import Record
@@ -143,7 +143,7 @@ class Analysts:
         self._fetched.add(key)
         if self._products is not None:
             self._products.mkdir(parents=True, exist_ok=True)
-            (self._products / product_file(key)).write_bytes(product)
+            (self._products / product_file(key, product_type(product))).write_bytes(product)
 
     async def _ask_for_all(self) -> None:
         # Wait for the calls in flight. A call is logged in the history only when it returns, and one that is left out

@@ -22,8 +22,8 @@ from overfly.model.fleet import Fleet
 WorldDescription = dict[str, str]
 """Each value that defines a world, as text, under its dotted key. A list, such as the satellites, has a checksum."""
 
-_FREE_TO_CHANGE = ("name", "policy", "settings")
-_LIMITS_OF_PLUG_INS = (".time_limit_s", ".memory_limit_mb")
+_FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
+_LIMITS_OF_PLUG_INS = (".time_limit_s", ".memory_limit_mb", ".size_limit")
 _CHECKSUM = "sha256:"
 
 
@@ -39,9 +39,8 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     }
     given = {key: value for key, value in _not_at_default(fleet).items() if key not in _FREE_TO_CHANGE}
     world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS_OF_PLUG_INS)}
-    if settings.imagery:
-        with Path(settings.imagery).open("rb") as file:
-            world["overfly.imagery"] = _CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
+    if fleet.scenes:
+        world["overfly.imagery"] = _CHECKSUM + " ".join(_scene_checksums(fleet))
     return world
 
 
@@ -54,6 +53,15 @@ def difference(earlier: WorldDescription, now: WorldDescription) -> str | None:
             is_checksum = _CHECKSUM in old + new
             found.append(f"other `{key}`" if is_checksum else f"`{key}` was {old} and is now {new}")
     return "; ".join(found[:3]) or None
+
+
+def _scene_checksums(fleet: Fleet) -> Iterator[str]:
+    """Yield each scene's checksum. If there are several, yield their names too, which may hold their dates."""
+    for scene in map(Path, fleet.scenes):
+        with scene.open("rb") as file:
+            yield hashlib.file_digest(file, "sha256").hexdigest()
+        if len(fleet.scenes) > 1:
+            yield scene.stem
 
 
 def _flatten(table: dict[str, object], prefix: str = "") -> Iterator[tuple[str, str]]:

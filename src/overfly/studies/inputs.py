@@ -60,6 +60,7 @@ class Inputs(Struct, frozen=True, dict=True):
         """
         folder.mkdir(parents=True, exist_ok=True)
         for name, content in self.files.items():
+            (folder / name).parent.mkdir(exist_ok=True)
             (folder / name).write_bytes(content)
         (folder / FLEET).write_text(_with_orbital_phase(self.files[FLEET].decode(), self.seed), "utf-8")
         fleet = load_fleet(folder / FLEET)

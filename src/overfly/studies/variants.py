@@ -14,7 +14,7 @@ from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.model.fields import convert
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, parse_fleet
+from overfly.model.fleet_file import load_fleet, parse_fleet, scenes_at
 from overfly.model.job_format import parse_job
 from overfly.model.variation import EXACT, Variation
 from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
@@ -208,11 +208,14 @@ class _Source:
         files work together in any folder.
         """
         paths = {WORKLOAD: self._study.workload, FAULTS: self._study.faults}
-        for table, key in ((document, "elements"), (document.get("overfly", {}), "imagery")):
-            if key in table:
-                path = self._folder / table[key]
-                table[key] = key + path.suffix
-                paths[table[key]] = str(path)
+        if "elements" in document:
+            path = self._folder / document["elements"]
+            document["elements"] = "elements" + path.suffix
+            paths[document["elements"]] = str(path)
+        if "imagery" in (settings := document.get("overfly", {})):
+            scenes = scenes_at(self._folder / settings["imagery"], "[overfly]")
+            paths |= {f"imagery/{scene.stem}.tif": str(scene) for scene in scenes}
+            settings["imagery"] = "imagery"
         files = {name: self._read(Path(path)) for name, path in paths.items() if path}
         return files | {FLEET: tomli_w.dumps(document).encode()}
 

@@ -19,8 +19,9 @@ import msgspec
 import psutil
 
 from overfly.aio.rpc import BlockingChannel, Channel, Message
+from overfly.imaging.footprints import footprint
 from overfly.model.errors import InputError, Unavailable
-from overfly.orders.areas import Tile, footprint, tiles_of
+from overfly.orders.areas import Tile, tiles_of
 from overfly.processes.spawn import spawn
 
 
@@ -66,7 +67,7 @@ class GeometryWorker:
         self._worker: tuple[subprocess.Popen[bytes], Channel[_Answer]] | None = None
 
     async def tiles_of(self, geojson: object) -> list[Tile]:
-        return [Tile(*tile) for tile in await self._ask(_Cut(msgspec.json.encode(geojson)))]
+        return msgspec.convert(await self._ask(_Cut(msgspec.json.encode(geojson))), list[Tile])
 
     async def footprint(self, tiles: Sequence[Tile]) -> dict[str, object]:
         return dict(await self._ask(_Outline(tiles)))

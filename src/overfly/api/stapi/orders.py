@@ -96,7 +96,9 @@ class Orders:
         if record.delivery:
             links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in _ASSETS.items()]
         with as_http_errors():
-            geometry = await self._geometry.footprint([Tile(step.lat, step.lon) for step in captures])
+            geometry = await self._geometry.footprint(
+                [Tile(step.lat, step.lon, step.outline) for step in captures]
+            )
         properties = {
             "product_id": recipe_of(history.job),
             "created": date_of(self._service, record.submitted_s),

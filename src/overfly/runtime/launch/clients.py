@@ -19,6 +19,7 @@ from yarl import URL
 
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
+from overfly.model.job_format import GEOJSON, GEOTIFF
 from overfly.runs.analysts import Analysts
 from overfly.runs.calls import Call
 from overfly.runs.record import Record
@@ -71,7 +72,7 @@ class HttpTransport:
                 code, content = response.status, await response.read()
         except (aiohttp.ClientError, OSError):
             return None
-        if response.content_type == "image/tiff":
+        if response.content_type in (GEOTIFF, GEOJSON):
             return Answer(code, body=content)
         if code < 300:
             return Answer(code, msgspec.json.decode(content, type=JobRecord))

@@ -1,0 +1,54 @@
+"""The metadata that every product carries, from which its STAC item and its quick look are made."""
+
+import math
+
+from msgspec import Struct
+
+from overfly.imaging.camera import window_of
+from overfly.imaging.grid import KM_PER_DEG, Bounds, union
+from overfly.imaging.raster import Detections, Layers, Shot
+
+
+class Provenance(Struct, frozen=True):
+    """What a product shows, and what it was made from. Detections have no pixels and no bands."""
+
+    bounds: Bounds
+    width: int
+    height: int
+    bands: tuple[str, ...]
+    shots: tuple[Shot, ...]
+    lineage: str
+    """A digest of every operation and input behind the product."""
+    data_type: str = "uint8"
+    nodata: float | None = 0
+    """None stands for NaN, which JSON lacks."""
+    scales: tuple[float, ...] = (1, 1, 1, 1)
+    offsets: tuple[float, ...] = (0, 0, 0, 0)
+
+    @property
+    def is_detections(self) -> bool:
+        return not self.bands
+
+    @property
+    def pixel_m(self) -> float:
+        """The longer side of a pixel on the ground."""
+        wide, tall = self.bounds.sides_deg
+        return 1000 * KM_PER_DEG * max(wide / self.width, tall / self.height)
+
+
+def provenance_of(product: Layers | Detections, lineage: bytes) -> Provenance:
+    if isinstance(product, Detections):
+        area = union([window_of(shot) for shot in product.shots])
+        return Provenance(area, 0, 0, (), product.shots, lineage.hex(), "", None, (), ())
+    return Provenance(
+        product.area,
+        product.grid.width,
+        product.grid.height,
+        tuple(band.name for band in product.bands),
+        product.shots,
+        lineage.hex(),
+        product.values.dtype.name,
+        None if math.isnan(product.nodata) else product.nodata,
+        tuple(band.scale for band in product.bands),
+        tuple(band.offset for band in product.bands),
+    )

@@ -1,0 +1,150 @@
+"""The user's own scenes."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import rasterio
+from rasterio.enums import ColorInterp
+from rasterio.transform import Affine
+from rasterio.warp import transform
+
+from overfly.imaging.imager import Imager, check_ops
+from overfly.imaging.raster import Shot
+from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.job_format import job_to_json, parse_job
+from overfly.orders.recipes import write_job
+from tests.fleets import EXAMPLES
+from tests.imaging.scenes import FARMLAND
+
+DAY_S = 86_400
+NORTH, SOUTH, OUTSIDE = (4.2, 45.01), (4.2, 44.99), (4.2, 45.07)
+FOREST, FELLED, CLOUD = (400, 700, 850, 3200), (1600, 1300, 1200, 2000), (6000, 6000, 6200, 6300)
+"""Reflectances at the top of the atmosphere, times 10,000: red, green, blue and near infrared."""
+LOSS = (2000 - 1600) / 3600 - (3200 - 400) / 3600
+"""The change of NDVI from forest to felled."""
+
+
+def write_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
+    """Write ten kilometres around FARMLAND, with one colour in each half."""
+    [x], [y] = transform("EPSG:4326", "EPSG:32631", [FARMLAND[1]], [FARMLAND[0]])
+    planes = np.empty((len(north), 100, 100), dtype)
+    planes[:, :50], planes[:, 50:] = (np.reshape(colour, (-1, 1, 1)) for colour in (north, south))
+    place = {"crs": "EPSG:32631", "transform": Affine(100, 0, x - 5000, 0, -100, y + 5000)}
+    path.parent.mkdir(exist_ok=True)
+    with rasterio.open(path, "w", width=100, height=100, count=len(north), dtype=dtype, **place) as file:
+        file.write(planes)
+        for name, value in metadata.items():
+            setattr(file, name, value)
+    return path
+
+
+def fleet_of(folder: Path, imagery: str = "scenes") -> Fleet:
+    """Return a fleet with that imagery, as a run's record has it. Its epoch is 2027-01-04."""
+    text = (EXAMPLES / "kestrel.toml").read_text() + f'\n[overfly]\nimagery = "{imagery}"\n'
+    (folder / "own.toml").write_text(text)
+    return load_fleet(copy_fleet(folder / "own.toml", folder / "record"))
+
+
+def sampled(product: bytes, *places):
+    """Return the values of each band at these places, scaled as the product says, or None where it has no data."""
+    with rasterio.MemoryFile(product) as memory, memory.open() as file:
+        return [list(raw * file.scales + file.offsets) if raw.any() else None for raw in file.sample(places)]
+
+
+def picture(
+    fleet: Fleet, time_s: float = 0, baseline_s: float | None = None, *, product: bool = True
+) -> bytes:
+    return Imager(fleet).capture(
+        Shot("a-000", *FARMLAND, time_s, 35, 130, (), baseline_s), 3000, product=product
+    )
+
+
+def ndvi_change(fleet: Fleet, time_s: float = 0, baseline_s: float | None = None):
+    product = Imager(fleet).compute(
+        "change", [picture(fleet, time_s, baseline_s, product=False)], 3000, product=True
+    )
+    return [bands and bands[3] for bands in sampled(product, NORTH, SOUTH)]
+
+
+@pytest.mark.parametrize(
+    ("dtype", "stored", "metadata"),
+    [
+        ("uint16", lambda colour: colour, {}),
+        ("float32", lambda colour: np.divide(colour, 10_000), {}),
+        ("uint8", lambda colour: np.divide(colour, 25), {"colorinterp": [ColorInterp.undefined] * 4}),
+        ("uint16", lambda colour: np.add(colour, 1000), {"scales": [1e-4] * 4, "offsets": [-0.1] * 4}),
+        ("uint16", lambda colour: colour[::-1], {"descriptions": ["B08", "B02", "B03", "B04"]}),
+    ],
+)
+def test_a_capture_has_the_reflectance_of_the_scene(tmp_path, dtype, stored, metadata):
+    write_scene(tmp_path / "maps" / "own.tif", stored(FOREST), stored(FELLED), dtype, **metadata)
+    north, south, outside = sampled(picture(fleet_of(tmp_path, "maps/own.tif")), NORTH, SOUTH, OUTSIDE)
+    assert north + south == pytest.approx(np.divide(FOREST + FELLED, 10_000), abs=0.002)
+    assert outside is None
+
+
+def test_green_stands_in_for_a_missing_infrared(tmp_path):
+    write_scene(tmp_path / "own.tif", (200, 40, 20), (20, 40, 200), "uint8")
+    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH) == [pytest.approx([0.5, 0.1, 0.05, 0.1])]
+
+
+def test_change_compares_with_the_scene_before_the_one_that_is_captured(tmp_path):
+    write_scene(tmp_path / "scenes" / "z-2025-06-01.tif", FOREST, FOREST)
+    write_scene(tmp_path / "scenes" / "S2A_20260601T103021_x.tif", FELLED, FOREST)
+    write_scene(tmp_path / "scenes" / "a-2027-01-10.tif", FELLED, FELLED)
+    fleet = fleet_of(tmp_path)
+    assert ndvi_change(fleet) == pytest.approx([LOSS, 0], abs=0.02)
+    assert ndvi_change(fleet, 7 * DAY_S) == pytest.approx([0, LOSS], abs=0.02)
+    assert ndvi_change(fleet, 7 * DAY_S, baseline_s=-400 * DAY_S) == pytest.approx([LOSS, LOSS], abs=0.02)
+    assert ndvi_change(fleet, DAY_S, baseline_s=0) == [0, 0]
+    assert ndvi_change(fleet, baseline_s=-4000 * DAY_S) == [None, None]
+
+
+def test_cloud_in_the_earlier_scene_is_no_change(tmp_path):
+    write_scene(tmp_path / "scenes" / "2024-06-01.tif", FOREST, FOREST)
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", CLOUD, FELLED)
+    write_scene(tmp_path / "scenes" / "2026-06-01.tif", FOREST, FOREST)
+    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([0, -LOSS], abs=0.02)
+
+
+def test_an_earlier_product_serves_as_a_scene_of_its_own_date(tmp_path):
+    write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    earlier = picture(fleet_of(tmp_path, "own.tif"), -20 * DAY_S)
+    write_scene(tmp_path / "scenes" / "2026-12-01.tif", FELLED, FELLED)
+    write_scene(tmp_path / "scenes" / "2027-01-01.tif", FELLED, FOREST)
+    (tmp_path / "scenes" / "mosaic-20250101ab.tif").write_bytes(earlier)
+    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([LOSS, 0], abs=0.02)
+
+
+def test_change_is_refused_if_there_is_only_one_scene(tmp_path):
+    write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    job = job_to_json(write_job("change", {"type": "Point", "coordinates": NORTH}))
+    with pytest.raises(InputError, match="nothing to compare it with; name a folder of dated scenes"):
+        parse_job(job, fleet_of(tmp_path, "own.tif"))
+
+
+@pytest.mark.parametrize(
+    ("name", "colour", "dtype", "said"),
+    [
+        ("undated.tif", FOREST, "uint16", "undated.tif has no date"),
+        ("2028-01-01.tif", FOREST, "uint16", "later than the fleet's `epoch`"),
+        ("2026-01-01.tif", FOREST[:1], "uint16", "has 1 band"),
+        ("2026-01-01.tif", FOREST, "int32", "of int32, but needs"),
+        ("2026-01-01.tif", None, None, "cannot be read"),
+    ],
+)
+def test_an_unusable_scene_is_found_before_the_run(tmp_path, name, colour, dtype, said):
+    write_scene(tmp_path / "scenes" / "2029-01-01.tif", FOREST, FOREST)
+    path = tmp_path / "scenes" / name
+    write_scene(path, colour, colour, dtype) if colour else path.write_text("no picture")
+    with pytest.raises(InputError, match=said):
+        check_ops(fleet_of(tmp_path))
+
+
+@pytest.mark.parametrize("name", ["x" * 5000, "a\\u0000b", "."], ids=["too long", "with a null", "no scenes"])
+def test_an_impossible_path_to_imagery_is_an_error_in_the_fleet_file(tmp_path, name):
+    with pytest.raises(InputError, match=r"`imagery` names .* which is not a file"):
+        fleet_of(tmp_path, name)

@@ -4,8 +4,8 @@
 
 Three clients race to submit each job, others clash with its key, cancel it, poll, list and fetch at all five sites.
 The faults are aimed at the leader of the moment. `fault_verdict.py` then judges what the clients saw, and OUT is
-a record for `overfly check` as well. The run also fails if a fault struck only after the last new job, since that fault
-was not tested under load.
+a record for `overfly check` as well. On a slow machine the faults fall behind, so jobs and churn go on until they are
+over. The run fails if a fault struck only after the last new job all the same, since that was no test under load.
 
 With `--parts`, each fault strikes just one of the leader's processes, and every fifth job has a deadline that may be
 refused. The contract has no such faults, so that run is not for `overfly check`.
@@ -21,7 +21,9 @@ import signal
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -33,7 +35,7 @@ from benchmarks.harness import add_seed
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import load_fleet
 from overfly.runs.events import EventLog, read_event_file
-from overfly.runs.record import Record
+from overfly.runs.record import WORKLOAD, Record
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import deploy_locally, renew_credentials
@@ -45,6 +47,7 @@ from overfly.workloads.workload import Submission, write_workload
 
 SMALL = Path(__file__).parents[1] / "examples" / "small.toml"
 SPEED, HOURS, JOBS, POLLERS = 120, 7, 800, 6
+MAX_HOURS = 240
 ACTS = ("reboot", "pause", "isolate", "dropout", "all", "isolate two", "rollback", "two")
 PARTS = ("overfly api", "site", "etcd", "overfly planner", "overfly forks")
 
@@ -96,7 +99,6 @@ class Clients:
     async def order(self, line: Submission) -> None:
         job: Any = line.job
         key = job["key"]
-        await self.until(line.at_s)
         await asyncio.gather(*(self.insist(f"racer-{n}", "submit", key, job) for n in range(3)))
         if key not in self.known:
             return
@@ -205,24 +207,45 @@ async def attack(supervisor: Supervisor, clients: Clients, log: EventLog, faults
         await clients.sweep()
 
 
+def endless_workload(seed: int, parts: bool) -> Iterator[Submission]:
+    """Yield the seed's `JOBS` jobs, and then those of further seeds at the same rate."""
+    for turn in count():
+        for number, line in enumerate(
+            make_workload(seed + turn, JOBS, HOURS, max_tiles=3, deadline_s=14_400)
+        ):
+            job: Any = line.job
+            tight = {"deadline_s": 1200} if parts and number % 5 == 0 else {}
+            yield Submission(line.at_s + turn * HOURS * 3600, job | tight)
+
+
 async def play(
-    supervisor: Supervisor, log: EventLog, work: list[Submission], seed: int, parts: bool
+    supervisor: Supervisor, log: EventLog, seed: int, parts: bool
 ) -> tuple[list[Exchange], list[str]]:
     deployment = supervisor.deployment
-    faults = make_churn(deployment.fleet, seed, HOURS, 0.1)
-    churn = Injector(supervisor, list(faults), log)
+    churn, to_come = Injector(supervisor, [], log), make_churn(deployment.fleet, seed, MAX_HOURS, 0.1)
+    faults: list[Fault] = []
+    work: list[Submission] = []
     http = aiohttp.ClientSession(
         headers={"Authorization": f"Bearer {deployment.token}"}, timeout=aiohttp.ClientTimeout(2)
     )
     async with http, supervisor.started(founding=True) as tasks:
         clients = Clients(http, supervisor, seed)
-        tasks.create_task(churn.play())
         supervisor.run_clock()
         pollers = [tasks.create_task(clients.poll(f"poller-{n}")) for n in range(POLLERS)]
-        attacking = (
+        attacking = tasks.create_task(
             attack_parts(supervisor, clients, log) if parts else attack(supervisor, clients, log, faults)
         )
-        await asyncio.gather(attacking, *map(clients.order, work))
+        orders = []
+        for line in endless_workload(seed, parts):
+            if len(work) >= JOBS and attacking.done():
+                break
+            while to_come and to_come[0].at <= line.at_s:
+                faults.append(to_come.pop(0))
+                tasks.create_task(churn.inject(faults[-1]))
+            await clients.until(line.at_s)
+            work.append(line)
+            orders.append(tasks.create_task(clients.order(line)))
+        await asyncio.gather(*orders)
         for poller in pollers:
             poller.cancel()
         limit_s = work[-1].at_s + 12 * 3600
@@ -235,18 +258,15 @@ async def play(
             with suppress(psutil.NoSuchProcess):
                 family[process] = process.name()
     write_faults(deployment.folders.events.parent / "faults.jsonl", sorted(faults, key=lambda f: f.at))
+    write_workload(deployment.folders.events.parent / WORKLOAD, work)
     return clients.seen, orphans_among(family, len(clients.urls))
 
 
 def attack_and_judge(out: Path, seed: int, parts: bool) -> int:
-    work = make_workload(seed, JOBS, HOURS, max_tiles=3, deadline_s=14_400)
-    jobs: list[Any] = [line.job for line in work]
-    for job in jobs[::5] if parts else ():
-        job["deadline_s"] = 1200
     with tempfile.TemporaryDirectory() as temporary:
         inputs = Path(temporary)
         (inputs / "fleet.toml").write_text(SMALL.read_text() + "\n[overfly]\narchive_after_h = 0.05\n")
-        write_workload(inputs / "workload.jsonl", work)
+        write_workload(inputs / "workload.jsonl", [])
         record = Record.create(out, inputs / "fleet.toml", inputs / "workload.jsonl", None)
     fleet, began_s = load_fleet(out / "fleet.toml"), time.monotonic()
     folders = Folders(out / "disks", out / "events", out / "logs")
@@ -254,7 +274,7 @@ def attack_and_judge(out: Path, seed: int, parts: bool) -> int:
     with ExitStack() as held:
         renew_credentials(deployment := deploy_locally(fleet, folders, held))
         supervisor = Supervisor(deployment, fleet.names, SPEED, 0.0)
-        seen, orphans = asyncio.run(play(supervisor, record.events("_injector"), work, seed, parts))
+        seen, orphans = asyncio.run(play(supervisor, record.events("_injector"), seed, parts))
     for name, calls in (
         ("exchanges", seen),
         ("history", [s for s in seen if s.call not in ("list", "clash")]),

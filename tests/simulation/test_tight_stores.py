@@ -73,6 +73,18 @@ def test_a_job_outlasts_a_store_that_is_full_for_a_while(
     assert stage.judge().figures["delivered"] == 1
 
 
+def test_a_job_that_is_refused_for_storage_is_admitted_when_it_was_told_to_come_back(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="tight")
+    stage.until("admitted")
+    for number in range(100):
+        large = job(f"j{number}", ("cap", "capture"), size_mb=3000, deadline_s=7200)
+        if (answer := stage.ask(stage.leader(), "submit", large["key"], large)).code == 409:
+            break
+    assert "storage" in answer.reason
+    stage.run(answer.retry_after_s)
+    assert stage.ask(stage.leader(), "submit", large["key"], large).code == 201
+
+
 def waiting_job() -> Json:
     """If it loses its second capture, its first one waits for hours on the satellites that hold it."""
     waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), lon=20)

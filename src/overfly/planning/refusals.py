@@ -12,10 +12,11 @@ from overfly.resources.timelines import Ints
 _MAX_PIECES = 200_000
 """The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
 NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
+NO_STORAGE = "the satellites that could hold its data have too little storage left"
 _SHORTAGE = {
     CAMERAS: "the cameras that pass over its targets are fully booked",
     PROCESSORS: "the processors that could run its steps have too little time left",
-    STORAGE: "the satellites that could hold its data have too little storage left",
+    STORAGE: NO_STORAGE,
     LINKS: "the crosslinks cannot bring its inputs together in time",
     PASSES: "the passes over ground stations cannot bring its product down in time",
     TURNS: "the satellites that pass over its targets have no time to turn between their captures",

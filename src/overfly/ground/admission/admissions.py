@@ -7,6 +7,7 @@ run takes the same path, and stops short of the commit.
 import math
 from collections.abc import Iterator
 from functools import partial
+from statistics import median_high
 
 from msgspec.structs import replace
 
@@ -28,6 +29,7 @@ from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
 from overfly.orbits.light import start_of
+from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
 
@@ -159,13 +161,27 @@ class Admissions:
             AdmittedJob(job.record, job.live.job, job.live.plan) for job in self._jobs.controllers.values()
         )
 
+    def _storage_wait_s(self) -> float:
+        """Return how long it will be until half of the jobs under way have ended and their storage is free.
+
+        The ledger cannot tell, since it holds storage until the data expires.
+        """
+        now_s, jobs = self._host.now(), self._jobs.controllers.values()
+        ends_s = [job.live.plan.delivery_s for job in jobs if job.record.start_s <= now_s]
+        return (
+            max(0, median_high(ends_s or [0]) - now_s) + 2 * self._state.fleet.policy.transfers.vacate_check_s
+        )
+
     def _refusal(self, why: Refusal | OverLimit) -> Answer:
         if isinstance(why, OverLimit):
             return Answer(409, reason=f"refused: {why}", limit=why.limit)
         answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
-        if why.retry_after_s is None:
+        wait_s = why.retry_after_s
+        if wait_s is None and why.reason in (refusals.NO_STORAGE, refusals.RESERVED):
+            wait_s = self._storage_wait_s()
+        if wait_s is None:
             return answer
-        minutes = max(1, math.ceil(why.retry_after_s / 60))
+        minutes = max(1, math.ceil(wait_s / 60))
         return replace(
             answer,
             reason=f"{answer.reason}; submit it again in {minutes} min",

@@ -81,7 +81,7 @@ class Ground:
 
     def at(self, time_s: float) -> None:
         """Move the clock. Every station has just sent its heartbeat."""
-        self.clock.now_s = time_s
+        self.clock.now_s = self.state.term.confirmed_s = time_s
         for station in FLEET.stations:
             self.state.membership.hear(Heartbeat(station.name, 0, time_s))
 

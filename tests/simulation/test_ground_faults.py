@@ -45,6 +45,20 @@ def test_a_paused_leader_wakes_and_changes_nothing(tmp_path: Path) -> None:
     assert not [event for event in stage.all("booked", node=sleeper) if event["t"] >= woken["t"]]
 
 
+@pytest.mark.parametrize("kind", ["pause", "isolate"])
+def test_a_deposed_leader_logs_no_failure_of_a_healthy_station_or_plan(tmp_path: Path, kind: str) -> None:
+    stage = Stage(tmp_path, *CROWD, gap_s=30)
+    deposed = stage.until("booked", job="j3")["node"]
+    if kind == "pause":
+        stage.strike("pause", deposed, for_s=3000)
+    else:
+        stage.isolate(deposed, for_s=3000)
+    stage.keeps_every_promise()
+    assert not stage.all("incident", node=deposed)
+    assert not {"station_silent", "plan_broken"} & {e["kind"] for e in stage.all("failure", node=deposed)}
+    assert stage.all("failure", kind="station_silent", about=[deposed])
+
+
 def test_two_of_five_sites_are_lost_for_good(tmp_path: Path) -> None:
     stage = Stage(tmp_path, *CROWD, gap_s=60)
     leader = stage.until("booked", job="j2")["node"]

@@ -69,7 +69,7 @@ class Election:
         while True:
             try:
                 if self.leader is not None:
-                    await self.leader.writer.check()
+                    await self._confirm(self.leader)
                 elif self._membership.leader in (None, host.name):
                     await self._campaign()
             except (Deposed, Unavailable):
@@ -82,6 +82,14 @@ class Election:
                 # This site was paused. Wait for fresh heartbeats before concluding that the leader is gone.
                 first_tries.trouble(host.name)
                 await sleep(host, 2 * BEAT_WALL_S * host.speed)
+
+    async def _confirm(self, leader: Leader) -> None:
+        frozen_s = self._host.frozen_s
+        await leader.writer.check()
+        if (
+            self._host.frozen_s == frozen_s
+        ):  # An answer that has waited out a pause says nothing of the present.
+            leader.term.confirmed_s = self._host.now()
 
     async def _campaign(self) -> None:
         name, entry = self._host.name, await self._host.records.get(LEADER)

@@ -1,5 +1,6 @@
 """A term: one site's time as the leader, as in Raft (Ongaro and Ousterhout, 2014)."""
 
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -16,6 +17,8 @@ class Term:
     """When the leader began to serve. It has none of the telemetry that arrived before then."""
     is_open: bool = True
     """False once the leader has resigned."""
+    confirmed_s: float = -math.inf
+    """When the records last confirmed that this site leads."""
 
     def resign(self) -> None:
         self.is_open = False

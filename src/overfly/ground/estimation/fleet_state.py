@@ -1,14 +1,19 @@
 """The leader's estimate of the fleet: which nodes are down, which are suspected, and which have planned outages.
 
 The leader updates it from telemetry and heartbeats. Everything else only reads it.
+
+A leader that was paused or cut off hears nothing, and may have been deposed. So silence counts against a station, and
+missing news against a plan, only while the records confirm that this site leads.
 """
+
+from collections.abc import Iterable
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
-from overfly.ground.network.membership import SILENT_WALL_S, Membership
+from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
@@ -37,7 +42,7 @@ class FleetState:
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""
         self.slips = Slips()
-        self.blamed_s: dict[str, float] = {}
+        self._blamed_s: dict[str, float] = {}
         """When each node was last blamed for the setback of any job."""
         self._resent_s = 0.0
 
@@ -57,6 +62,11 @@ class FleetState:
         allowance_s = round(policy.allowance_s * self.performance.spread)
         return min(allowance_s, policy.max_allowance_s) if allowance_s > ON_TIME_S else 0
 
+    @property
+    def is_in_touch(self) -> bool:
+        """Whether the records have just confirmed that this site leads, so that it would have had any news."""
+        return self.now_s < self.term.confirmed_s + self.wall(SILENT_WALL_S)
+
     def wall(self, seconds: float) -> float:
         """Convert wall time to mission seconds."""
         return seconds * self._host.speed
@@ -67,8 +77,9 @@ class FleetState:
         return self._resent_s
 
     def unreachable_stations(self) -> set[str]:
-        """Return the stations whose heartbeats are missing."""
-        silent = self.membership.silent()
+        """Return the stations whose heartbeats are missing, and were already when this site surely still led."""
+        led_s, heard_s = self.term.confirmed_s - self.wall(2 * BEAT_WALL_S), self.membership.heard_s
+        silent = {station for station in self.membership.silent() if heard_s(station) <= led_s}
         if self.now_s - self.term.since_s < self.wall(SILENT_WALL_S):
             silent.intersection_update(
                 self.fleet.product_sites
@@ -92,6 +103,14 @@ class FleetState:
         return frozenset(
             self.unreachable_stations().union(self.detector.suspected, broken, self.stores.overfull)
         )
+
+    def blame(self, nodes: Iterable[str]) -> None:
+        """Note that these nodes have been blamed for a job's setback."""
+        self._blamed_s.update(dict.fromkeys(nodes, self.now_s))
+
+    def doubts(self, node: str, since_s: float) -> bool:
+        """Return whether `node` may have lost its disk: it has since restarted, missed a contact or been blamed."""
+        return since_s < max(self.detector.troubled_s(node), self._blamed_s.get(node, 0))
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the nodes that have restarted, missed a contact or been unreachable since `time_s`.

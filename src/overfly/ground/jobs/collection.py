@@ -42,15 +42,12 @@ class Collection:
     def delivery(self) -> Delivery | None:
         """Return the `Delivery` of a product that two sites have just confirmed holding, or else None.
 
-        A site does not count if, since it confirmed, it has restarted, missed a contact or been blamed for any job's
-        setback. It may have lost its disk.
+        A site does not count if it may have lost its disk since it confirmed.
         """
         state = self._state
         since_s = max(state.now_s - state.wall(CONFIRMATION_WALL_S), self._confirm_after_s)
         fresh = (
-            r
-            for r in self._reports.values()
-            if r.at_s >= max(since_s, state.detector.troubled_s(r.station), state.blamed_s.get(r.station, 0))
+            r for r in self._reports.values() if r.at_s >= since_s and not state.doubts(r.station, r.at_s)
         )
         # Stations also hold spare copies of other steps' outputs.
         confirmed = [

@@ -37,6 +37,7 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import Reported
 from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
+from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
@@ -123,7 +124,11 @@ class Replanner:
 
     def next_review_s(self, plan: Plan) -> float:
         state = self._state
-        from_s = max(self._not_before_s, state.term.since_s + state.wall(self._policy.settle_wall_s))
+        from_s = max(
+            self._not_before_s,
+            state.term.since_s + state.wall(self._policy.settle_wall_s),
+            0 if state.is_in_touch else state.now_s + state.wall(BEAT_WALL_S),
+        )
         if self._is_held_back:
             return max(from_s, min(self._uplink_s, self._outage_review_s, self._lost_s(plan)))
         due_s = (

@@ -113,7 +113,7 @@ class Leader:
             self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
             if len(self.jobs.controllers) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
-        self.term.since_s = self._host.now()
+        self.term.since_s = self.term.confirmed_s = self._host.now()
         self.passes.begin()
         self.jobs.tell_in_turns(self.jobs.controllers, Started(is_inherited=True))
         self.term.spawn(self._watch_nodes)

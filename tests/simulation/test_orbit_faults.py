@@ -4,6 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from overfly.contacts.routes import Router
+from overfly.ground.uplink import CommandRouter
+from overfly.model.messages import Report, Run, Telemetry
 from overfly.model.policy import RepairPolicy
 from overfly.satellite.payload import Camera
 from overfly.workloads.faults import Fault
@@ -182,3 +185,27 @@ def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     assert all(copy.ready_s <= stage.now_s for copy in stage.plan("a").copies)
     stage.keeps_every_promise()
     assert len(stage.all("replanned")) == revision
+
+
+def test_no_repair_or_command_is_routed_over_a_pass_that_has_broken(tmp_path: Path) -> None:
+    over_a_station = job("a", ("cap", "capture"), size_mb=6000)
+    over_a_station["steps"][0] |= {"lat": 45, "lon": -120}
+    stage = Stage(tmp_path, over_a_station, shape="five-sites")
+    stage.until("captured")
+    first = min(stage.plan("a").transfers, key=lambda transfer: transfer.arrival_s)
+    (down,) = first.route
+    stage.run(down.start_s + 2 - stage.now_s)
+    stage.strike("blackout", first.source, for_s=1)
+    stage.run(5)
+    # The satellite gets word out at once that it has restarted, and still holds the capture.
+    held = stage.world.machines[first.source].core.store.holdings("a")
+    report = Report("a", 0, False, held, (Run(first.output, first.route[0].start_s - 5),), (), (), (), ())
+    stage.downlink(Telemetry(first.source, stage.now_s - 1, stage.now_s, (report,), ()))
+    repaired_s = stage.until("replanned")["t"]
+    plan = stage.plan("a")
+    assert plan.tasks[0].output.attempt == 1
+    assert repaired_s < stage.world.contacts.closes_s(first.source, down) - 200
+    assert (down.to, down.opens_s) not in {(t.route[0].to, t.route[0].opens_s) for t in plan.transfers}
+    router = CommandRouter(Router(stage.world.fleet, stage.world.contacts), stage.ground_control.state)
+    for way in plan.command_routes[first.source], router.route(first.source):
+        assert (way.station, way.route[0].to, way.route[0].opens_s) != (down.to, first.source, down.opens_s)

@@ -5,7 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.signatures import Signer
-from overfly.model.plan import Refusal, Reservations, Task
+from overfly.dtn.store import cut
+from overfly.model.plan import Output, Refusal, Reservations, Task
 from overfly.model.policy import RepairPolicy
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
@@ -83,6 +84,23 @@ def test_a_job_that_is_refused_for_storage_is_admitted_when_it_was_told_to_come_
     assert "storage" in answer.reason
     stage.run(answer.retry_after_s)
     assert stage.ask(stage.leader(), "submit", large["key"], large).code == 201
+
+
+def test_a_step_is_not_placed_again_on_a_satellite_that_stranded_pieces_have_filled(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(
+        tmp_path, job("a", ("cap", "capture"), ("mask", "cloud_mask", "cap"), size_mb=600), shape="tight"
+    )
+    stage.until("ordered")
+    mask = stage.plan("a").tasks[-1]
+    stage.run(mask.start_s + 1 - stage.now_s)
+    core = stage.world.machines[mask.node].core
+    monkeypatch.setattr("overfly.satellite.core.evictable", lambda *_: ())  # As if the capture were saved.
+    room_mb = stage.world.fleet.satellite.storage_mb - core.store.used_mb
+    core.store.add(cut(Output("stranded", "cap", 1), b"1", 1, room_mb - 1, {"cap": 1}, 99_000))
+    stage.until("delivered")
+    assert len(stage.all("failure", kind="store_full")) == 1
 
 
 def waiting_job() -> Json:

@@ -4,12 +4,14 @@ Every process computes the same plan, in blocks of time. Given a cache folder, t
 a table writes it there, and all of them map that one file into memory.
 """
 
+import copy
 import fcntl
 import hashlib
 import json
 import math
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import permutations
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,7 +23,7 @@ from overfly.contacts.blocks import BlockPlanner
 from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, write_table
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
-from overfly.model.contact import Contact
+from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
 from overfly.model.policy import Policy
@@ -60,6 +62,15 @@ class ContactPlan:
         """No contact lasts longer than this."""
         self._unlimited = ContactPlan(fleet.without_batteries(), cache, tuning) if fleet.power else None
         """The plan that the fleet would have without its batteries, of which this one is a part."""
+        self._whole, self._broken = self, frozenset[BrokenContact]()
+
+    def without(self, broken: frozenset[BrokenContact]) -> "ContactPlan":
+        """Return the plan as route searches are to see it, with no time left in the `broken` contacts."""
+        if not broken:
+            return self
+        view = copy.copy(self)
+        view._tables, view._broken = LruCache(4), broken
+        return view
 
     def prepare(self, start_s: float, end_s: float) -> None:
         """Precompute the contact tables for lookups and route searches that start between `start_s` and `end_s`.
@@ -134,7 +145,20 @@ class ContactPlan:
 
     def table(self, start_s: float, end_s: float) -> ContactTable:
         """Return a table with every contact that overlaps the span, and some before and after it."""
-        return self._tables.get(self._span(start_s, end_s), self._load)
+        return self._tables.get(
+            self._span(start_s, end_s), self._load_unbroken if self._broken else self._load
+        )
+
+    def _load_unbroken(self, span: _Span) -> ContactTable:
+        table, index = self._whole._tables.get(span, self._load), self._fleet.index
+        end_s = table.end_s.copy()
+        for contact in self._broken:
+            for sender, peer in permutations((index[contact.witness], index[contact.peer])):
+                rows = np.arange(table.first[sender], table.first[sender + 1])
+                rows = rows[(table.peer[rows] == peer) & (end_s[rows] == contact.end_s)]
+                end_s[rows] = table.start_s[rows]
+        end_s.flags.writeable = False
+        return table._replace(end_s=end_s)
 
     def near(self, at_s: float) -> SearchTable:
         """Return a table of the contacts from `at_s` to at least two hours later, which suffices for most routes."""

@@ -9,6 +9,7 @@ from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.network.messages import Message, Order, Uplink
+from overfly.model.contact import BrokenContact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import ON_TIME_S, Telecommand
 from overfly.model.plan import CommandRoute
@@ -24,7 +25,17 @@ class Awaited(NamedTuple):
 
 class CommandRouter:
     def __init__(self, router: Router, state: FleetState) -> None:
-        self._router, self._state = router, state
+        self._state, self._whole = state, router
+        self._broken, self._unbroken = frozenset[BrokenContact](), router
+
+    @property
+    def _router(self) -> Router:
+        """A router that keeps off the contacts which are known to have broken."""
+        state = self._state
+        if (broken := state.detector.broken_contacts(state.now_s)) != self._broken:
+            self._broken = broken
+            self._unbroken = Router(state.fleet, state.contacts.without(broken)) if broken else self._whole
+        return self._unbroken
 
     def route(self, satellite: str, also_avoid: Iterable[str] = ()) -> CommandRoute | None:
         """Return the quickest route that avoids suspected nodes, and planned outages too if that is possible.

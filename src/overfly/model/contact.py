@@ -11,3 +11,11 @@ class Contact(Struct, frozen=True, gc=False):
     """The data rate towards the peer. The rate from the peer is the same, except in a ground pass."""
     is_booked: bool = False
     """Whether this is a pass that was booked on demand, and so is not in the standing contact plan."""
+
+
+class BrokenContact(Struct, frozen=True, array_like=True):
+    """A contact that broke while it was open. It carries nothing until its end, even if both nodes are working."""
+
+    witness: str
+    peer: str
+    end_s: float

@@ -9,7 +9,7 @@ from overfly.ground.jobs.actions import RequestPlan
 from overfly.ground.jobs.events import OutageAnnounced
 from overfly.model.messages import Holding, Run
 from overfly.model.outage import PlannedOutage
-from overfly.model.plan import Output, Refusal
+from overfly.model.plan import Copy, Output, Refusal
 from overfly.model.policy import RepairPolicy
 from overfly.planning.refusals import OVERCOMMITTED
 from tests.ground.jobs.transcript import LIVE, Transcript, recapture
@@ -259,6 +259,20 @@ def test_a_piece_that_has_long_had_no_other_known_holder_gets_a_spare() -> None:
     assert "spare to other" in job.hears(OTHER, revision=2, holds=holds)
 
 
+@pytest.mark.parametrize("is_shed", [False, True])
+def test_no_repair_counts_on_a_trail_once_a_relay_has_lacked_its_copy(is_shed: bool) -> None:
+    job = Transcript().start()
+    job.at(360)
+    job.loses(MERGER)
+    asked = job.actions[-1]
+    assert [copy.node for _, copy in job.controller.plan_request(asked, 360).progress.trail] == [RELAY]
+    job.planned(replace(PLAN, revision=2, is_repaired=True, copies=(Copy(CAPTURE, (0, 1), RELAY, 360),)))
+    job.saved()
+    job.at(400)
+    job.hears(RELAY, revision=2, holds=() if is_shed else (Holding(CAPTURE, (0, 1)),))
+    assert bool(job.controller.plan_request(asked, 400).progress.trail) != is_shed
+
+
 def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_first() -> None:
     job, avoided = Transcript().start(), []
     for revision in (2, 3, 4):
@@ -268,3 +282,10 @@ def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_
         job.planned(replace(PLAN, revision=revision, is_repaired=True))
         job.saved()
     assert avoided == [False, False, True]
+
+    # Nor does a search for a sooner plan go back to it, until it is heard from.
+    improve = RequestPlan("improved", job.controller.live.plan, [])
+    job.controller.live = replace(job.controller.live, revisions=LIVE.revisions)
+    assert MERGER in job.controller.plan_request(improve, job.clock.now_s).avoid
+    job.state.detector.hear(MERGER, 0, job.clock.now_s)
+    assert MERGER not in job.controller.plan_request(improve, job.clock.now_s).avoid

@@ -12,8 +12,8 @@ Nothing in orbit sends heartbeats, so the evidence is missed contacts, and each 
   node was still up after that miss, which then no longer counts against it.
 - Most outages are reboots, which end within minutes. So a node that has just gone down is expected back.
 
-A broken contact does not recover, and the planner can avoid nodes but not single contacts. So the silent satellite is
-kept out of new plans until the contact's planned end.
+A broken contact does not recover, so no command or repair is routed over it. The silent satellite's other contacts may
+have broken too, so it gets no new work until that contact's planned end.
 """
 
 import copy
@@ -23,6 +23,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from overfly.ground.network.messages import Miss
+from overfly.model.contact import BrokenContact
 from overfly.model.messages import MissedContact
 from overfly.model.policy import DetectionPolicy
 
@@ -69,7 +70,7 @@ class FailureDetector:
         """The nodes that are down on the previous leader's evidence."""
         self._back_s = {name: since_s + policy.expected_back_s for name, since_s in down.items()}
         """When each node that is down, and has not been given up, is expected back."""
-        self._broken_until_s: dict[str, float] = {}
+        self._broken: frozenset[BrokenContact] = frozenset()
         for name, miss in suspicions:
             self._node(name).misses.append(miss)
             self.suspected[name] = None
@@ -91,7 +92,8 @@ class FailureDetector:
         peer, observer = self._node(miss.peer), self._node(witness)
         peer.troubled_s = max(peer.troubled_s, miss.at_s)
         observer.troubled_s = max(observer.troubled_s, miss.at_s)
-        self._broken_until_s[miss.peer] = max(miss.cut_until_s, self._broken_until_s.get(miss.peer, 0))
+        if miss.cut_until_s:
+            self._broken |= {BrokenContact(witness, miss.peer, miss.cut_until_s)}
         if self.was_out(witness, miss.at_s, miss.at_s):
             return []
         outage = self.latest_outage(witness)
@@ -208,12 +210,10 @@ class FailureDetector:
             self._back_s.pop(name, None)
         return is_down != was_down
 
-    def with_broken_contact(self, now_s: float) -> list[str]:
-        """Return the nodes with which a witness has lost a contact that should still be open."""
-        self._broken_until_s = {
-            name: until_s for name, until_s in self._broken_until_s.items() if until_s > now_s
-        }
-        return list(self._broken_until_s)
+    def broken_contacts(self, now_s: float) -> frozenset[BrokenContact]:
+        """Return the contacts that a witness has lost, and that should still be open."""
+        self._broken = frozenset(contact for contact in self._broken if contact.end_s > now_s)
+        return self._broken
 
     def supposing(self, down: dict[str, float]) -> "FailureDetector":
         """Return a read-only copy of the detector in which the nodes in `down` also go down, at the times given."""

@@ -98,7 +98,7 @@ class FleetState:
     def to_avoid(self) -> frozenset[str]:
         """Return the nodes that no new plan or route should rely on."""
         broken = (
-            node for node in self.detector.with_broken_contact(self.now_s) if not self.fleet.is_station(node)
+            c.peer for c in self.detector.broken_contacts(self.now_s) if not self.fleet.is_station(c.peer)
         )
         return frozenset(
             self.unreachable_stations().union(self.detector.suspected, broken, self.stores.overfull)

@@ -32,6 +32,11 @@ class StoreReports:
         report = self._latest.get(satellite)
         return report.stored_mb.get(job, 0.0) if report and report.at_s > time_s else None
 
+    def used_mb(self, satellite: str) -> float:
+        """Return how many MB all jobs take on the satellite, by its latest report."""
+        report = self._latest.get(satellite)
+        return sum(report.stored_mb.values()) if report else 0.0
+
     def taken_mb(self, live: LiveJob) -> dict[str, float]:
         """Return how many MB the job takes on each satellite that has reported since its plan last used it."""
         found = {node: self.since(node, live.job.key, time_s) for node, time_s in live.last_uses_s().items()}

@@ -36,6 +36,7 @@ from overfly.ground.jobs.actions import ExtendStorage, RequestPlan
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import Reported
+from overfly.ground.jobs.precautions import Precautions
 from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
 from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.records.schema import LiveJob
@@ -85,6 +86,7 @@ class Replanner:
         self._stall = _Stall()
         self._planned_around: set[str] = set()
         """The nodes that had broken the plan by the time that a planner took the latest request."""
+        self._precautions = Precautions(state, telemetry)
         self.blamed: list[str] = []
         """The nodes that are blamed for the latest setback."""
         self.check_outages(first)
@@ -250,23 +252,24 @@ class Replanner:
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
-        avoid = (self._state.to_avoid() - in_use).union(leaving, self._silent(live) if is_broken else ())
+        if not self._precautions.trusts_trail(live.plan, progress):
+            progress = replace(progress, trail=())
+        avoid = (self._state.to_avoid() - in_use).union(
+            leaving, self._precautions.to_avoid(live, self._planned_around)
+        )
+        contacts = self._state.detector.broken_contacts(from_s)
+        broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
         due_s = record.due_s + self._policy.grace_s
         return PlanRequest(
-            live.job, from_s, record.start_s, due_s, avoid, progress, afresh=asked.cause == "improved"
+            live.job,
+            from_s,
+            record.start_s,
+            due_s,
+            avoid,
+            progress,
+            afresh=asked.cause == "improved",
+            broken=broken,
         )
-
-    def _silent(self, live: LiveJob) -> set[str]:
-        """Return the satellites that are blamed a third time in a row, and have not been heard from since the first.
-
-        No witness may have missed such a satellite yet. But another repair that relied on it would break as well.
-        """
-        if len(last := live.revisions[-2:]) < 2 or any(revision.cause != "plan_broken" for revision in last):
-            return set()
-        state, blamed = self._state, self._planned_around.intersection(*(revision.about for revision in last))
-        satellites = (node for node in blamed if not state.fleet.is_station(node))
-        used = {task.node for task in live.plan.tasks}
-        return {node for node in satellites if node in used and state.detector.heard_s(node) < last[0].at_s}
 
     def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
         """Return the latest delivery that the job may be moved to, to make way for an urgent one."""

@@ -1,0 +1,66 @@
+"""What one job's broken repairs have shown, so that its next plan does not break in the same way.
+
+A repair rests on guesses: that a satellite which no witness has missed is up, that a store has the room which the
+ledger shows, and that relays still have their trails. A guess that has proved wrong is not made again.
+"""
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.records.schema import LiveJob
+from overfly.model.plan import Copy, Output, Plan, Progress
+
+
+class Precautions:
+    """The satellites and the copies that one job's further plans do without."""
+
+    def __init__(self, state: FleetState, telemetry: JobTelemetry) -> None:
+        self._state, self._telemetry = state, telemetry
+        self._silent_s: dict[str, float] = {}
+        """The satellites that are avoided until they are heard from after this time."""
+        self._full_mb: dict[str, float] = {}
+        """The satellites that are avoided while their stores hold more than this."""
+        self._guessed: set[tuple[Output, str]] = set()
+        """The copies in relays' trails that repairs have been offered."""
+        self._is_trail_gone = False
+
+    def to_avoid(self, live: LiveJob, blamed: set[str]) -> set[str]:
+        """Return the satellites to do without, now that the nodes in `blamed` have broken the plan."""
+        self._note_silent(live, blamed)
+        self._note_full(live.plan)
+        return {*self._silent_s, *self._full_mb}
+
+    def trusts_trail(self, plan: Plan, progress: Progress) -> bool:
+        """Return whether a repair may count on the trail in `progress`.
+
+        It may not once a relay has lacked a copy that `plan` took from there. Others are likely to be as full.
+        """
+        guessed = (copy for copy in plan.copies if (copy.output, copy.node) in self._guessed)
+        self._is_trail_gone = self._is_trail_gone or any(map(self._was_shed, guessed))
+        self._guessed.update((copy.output, copy.node) for _, copy in progress.trail)
+        return not self._is_trail_gone
+
+    def _was_shed(self, copy: Copy) -> bool:
+        report = self._telemetry.satellites.get(copy.node)
+        if report is None or not report.boot_s < copy.ready_s < report.at_s:
+            return False
+        return not set(copy.pieces).issubset(report.held.get(copy.output, ()))
+
+    def _note_silent(self, live: LiveJob, blamed: set[str]) -> None:
+        """Note the satellites that are blamed a third time in a row, and have not been heard from since the first."""
+        state, last = self._state, live.revisions[-2:]
+        if len(last) == 2 and all(revision.cause == "plan_broken" for revision in last):
+            used = (task.node for task in live.plan.tasks if not state.fleet.is_station(task.node))
+            silent = blamed.intersection(used, *(revision.about for revision in last))
+            self._silent_s = dict.fromkeys(silent, last[0].at_s) | self._silent_s
+        self._silent_s = {node: s for node, s in self._silent_s.items() if state.detector.heard_s(node) < s}
+
+    def _note_full(self, plan: Plan) -> None:
+        """Note the satellites that have dropped a step, and by their latest word still have no room for its output.
+
+        The ledger does not know of other jobs' pieces that are stranded there on their way.
+        """
+        state, fleet = self._state, self._state.fleet
+        for task in (task for task in plan.tasks if task.output in self._telemetry.dropped):
+            if not fleet.is_station(task.node) and state.detector.boot_s(task.node) <= task.issued_s:
+                self._full_mb[task.node] = fleet.capabilities[task.node].storage_mb - task.size_mb
+        self._full_mb = {node: mb for node, mb in self._full_mb.items() if state.stores.used_mb(node) > mb}

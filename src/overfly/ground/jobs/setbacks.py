@@ -34,7 +34,7 @@ class Setbacks:
         self.latest = record.setback
         """A description of the latest failure that names the job, or None. It is stored in the job's record."""
         self._logged: set[tuple[int, str, frozenset[str]]] = set()
-        self._frozen_s = self._state.frozen_s
+        self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
 
     def log(self, kind: str, about: Collection[str], live: LiveJob) -> None:
@@ -77,14 +77,15 @@ class Setbacks:
         Return whether a new entry was logged.
         """
         state, now_s, planned_s = self._state, self._state.now_s, live.plan.delivery_s
-        was_frozen, self._frozen_s = self._state.frozen_s > self._frozen_s, self._state.frozen_s
+        if state.frozen_s > self._frozen_s:
+            self._frozen_s, self._woke_s = state.frozen_s, now_s
         if not is_on_ground:
             self._down_since_s = None
             return False
         entries = len(self._logged)
         if self._down_since_s is None:
             # A leader that was paused or is new cannot tell when the product arrived, so it assumes the planned time.
-            was_away = was_frozen or state.term.since_s > planned_s
+            was_away = max(self._woke_s, state.term.since_s) > planned_s
             self._down_since_s = planned_s if was_away else now_s
         # A product that has come down late has lost its slots on the lines, and must still cross them to two sites.
         late_s = self._down_since_s + 2 * state.fleet.line_s(live.plan.tasks[-1].size_mb)

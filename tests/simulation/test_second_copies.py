@@ -82,6 +82,9 @@ def test_a_spare_that_no_neighbour_takes_goes_to_a_station_and_is_not_taken_for_
         assert any(map(stage.world.fleet.is_station, stage.holders("a", "cap")))
         assert not stage.all("delivered")
         assert stage.ask(stage.leader(), "status", "a").record.status == "capturing"
+        stage.strike("reboot", *stage.world.fleet.sites, for_s=600)
+        stage.until("elected")
+        assert not stage.all("failure", kind="delivery_held_up")
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 

@@ -122,9 +122,9 @@ class ComputingStation(StationCore, Worker):
         if output in self._products_of(output.job):
             self._piece_stored(output)
 
-    def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
-        outputs = super()._products_of(job).items()
-        return {output: held for output, held in outputs if next(iter(held.values())).piece.is_product}
+    def _spares_of(self, job: str) -> tuple[Holding, ...]:
+        """Return nothing, since this station reports all that it holds in its telemetry, as a satellite does."""
+        return ()
 
     def _product_pieces(self, job: str) -> list[Held]:
         return [held for pieces in self._products_of(job).values() for held in pieces.values()]

@@ -20,7 +20,7 @@ from overfly.ground.turns import InTurns
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
-from overfly.model.messages import MissedContact
+from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
 
@@ -183,7 +183,8 @@ class StationCore(Agent):
             self._reported_s.pop(output.job, None)
 
     def _report_holdings(self, job: str) -> None:
-        if (leader := self.membership.leader) is None or not (products := self._products_of(job)):
+        products, spares = self._products_of(job), self._spares_of(job)
+        if (leader := self.membership.leader) is None or not (products or spares):
             return
         self._reported_s[job] = self.host.now()
         arrivals = []
@@ -191,11 +192,16 @@ class StationCore(Agent):
             count = next(iter(pieces.values())).piece.count
             whole = self._whole(output)
             arrivals.append(msg.Arrival(output, tuple(sorted(pieces)), count, whole))
-        self.tell(leader, msg.StationReport(self.host.name, job, self.host.now(), tuple(arrivals)))
+        self.tell(leader, msg.StationReport(self.host.name, job, self.host.now(), tuple(arrivals), spares))
 
     def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
-        """Return the job's pieces that are to go to its product sites, by output."""
-        return self.store.jobs.get(job, {})
+        """Return the job's pieces that are of its product, by attempt."""
+        outputs = self.store.jobs.get(job, {}).items()
+        return {output: held for output, held in outputs if next(iter(held.values())).piece.is_product}
+
+    def _spares_of(self, job: str) -> tuple[Holding, ...]:
+        products = self._products_of(job)
+        return tuple(holding for holding in self.store.holdings(job) if holding.output not in products)
 
     def _whole(self, output: Output) -> Delivery | None:
         """Return the `Delivery` for `output` if this is a product site with all its pieces, or else None."""

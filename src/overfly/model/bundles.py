@@ -23,7 +23,7 @@ class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
     is_oversize: bool = False
     """Whether the output is larger than its plan booked. It has as many pieces as planned, so each is larger too."""
     is_product: bool = False
-    """Whether the output is its job's product. It is set only where stations receive other outputs by plan."""
+    """Whether the output is its job's product."""
 
     @property
     def size_mb(self) -> float:

@@ -231,7 +231,7 @@ class Worker(Agent):
         count = self.fleet.artifact(task.size_mb).piece_count
         lineage = {**lineage, output.step: output.attempt}
         expires_s = self._command_of(task).expires_s
-        is_product = self.is_product(task) and self.fleet.ground is not None
+        is_product = self.is_product(task)
         self._keep(
             task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s, is_oversize, is_product)
         )

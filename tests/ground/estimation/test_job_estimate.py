@@ -247,8 +247,8 @@ def test_a_product_may_come_down_at_several_stations() -> None:
     ground = Estimator()
     half = StationReport(STATION, "a", 0, (Arrival(PRODUCT, (0,), 2, None),))
     ground.telemetry.stations[STATION] = half
-    assert not ground.telemetry.is_product_on_ground(ground.state, PLAN.tasks[-1].output.step)
+    assert not ground.telemetry.is_product_on_ground(ground.state)
     ground.telemetry.stations[SITE] = replace(half, station=SITE, arrivals=(Arrival(PRODUCT, (1,), 2, None),))
-    assert ground.telemetry.is_product_on_ground(ground.state, PLAN.tasks[-1].output.step)
+    assert ground.telemetry.is_product_on_ground(ground.state)
     ground.at(1000)  # Stations repeat what they hold, so these two must have lost their pieces.
-    assert not ground.telemetry.is_product_on_ground(ground.state, PLAN.tasks[-1].output.step)
+    assert not ground.telemetry.is_product_on_ground(ground.state)

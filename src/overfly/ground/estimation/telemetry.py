@@ -111,14 +111,12 @@ class JobTelemetry:
         pieces: dict[Output, set[int]] = {}
         for report in self.stations.values():
             if report.at_s >= since_s:
-                for arrival in report.arrivals:
-                    pieces.setdefault(arrival.output, set()).update(arrival.pieces)
+                for held in (*(Holding(a.output, a.pieces) for a in report.arrivals), *report.spares):
+                    pieces.setdefault(held.output, set()).update(held.pieces)
         return pieces
 
-    def is_product_on_ground(self, state: FleetState, product: str) -> bool:
-        """Return whether the stations together hold all pieces of one attempt of the step `product`."""
+    def is_product_on_ground(self, state: FleetState) -> bool:
+        """Return whether the stations together hold all pieces of one attempt at the product."""
         pieces = self.on_ground(state)
-        arrivals = (
-            a for report in self.stations.values() for a in report.arrivals if a.output.step == product
-        )
+        arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)
         return any(len(pieces.get(arrival.output, ())) == arrival.count for arrival in arrivals)

@@ -18,7 +18,7 @@ CONFIRMATION_WALL_S = 0.5
 
 class Collection:
     def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
-        self._key, self._product = job.key, job.product
+        self._key = job.key
         self._state, self._reports, self._actions = state, telemetry.stations, actions
         self._detours = telemetry.detours
         self.resend_s: float | None = None
@@ -49,13 +49,7 @@ class Collection:
         fresh = (
             r for r in self._reports.values() if r.at_s >= since_s and not state.doubts(r.station, r.at_s)
         )
-        # Stations also hold spare copies of other steps' outputs.
-        confirmed = [
-            (r.station, a.whole)
-            for r in fresh
-            for a in r.arrivals
-            if a.whole and a.output.step == self._product
-        ]
+        confirmed = [(r.station, a.whole) for r in fresh for a in r.arrivals if a.whole]
         for _, delivery in confirmed:
             sites = tuple(site for site, other in confirmed if other == delivery)
             if len(sites) >= min(2, len(state.fleet.product_sites)):

@@ -247,7 +247,7 @@ class JobController:
         self._has_unreviewed_change, self._timer = False, self._timer + 1
         if not state.term.is_open:
             return self._enter(State.RESIGNED)
-        is_on_ground = self.telemetry.is_product_on_ground(state, self.live.job.product)
+        is_on_ground = self.telemetry.is_product_on_ground(state)
         grace_s = state.fleet.policy.repair.grace_s
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
@@ -385,8 +385,8 @@ class JobController:
 
     def _reported_status(self) -> Status:
         telemetry, tasks = self.telemetry, self.live.plan.tasks
-        arrived = (arrival.output for report in telemetry.stations.values() for arrival in report.arrivals)
-        if any(output.step == self.live.job.product for output in (*telemetry.made, *arrived)):
+        has_arrived = any(report.arrivals for report in telemetry.stations.values())
+        if has_arrived or any(output.step == self.live.job.product for output in telemetry.made):
             return "downlinking"
         if all(task.output in telemetry.made for task in tasks if task.target):
             return "processing"

@@ -6,7 +6,7 @@ from msgspec import Struct, msgpack
 
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
 from overfly.model.job import Answer, Delivery, Job
-from overfly.model.messages import MissedContact, Telecommand, Telemetry
+from overfly.model.messages import Holding, MissedContact, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
 from overfly.model.principal import Principal
@@ -179,7 +179,7 @@ class FetchPiece(Request, frozen=True):
 
 
 class Arrival(Struct, frozen=True, array_like=True):
-    """The pieces of one output that a station holds."""
+    """The pieces of one attempt at a product that a station holds."""
 
     output: Output
     pieces: tuple[int, ...]
@@ -198,6 +198,8 @@ class StationReport(_Message, frozen=True):
     job: str
     at_s: float
     arrivals: tuple[Arrival, ...]
+    spares: tuple[Holding, ...] = ()
+    """The spare copies of other steps' outputs."""
 
 
 class Resend(_Message, frozen=True):

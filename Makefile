@@ -4,7 +4,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 READY := .venv/.ready
 # Some tests start a whole small fleet, so each worker gets two cores.
-WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n < 1 ? 1 : n > 8 ? 8 : n )))
+WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n < 1 ? 1 : n > 12 ? 12 : n )))
 
 .PHONY: demo bench test lint docs coverage setup lock
 

@@ -113,7 +113,7 @@ other copy is gone. A third copy, made in advance by a holder that foresees so l
 ## Believing in the other copy for a limited time
 
 **The problem.** All the rules above wait for somebody to know of a loss. Seventeen swarm seeds, two of them without overload, left a piece
-on one holder for over three hours at some commit, and twelve still did at `094abe9`. We listed each holder's contacts during its gap, with
+on one holder for over three hours at some commit, and eleven still did at `094abe9`. We listed each holder's contacts during its gap, with
 what crossed, and found three kinds.
 
 | kind | example | what the holder had |
@@ -130,8 +130,8 @@ failed. It is offered on whichever contact is up.
 
 | step | of the 17 seeds, those that fail |
 |---|---|
-| before | 12 |
-| the limited belief | 11 by the old check, and one with a fourth holder for three hours |
+| before | 11 |
+| the limited belief | 10 by the old check, and one with a fourth holder for three hours |
 | a piece on a station needs no more spares; and the new check, below | 3 |
 | a holder that has missed two neighbours in a row sends everything down its next pass | 1 |
 | the check asks that a chance came after the holder could have known | 0 |

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import cut
 from overfly.ground.network.messages import Forward
 from overfly.ground.products.scrubber import ROUND_S
@@ -15,7 +16,7 @@ from overfly.model.ports import PRODUCTS
 from overfly.simulation.noise import Noise
 from overfly.workloads.faults import Fault, Kind
 from overfly.workloads.workload import Submission
-from tests.simulation.stage import SUBMITTED_S, Stage, chain, job
+from tests.simulation.stage import SUBMITTED_S, Stage, chain, job, slow_join
 from tests.swarm.trial import Trial
 
 CROWD = [chain(f"j{i}", deadline_s=20000) for i in range(12)]
@@ -196,6 +197,20 @@ def test_a_job_that_waited_out_a_loss_of_control_is_late_for_that_reason(tmp_pat
     stage.strike("pause", *stage.world.fleet.sites[:3], for_s=7200)
     assert stage.keeps_every_promise().figures["late"] == 1
     assert stage.record("a").setback.startswith("admission_held_up about")
+
+
+def test_a_product_that_waited_out_a_loss_of_control_is_late_for_that_reason_though_spares_landed_after_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(SpareStorage, "make_room", lambda *_: False)  # So the spares go to stations.
+    stage = Stage(tmp_path, slow_join() | {"deadline_s": 16_000})
+    stage.until("computed", step="join")
+    stage.strike("pause", *stage.world.fleet.sites[:3], for_s=24_000 - stage.now_s)
+    assert stage.keeps_every_promise().figures["late"] == 1
+    landings = [
+        e for e in stage.all("stored") if stage.world.fleet.is_station(e["node"]) and e["step"] != "join"
+    ]
+    assert max(event["t"] for event in landings) > stage.all("stored", step="join")[0]["t"]
 
 
 def test_a_waking_site_does_not_admit_what_was_refused_meanwhile(tmp_path: Path) -> None:

@@ -26,16 +26,10 @@ class Dependencies:
         self._held: defaultdict[str, list[Span]] = defaultdict(list)
         self._served: defaultdict[str, list[Span]] = defaultdict(list)
         """The spans in which the job was waiting for each station as a part of ground control."""
-        # A piece may come down again, if its sender has restarted. Only its first landing counts.
-        landings_s = {
-            (piece.step, piece.attempt, piece.offset_mb): piece.t
-            for piece in reversed(log.all(Stored))
-            if piece.node in audit.stations and piece.source not in audit.stations and piece.t <= log.ended_s
-        }
         self.left_orbit_s = log.ended_s - audit.tolerance.act_s
         """When the last of the product reached the ground. For a job that failed, it is just before the failure."""
-        if log.ending == "delivered" and landings_s:
-            self.left_orbit_s = max(landings_s.values())
+        if log.ending == "delivered" and (landings_s := self._landings_s()):
+            self.left_orbit_s = max(landings_s)
         self._follow_reservations()
         self._follow_data()
         self._follow_control()
@@ -64,6 +58,16 @@ class Dependencies:
     def touched(self, node: str, from_s: float, until_s: float) -> bool:
         """Return whether the job depended on the node at some time in this span."""
         return self._overlap(self._booked[node] + self._held[node] + self._served[node], from_s, until_s)
+
+    def _landings_s(self) -> list[float]:
+        """Return when pieces came down, until the product was on the ground. Any that came later are spare copies."""
+        log, stations = self._log, self._audit.stations
+        stored = [piece for piece in log.all(Stored) if piece.node in stations and piece.t <= log.ended_s]
+        # A piece may come down again, if its sender has restarted. Only its first landing counts.
+        firsts = {(piece.step, piece.attempt, piece.offset_mb): piece for piece in reversed(stored)}.values()
+        product = log.job.product if log.job else None
+        down_s = max((piece.t for piece in firsts if piece.step == product), default=math.inf)
+        return [piece.t for piece in firsts if piece.t <= down_s and piece.source not in (None, *stations)]
 
     def _back_s(self, outage: Outage) -> float:
         """Return the time by which the station that `outage` struck can be expected to serve again.

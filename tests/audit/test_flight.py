@@ -81,3 +81,25 @@ def test_a_battery_in_the_sun_gains_until_it_is_full_and_no_more(draft: Draft) -
     draft.fleet = plain
     with_power(draft, compute_w=3000)
     draft.breaks(Rule.POWER, f"{WORKER} has 86.11 Wh at 235.0 s")
+
+
+@pytest.mark.parametrize(
+    ("satellite", "keys", "rule", "saying"),
+    [
+        (CAMERA, "camera = false", Rule.CAPTURE, "without a camera"),
+        (CAMERA, "capture_s = 20", Rule.CAPTURE, "shorter than 20 s"),
+        (CAMERA, "max_off_nadir_deg = 1", Rule.CAPTURE, "off nadir, over 1"),
+        (WORKER, "speedup = 0.8", Rule.STEP, "takes 31.2 s"),
+        (WORKER, "camera = false\nprocessor = false", Rule.STEP, "has no processor"),
+        (WORKER, "terminals = 1", Rule.TERMINALS, "1 terminals of e-000"),
+        (WORKER, "storage_mb = 1500", Rule.STORAGE, "over 1500"),
+    ],
+)
+def test_each_satellite_is_held_to_its_own_hardware(
+    draft: Draft, satellite: str, keys: str, rule: Rule, saying: str
+) -> None:
+    plain = draft.fleet + "[overfly]\npiece_mb = 250\n"
+    draft.fleet = f'{plain}[[variant]]\nsatellites = ["e-012"]\n{keys}'
+    draft.passes()
+    draft.fleet = f'{plain}[[variant]]\nsatellites = ["{satellite}"]\n{keys}'
+    draft.breaks(rule, saying)

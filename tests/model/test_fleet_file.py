@@ -12,6 +12,7 @@ from overfly.orbits.sky import Sky
 from tests.fleets import KESTREL, kestrel, small_ground
 
 TEXT = KESTREL.read_text()
+POWER = re.search(r"(?s)\[power\].*?\n\n", KESTREL.with_stem("kestrel-flight").read_text())[0]
 FIRST = "1 00005U 58002B   27003.50000000  .00000023  00000-0 -28098-4 0  475"
 SECOND = "2 00005  34.2682 348.7242 1859667 331.7664  19.3264 10.8241915741366"
 
@@ -65,6 +66,16 @@ def test_a_station_with_processors_runs_every_operation_faster():
         ("antennas = 3 }", "antennas = 3, processors = 1 }", r"`fairbanks` has `processors`.*no \[ground\]"),
         ("[op]", "[ground]\nspeedup = 10\n[op]", r"\[ground\]: `backhaul_mbps` is missing"),
         ("[op]", "[ground]\nspeedup = 0\nbackhaul_mbps = 1\n[op]", "`speedup` must be .*not 0"),
+        ("[op]", "[[variant]]\nsatellites = ['a-17']\n[op]", "variant 1: .*'a-17'.*did you mean 'a-.17'"),
+        ("[op]", "[[variant]]\nsatellites = ['a']\nbus_w = 3\n[op]", r"`bus_w` needs a \[power\] table"),
+        ("[op]", "[[variant]]\nsatellites = ['*']\ncamera = false\n[op]", "no satellite with a camera"),
+        (
+            "[op]",
+            "[[variant]]\nsatellites = ['b']\nprocessor = false\n[op]",
+            "b-000 has a camera but no proc",
+        ),
+        ("[op]", f"{POWER}[[variant]]\nsatellites = ['a']\nreserve_wh = 300\n[op]", "`reserve_wh` is 300"),
+        ("[op]", f"{POWER.replace('280', '50')}[op]", "`array_w` is 50, so the battery would never charge"),
         ('"troll"', '"dubai"', "`dubai` is used twice"),
         ('"troll"', '"ground"', "`ground` stands for any station"),
         ('"troll"', '"../troll"', "letters, digits"),
@@ -154,3 +165,35 @@ def test_a_copy_takes_its_element_file_along(tmp_path):
     fleet, copy = load_fleet(original), copy_fleet(original, tmp_path / "out")
     (tmp_path / "orbits.txt").unlink()
     assert load_fleet(copy) == load_fleet(copy_fleet(copy, copy.parent)) == fleet
+
+
+def test_variants_name_shells_and_satellites_and_the_later_overrides_the_earlier():
+    variants = """
+    [[variant]]
+    satellites = ["b", "c-00*"]
+    terminals = 4
+    speedup = 2
+    [[variant]]
+    satellites = ["b-007"]
+    camera = false
+    terminals = 1
+    """
+    nodes = parse_fleet(TEXT + variants, KESTREL.parent).capabilities
+    names = "a-007", "b-006", "b-007", "c-009", "c-010"
+    assert [nodes[name].terminals for name in names] == [2, 4, 1, 4, 2]
+    assert [nodes[name].operations["mosaic"].mb_per_s for name in names] == [50, 100, 100, 100, 50]
+    assert [name for name, node in nodes.items() if "-0" in name and not node.camera] == ["b-007"]
+
+
+@pytest.mark.parametrize("content", [f"VANGUARD 1   \n{TLE}", f"0 VANGUARD 1\n{TLE}", json.dumps([OMM])])
+def test_an_element_file_gives_titles_by_which_variants_may_name_satellites(tmp_path, content):
+    path = with_elements(tmp_path, content)
+    path.write_text(path.read_text() + '[[variant]]\nsatellites = ["VANG*"]\ncapture_s = 3')
+    fleet = load_fleet(path)
+    assert fleet.titles == {"5": "VANGUARD 1"}
+    assert fleet.capabilities["5"].camera.capture_s == 3
+
+
+def test_a_fleet_without_a_crosslink_table_has_no_terminals():
+    fleet = parse_fleet(re.sub(r"(?s)\[crosslink\].*?\n\n", "", TEXT), KESTREL.parent)
+    assert fleet.most_terminals == 0 and fleet.settings == kestrel().settings

@@ -13,14 +13,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.plan import SearchTable
-from overfly.contacts.table import tabulate
+from overfly.contacts.table import ContactTable, tabulate
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND, OpCost
+from overfly.model.fleet import GROUND, Fleet, OpCost
 from overfly.model.messages import Report, Telecommand, decode_telemetry, encode
 from overfly.model.plan import Output
-from overfly.model.variation import EXACT
+from overfly.model.variation import EXACT, Variation
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn import samples
@@ -40,6 +40,10 @@ class FixedContacts:
 
     def __init__(self) -> None:
         self.bookable_antennas: dict[str, int] = {}
+        self.longest_s = 600
+
+    def blocks(self, *_: object) -> list[ContactTable]:
+        return [self.near(0).contacts]
 
     def of(self, *_: object) -> list[Contact]:
         return CONTACTS
@@ -53,15 +57,22 @@ class FixedContacts:
 class Bench:
     name, speed, signing_key, frozen_s = B, 1.0, None, 0.0
 
-    def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
+    def __init__(
+        self,
+        disk: MemoryDisk | None = None,
+        boot_s: float = 0,
+        fleet: Fleet = FLEET,
+        variation: Variation = EXACT,
+    ) -> None:
+        self._fleet = fleet
         self.disk, self._now_s = disk or MemoryDisk(), boot_s
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._serial = count()
         self._transcript: list[str] = []
         self.events: list[tuple[float, str, dict[str, Any]]] = []
         self._unanswered: list[tuple[str, int]] = []
-        self.computer = OnBoardComputer(self, FLEET, EXACT)
-        self.core = SatelliteCore(self, FLEET, FixedContacts())
+        self.computer = OnBoardComputer(self, fleet, variation)
+        self.core = SatelliteCore(self, fleet, FixedContacts())
         self.core.start()
         for contact in CONTACTS:
             self.core.link_up(contact)
@@ -98,7 +109,7 @@ class Bench:
 
     def restarted(self, disk: MemoryDisk | None = None) -> "Bench":
         """Crash, and start again on the same disk unless another is given."""
-        return Bench(disk or self.disk.after_crash(), self._now_s)
+        return Bench(disk or self.disk.after_crash(), self._now_s, self._fleet)
 
     # What the core asks of its host.
 

@@ -136,14 +136,46 @@ def _power(array_w: float, usable_wh: float, *, work_w: float = 60, downlink_w: 
     return "\n[power]\n" + "".join(f"{key} = {value}\n" for key, value in figures.items())
 
 
+_VARIANTS = """
+[[variant]]
+satellites = ["*0", "*5"]
+camera = false
+processor = false
+terminals = 4
+storage_mb = 12_000
+array_w = 400
+
+[[variant]]
+satellites = ["*1", "*6"]
+max_off_nadir_deg = 35
+capture_s = 6.5
+slew_deg_per_s = 0.6
+speedup = 0.4
+
+[[variant]]
+satellites = ["*2", "*7"]
+camera = false
+speedup = 5
+terminals = 1
+
+[[variant]]
+satellites = ["*3"]
+terminals = 0
+capture_s = 40
+"""
 FLIGHT_SHAPES = {
     "flight": SHAPES["five-sites"]._replace(slew=_slew(1.8, 2), tables=_power(280, 100)),
     "sluggish": SHAPES["dense"]._replace(slew=_slew(0.25, 20)),
     "small-battery": SHAPES["dense"]._replace(slew=_slew(1, 5), tables=_power(400, 100, work_w=200)),
     "weak-array": SHAPES["one-site"]._replace(tables=_power(190, 600, work_w=150)),
     "costly-passes": BOOKING_SHAPES["crowded"]._replace(tables=_power(330, 100, work_w=120, downlink_w=300)),
+    "mixed": BOOKING_SHAPES["crowded"]._replace(slew=_slew(1.8, 2), tables=_power(280, 100) + _VARIANTS),
+    "mixed-sparse": SHAPES["five-sites"]._replace(tables=_VARIANTS.replace("array_w", "# array_w")),
+    "no-crosslinks": SHAPES["five-sites"]._replace(terminals=0, slew=_slew(3, 1), tables=_power(200, 70)),
 }
-"""Fleets that must turn between captures, or live on their batteries. Some cannot pay for every standing contact."""
+"""Fleets that must turn between captures, live on their batteries, or have mixed hardware. Some cannot pay for every
+standing contact.
+"""
 ALL_SHAPES |= FLIGHT_SHAPES
 
 

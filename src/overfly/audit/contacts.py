@@ -41,7 +41,7 @@ def check_contacts(audit: Audit, orbits: Orbits) -> None:
         _check_passes(audit, orbits, passes[first : first + _BATCH])
 
     link, ground = audit.fleet.crosslink, audit.fleet.ground_link
-    terminals = dict.fromkeys(audit.fleet.names, link.terminals)
+    terminals = {name: node.terminals for name, node in audit.fleet.capabilities.items()}
     radios = dict.fromkeys(audit.fleet.names, 1) | {s.name: s.antennas for s in audit.fleet.stations}
     _check_pointing(audit, crosslinks, terminals, link.repoint_s, "terminals")
     _check_pointing(audit, passes, radios, ground.repoint_s, "antennas")

@@ -62,8 +62,7 @@ class Audit:
 
     def declared_s(self, step: Step, sizes_mb: dict[str, float], node: str) -> float:
         """Return how long a processing step takes on `node` by the fleet file."""
-        speedup = self.fleet.ground.speedup if self.fleet.ground and node in self.stations else 1
-        return duration_s(step, sizes_mb, self.fleet) / speedup
+        return duration_s(step, sizes_mb, self.fleet) / self.fleet.capabilities[node].speedup
 
     def processors(self, node: str) -> int:
         """Return how many steps the node may run at once."""

@@ -15,6 +15,7 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.outages import KILLS, STOPS
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
+from overfly.model.fleet import Camera
 from overfly.model.job import CAPTURE, Job, Step
 
 _SUN_MODEL_DEG = 0.05
@@ -35,7 +36,7 @@ class Executions:
 
     def __init__(self, audit: Audit) -> None:
         self._audit = audit
-        self._captures: list[tuple[Captured, Step]] = []
+        self._captures: list[tuple[Captured, Step, Camera]] = []
         self._waited: list[tuple[JobLog, Job]] = []
         """The jobs whose start was put off until their captures would be possible."""
         self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
@@ -106,8 +107,10 @@ class Executions:
 
     def _capture(self, event: Captured, step: Step, log: JobLog, commanded_s: float | None) -> str | None:
         """Return what is wrong with a capture, or None. Its geometry is checked later."""
-        end_s = event.start + self._audit.fleet.satellite.capture_s
-        self._captures.append((event, step))
+        if (camera := self._audit.fleet.capabilities[event.node].camera) is None:
+            return "is on a satellite without a camera"
+        end_s = event.start + camera.capture_s
+        self._captures.append((event, step, camera))
         self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
         if event.t < end_s - SKEW_S:
             return f"is shorter than {end_s - event.start:g} s"
@@ -151,22 +154,23 @@ class Executions:
 
     def _check_geometry(self, orbits: Orbits) -> None:
         fleet = self._audit.fleet
-        satellite = np.array([fleet.index[event.node] for event, _ in self._captures])
-        start_s, lat, lon = np.array([(event.start, step.lat, step.lon) for event, step in self._captures]).T
-        slack_s = min(SKEW_S, fleet.satellite.capture_s / 2)
-        capture, time_s, first = samples(
-            start_s + slack_s, start_s + fleet.satellite.capture_s - slack_s, _SAMPLE_S
-        )
+        satellite = np.array([fleet.index[event.node] for event, *_ in self._captures])
+        start_s, lat, lon = np.array(
+            [(event.start, step.lat, step.lon) for event, step, _ in self._captures]
+        ).T
+        capture_s = np.array([camera.capture_s for *_, camera in self._captures])
+        slack_s = np.minimum(SKEW_S, capture_s / 2)
+        capture, time_s, first = samples(start_s + slack_s, start_s + capture_s - slack_s, _SAMPLE_S)
         target, up = ground_points(lat[capture], lon[capture])
         position = orbits.positions(satellite[capture], time_s)
         off_nadir_deg = np.maximum.reduceat(angle_deg(target - position, -position), first)
         zenith_deg = np.maximum.reduceat(angle_deg(position - target, up), first)
         sun_deg = np.minimum.reduceat(90 - angle_deg(orbits.sun(time_s), up), first)
-        for i, (event, step) in enumerate(self._captures):
+        for i, (event, step, camera) in enumerate(self._captures):
             if not zenith_deg[i] < 90:
                 wrong = "has its target on the far side of the Earth"
-            elif off_nadir_deg[i] > fleet.satellite.max_off_nadir_deg:
-                wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over {fleet.satellite.max_off_nadir_deg:g}"
+            elif off_nadir_deg[i] > camera.max_off_nadir_deg:
+                wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over {camera.max_off_nadir_deg:g}"
             elif off_nadir_deg[i] > (step.max_off_nadir_deg or 90):
                 wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over its own {step.max_off_nadir_deg:g}"
             elif (least := step.min_sun_elevation_deg) is not None and sun_deg[i] < least - _SUN_MODEL_DEG:

@@ -43,8 +43,8 @@ class Stores:
                     )
 
     def finish(self) -> None:
-        limit_mb = self._audit.fleet.satellite.storage_mb
         for node, held in self.held.items():
+            limit_mb = self._audit.fleet.capabilities[node].storage_mb
             from_s, until_s, size_mb = np.frombuffer(held).reshape(-1, 3).T
             time_s, change_mb = np.concatenate([until_s, from_s]), np.concatenate([-size_mb, size_mb])
             order = np.argsort(time_s, kind="stable")

@@ -44,6 +44,7 @@ _NONE = _Contacts(*np.empty((3, 0, COLUMNS), np.int32))
 class BlockPlanner:
     def __init__(self, fleet: Fleet, tuning: Tuning) -> None:
         self._fleet, self._tuning = fleet, tuning
+        self._terminals = np.array([fleet.capabilities[s.name].terminals for s in fleet.satellites])
         link = fleet.crosslink
         times_s = (link.min_window_s, link.max_window_s, link.repoint_s, fleet.ground_link.repoint_s)
         assert link.tick_s is not None
@@ -87,7 +88,8 @@ class BlockPlanner:
         ephemeris = self._propagator.ephemeris(first * self._tick_s, (first + ticks) * self._tick_s)
         shift = np.zeros(COLUMNS, np.int32)
         shift[[START, END]] = first
-        links = np.full((len(self._fleet.satellites), self._fleet.crosslink.terminals, ticks), FREE, np.int32)
+        links = np.full((len(self._fleet.satellites), self._fleet.most_terminals, ticks), FREE, np.int32)
+        links[np.arange(links.shape[1]) >= self._terminals[:, None]] = ABSENT
         between = self._crosslinks(ephemeris, first, links, fixed.crosslinks - shift)
         relays = links if self._is_dense else links[:0]
         down, openings = self._passes(ephemeris, first * self._tick_s, relays, fixed.passes - shift)
@@ -98,6 +100,9 @@ class BlockPlanner:
         for contact in fixed:
             mark(busy, contact, rules.repoint, True)
         tracks = tracks_km(ephemeris.km, start_s - ephemeris.first_s, float(self._tick_s), ticks)
+        tracks[self._terminals == 0] = (
+            np.nan
+        )  # Such a satellite must not count among anyone's nearest neighbours.
         if self._is_dense:
             return slots.assign(tracks, first, busy, rules, self._tuning)
         near = stretches(tracks, 60 // self._tick_s, rules.shortest, rules.reach_km, self._tuning.neighbours)
@@ -139,7 +144,7 @@ class BlockPlanner:
         link, ground = self._fleet.crosslink, self._fleet.ground_link
         rows, openings = np.concatenate((contacts.crosslinks, contacts.passes)), contacts.openings
         is_pass = np.arange(len(rows)) >= len(contacts.crosslinks)
-        rows[is_pass, LANE_A] = link.terminals
+        rows[is_pass, LANE_A] = self._terminals[rows[is_pass, A]]
         mbps = np.clip(rows[:, KBPS] / 1000, max(link.min_mbps, 1e-6), link.max_mbps)
         down_mbps, up_mbps = (np.where(is_pass, rate, mbps) for rate in (ground.down_mbps, ground.up_mbps))
         every, nodes = np.concatenate([rows, rows, openings]), len(self._fleet.names)
@@ -219,12 +224,10 @@ class BlockPlanner:
     @cached_property
     def _is_dense(self) -> bool:
         """Whether each satellite would have many others in range for a whole slot, if the fleet were evenly spread."""
-        if not self._fleet.crosslink.terminals:
-            return False
         rules = self._crosslink_rules
         reach_km = min(rules.reach_km, _HORIZON_KM) - _SPEED_KM_S * rules.slot * self._tick_s / 2
         share = (max(reach_km, 0) / (2 * _SHELL_KM)) ** 2
-        return len(self._fleet.satellites) * share >= self._tuning.dense_peers
+        return bool(np.count_nonzero(self._terminals) * share >= self._tuning.dense_peers)
 
     @cached_property
     def _propagator(self) -> Propagator:

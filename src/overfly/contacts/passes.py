@@ -44,7 +44,7 @@ def assign(windows: Ints, busy: Ints, links: Ints, rules: Rules) -> Ints:
         second_hand = np.minimum(heard, tick) - rules.relay
         for satellite in range(len(links)):
             for peer in links[satellite, :, tick]:
-                if peer != FREE:
+                if peer > FREE:
                     heard[satellite] = max(heard[satellite], second_hand[peer])
         while risen < len(windows) and windows[risen, FIRST] <= tick:
             in_sight.append(risen)

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from overfly.contacts.crosslinks import Rules, rate_mbps
 from overfly.contacts.encounters import nearest_pairs
 from overfly.contacts.matching import Longs, match
-from overfly.contacts.terminals import COLUMNS
+from overfly.contacts.terminals import ABSENT, COLUMNS
 from overfly.contacts.tuning import Tuning
 from overfly.orbits.kernel import Floats, Ints, kernel
 
@@ -59,11 +59,13 @@ def assign(tracks: Floats, first: int, busy: Ints, rules: Rules, tuning: Tuning)
     satellites, terminals, ticks = busy.shape
     period = rules.slot + rules.repoint
     fading = tuning.fading_slots * period
+    is_absent = busy[:, :, :1, None] == ABSENT
+    with_lane = [np.where(is_absent[:, lane], np.nan, tracks) for lane in range(terminals)]
     slots = []
     for start in range(ticks - period + 1):
         for lane in range(terminals):
             if (first + start) % period == lane * period // terminals:
-                pairs, kbps = _candidates(tracks, start, rules, tuning.neighbours)
+                pairs, kbps = _candidates(with_lane[lane], start, rules, tuning.neighbours)
                 passed = _FRESH * np.exp(-tuning.tile_pieces * rules.piece * 1000 / kbps / fading)
                 gains, taken = np.zeros_like(pairs), np.zeros(len(pairs), np.bool_)
                 slots.append(_Slot(start, lane, pairs, kbps, passed.astype(np.uint16), gains, taken))

@@ -1,7 +1,8 @@
 """Reads mean elements from a TLE file (with or without name lines) or from OMM JSON.
 
-A satellite's name is its catalogue number, without leading zeros. Elements that SGP4 cannot propagate are
-not an error here: such a satellite just has no access windows and no contacts.
+A satellite's name is its catalogue number, without leading zeros, and its title is the name that the file gives it.
+Elements that SGP4 cannot propagate are not an error here: such a satellite just has no access windows and no
+contacts.
 """
 
 from collections import Counter
@@ -19,6 +20,7 @@ from overfly.model.fleet import Elements
 
 _ALPHA_5 = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ"
 """The Alpha-5 alphabet. The index of a catalogue number's first character gives its ten thousands."""
+_TITLE_CHARS = 64
 _Angle = Annotated[float, Meta(ge=-360, le=360)]
 
 
@@ -34,6 +36,7 @@ class _Omm(Struct):
     eccentricity: Annotated[float, Meta(ge=0, le=0.9999999)] = field(name="ECCENTRICITY")
     arg_perigee_deg: _Angle = field(name="ARG_OF_PERICENTER")
     bstar: Annotated[float, Meta(ge=-1e9, le=1e9)] = field(name="BSTAR")
+    title: str = field(name="OBJECT_NAME", default="")
 
 
 def parse_elements(text: str, path: Path) -> tuple[Elements, ...]:
@@ -51,11 +54,12 @@ def parse_elements(text: str, path: Path) -> tuple[Elements, ...]:
 def _parse_tle(text: str, path: Path) -> list[Elements]:
     lines = [(number, line.rstrip()) for number, line in enumerate(text.splitlines(), 1) if line.strip()]
     satellites = []
-    rest = iter(lines)
+    rest, title = iter(lines), ""
     for number, first in rest:
         if first.startswith("2 "):
             raise InputError(f"{path}, line {number}: a TLE's second line without its first; add the first")
         if not first.startswith("1 "):
+            title = first.removeprefix("0 ")
             continue
         second_number, second = next(rest, (number, ""))
         if not second.startswith("2 ") or second[2:7] != first[2:7]:
@@ -69,7 +73,8 @@ def _parse_tle(text: str, path: Path) -> list[Elements]:
             raw = _tle_as_omm(first, second)
         except (ValueError, OverflowError) as error:
             raise InputError(f"{place}: not in TLE columns ({error}); copy the lines again") from None
-        satellites.append(_elements(raw, place))
+        satellites.append(_elements(raw | {"OBJECT_NAME": title}, place))
+        title = ""
     return satellites
 
 
@@ -106,7 +111,7 @@ def _parse_omm(text: str, path: Path) -> list[Elements]:
     for number, entry in enumerate(raw if isinstance(raw, list) else [raw], 1):
         # Space-Track writes its numbers in quotes; CelesTrak does not.
         for key, value in entry.items() if isinstance(entry, dict) else ():
-            if isinstance(value, str) and key != "EPOCH":
+            if isinstance(value, str) and key not in ("EPOCH", "OBJECT_NAME"):
                 with suppress(ValueError):
                     entry[key] = int(value) if value.isdigit() else float(value)
         satellites.append(_elements(entry, f"{path}, entry {number}"))
@@ -122,5 +127,6 @@ def _elements(raw: object, place: str) -> Elements:
     if not 1957 <= epoch.year <= 2200:
         raise InputError(f"{place}: `EPOCH` is in the year {epoch.year}; give a time from 1957 to 2200")
     fields = structs.asdict(omm)
+    fields["title"] = "".join(filter(str.isprintable, omm.title)).strip()[:_TITLE_CHARS]
     fields.update(name=str(omm.name), epoch=epoch if epoch.tzinfo else epoch.replace(tzinfo=UTC))
     return Elements(**fields)

@@ -7,10 +7,10 @@ field with a default is optional. So adding a key to the file format takes only 
 import math
 from datetime import datetime
 from functools import cached_property
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from overfly.model.artifact import Artifact
 from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table, Text
@@ -28,7 +28,10 @@ NodeName = Annotated[
 ]
 """A node's name also names its folder, and is part of its address."""
 _Seconds = Annotated[float, Meta(ge=0, le=86_400)]
-SlewRate = Annotated[float, Meta(ge=0.01, le=LARGEST)]
+_SlewRate = Annotated[float, Meta(ge=0.01, le=LARGEST)]
+_OffNadir = Annotated[float, Meta(ge=0.1, le=90)]
+_Terminals = Annotated[int, Meta(ge=0, le=100)]
+_Speedup = Annotated[float, Meta(ge=0.001, le=1e6)]
 _Guard = Annotated[float, Meta(ge=0, le=600)]
 
 
@@ -44,6 +47,8 @@ class Elements(Struct, frozen=True):
     eccentricity: float = 0.0
     arg_perigee_deg: float = 0.0
     bstar: float = 0.0
+    title: str = ""
+    """What the element file calls the satellite. That is only shown to people: its `name` identifies it."""
 
 
 class Station(Table, frozen=True):
@@ -70,9 +75,9 @@ class Station(Table, frozen=True):
 
 class Hardware(Table, frozen=True):
     storage_mb: Positive
-    max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)]
+    max_off_nadir_deg: _OffNadir
     capture_s: Positive
-    slew_deg_per_s: SlewRate | None = None
+    slew_deg_per_s: _SlewRate | None = None
     """How fast the satellite turns between two captures. Without this it turns in no time."""
     settle_s: _Seconds = 0
     """How long it then needs to come to rest."""
@@ -105,8 +110,37 @@ class Power(Table, frozen=True):
             )
 
 
+class Variant(Table, frozen=True):
+    """Some satellites whose hardware differs from the fleet's. Each key that is given replaces the one of that name."""
+
+    satellites: Annotated[tuple[Text, ...], Meta(min_length=1)]
+    """In the file these are shells, names or titles, with `*` for any text. The loader replaces them with names."""
+    camera: bool | None = None
+    processor: bool | None = None
+    speedup: _Speedup | None = None
+    """How many times as fast as the figures in `[op]` its processor runs a step."""
+    terminals: _Terminals | None = None
+    storage_mb: Positive | None = None
+    max_off_nadir_deg: _OffNadir | None = None
+    capture_s: Positive | None = None
+    slew_deg_per_s: _SlewRate | None = None
+    settle_s: _Seconds | None = None
+    array_w: Positive | None = None
+    battery_wh: Positive | None = None
+    reserve_wh: NonNegative | None = None
+    bus_w: NonNegative | None = None
+    capture_w: NonNegative | None = None
+    compute_w: NonNegative | None = None
+    crosslink_w: NonNegative | None = None
+    downlink_w: NonNegative | None = None
+
+    @property
+    def given(self) -> dict[str, Any]:
+        return {key: value for key, value in asdict(self).items() if value is not None}
+
+
 class Crosslink(Table, frozen=True):
-    terminals: Annotated[int, Meta(ge=0, le=100)]
+    terminals: _Terminals
     max_range_km: Positive
     min_grazing_km: NonNegative
     full_rate_km: Positive
@@ -137,7 +171,7 @@ class GroundLink(Table, frozen=True):
 class Ground(Table, frozen=True):
     """The stations' computers, and the lines between stations."""
 
-    speedup: Annotated[float, Meta(ge=0.001, le=1e6)]
+    speedup: _Speedup
     """How many times as fast as a satellite a station's processor runs a step."""
     backhaul_mbps: Annotated[float, Meta(ge=0.001, le=LARGEST)]
     """The most job data that a station's line carries to other stations, and also the most from them."""
@@ -215,6 +249,8 @@ class Capabilities(Struct, frozen=True):
     """The processing operations that the node can run, with the cost of each on this node."""
     processors: int = 0
     """How many processing steps the node can run at once."""
+    speedup: float = 1
+    """How many times as fast as the fleet's figures it runs them. `operations` allows for that already."""
     line_mbps: float = math.inf
     """The rate, each way, of a station's line to the others. It is infinite if the line is not limited."""
     power: Power | None = None
@@ -275,6 +311,14 @@ class Settings(Table, frozen=True):
         return output_mb > LARGE_REAL_MB * self.byte_scale
 
 
+_T = TypeVar("_T", bound=Table)
+
+
+def _with(table: _T, keys: dict[str, Any]) -> _T:
+    """Return `table` with those of `keys` that it has. Raise `ValueError` if that breaks one of its rules."""
+    return type(table)(**{key: keys.get(key, value) for key, value in asdict(table).items()})
+
+
 class Fleet(Struct, frozen=True, dict=True):
     name: str
     epoch: datetime
@@ -293,35 +337,85 @@ class Fleet(Struct, frozen=True, dict=True):
     """Without this, every step runs in orbit and the lines between stations are not limited."""
     power: Power | None = None
     """Without this, no battery limits anything."""
+    variants: tuple[Variant, ...] = ()
+    """Where several name one satellite, the later overrides the earlier."""
 
     @cached_property
     def capabilities(self) -> dict[str, Capabilities]:
         """What each node can do, by name."""
-        hardware = self.satellite
+        given: dict[str, dict[str, Any]] = {}
+        for variant in self.variants:
+            for name in variant.satellites:
+                given[name] = given.get(name, {}) | variant.given
+        usual = self._satellite_with({})
+        satellites = {
+            s.name: self._satellite_with(given[s.name]) if s.name in given else usual for s in self.satellites
+        }
+        return satellites | {station.name: self._capabilities_of(station) for station in self.stations}
+
+    def _satellite_with(self, keys: dict[str, Any]) -> Capabilities:
+        hardware, speedup, processors = (
+            _with(self.satellite, keys),
+            keys.get("speedup", 1),
+            keys.get("processor", True),
+        )
         rate = hardware.slew_deg_per_s or math.inf
         camera = Camera(hardware.max_off_nadir_deg, hardware.capture_s, rate, hardware.settle_s)
-        satellite = Capabilities(
-            1, self.crosslink.terminals, hardware.storage_mb, camera, self.ops, 1, power=self.power
+        return Capabilities(
+            antennas=1,
+            terminals=keys.get("terminals", self.crosslink.terminals),
+            storage_mb=hardware.storage_mb,
+            camera=camera if keys.get("camera", True) else None,
+            operations=self._ops_at(speedup) if processors else {},
+            processors=int(processors),
+            speedup=speedup,
+            power=self.power and _with(self.power, keys),
         )
-        stations = {station.name: self._capabilities_of(station) for station in self.stations}
-        return {elements.name: satellite for elements in self.satellites} | stations
+
+    @cached_property
+    def largest_store_mb(self) -> float:
+        """The most storage on any satellite that can run steps."""
+        nodes = (self.capabilities[satellite.name] for satellite in self.satellites)
+        return max(node.storage_mb for node in nodes if node.processors)
+
+    @cached_property
+    def most_terminals(self) -> int:
+        """The most crosslinks that any satellite can have at once."""
+        return max(node.terminals for node in self.capabilities.values())
 
     def _capabilities_of(self, station: Station) -> Capabilities:
         if (ground := self.ground) is None:
             return Capabilities(station.antennas)
-        faster = {op: replace(cost, mb_per_s=cost.mb_per_s * ground.speedup) for op, cost in self.ops.items()}
         return Capabilities(
             station.antennas,
-            operations=faster if station.processors else {},
+            operations=self._ops_at(ground.speedup) if station.processors else {},
             processors=station.processors,
+            speedup=ground.speedup,
             line_mbps=ground.backhaul_mbps,
             line_lanes=min(max(int(2 * ground.backhaul_mbps / 8 / self.settings.piece_mb), 1), _MAX_LANES),
         )
 
     @cached_property
+    def cameras(self) -> dict[Camera, list[int]]:
+        """Each kind of camera in the fleet, with the numbers of the satellites that have it."""
+        cameras: dict[Camera, list[int]] = {}
+        for number, node in enumerate(self.capabilities.values()):
+            if node.camera:
+                cameras.setdefault(node.camera, []).append(number)
+        return cameras
+
+    @cached_property
     def longest_turn_s(self) -> float:
         """The longest time that any satellite can need between two captures. It is 0 if all turn in no time."""
-        return max((n.camera.longest_turn_s for n in self.capabilities.values() if n.camera), default=0)
+        return max((camera.longest_turn_s for camera in self.cameras), default=0)
+
+    def _ops_at(self, speedup: float) -> dict[str, OpCost]:
+        return {op: replace(cost, mb_per_s=cost.mb_per_s * speedup) for op, cost in self.ops.items()}
+
+    @cached_property
+    def titles(self) -> dict[str, str]:
+        """The title of each satellite that has one, by name."""
+        return {satellite.name: satellite.title for satellite in self.satellites if satellite.title}
 
     def without_batteries(self) -> "Fleet":
         return replace(self, power=None)

@@ -17,7 +17,7 @@ from msgspec.structs import asdict, replace
 from overfly.model.decoding import decode_toml, read_text
 from overfly.model.element_file import parse_elements
 from overfly.model.errors import InputError
-from overfly.model.fields import Table, Text, ZonedTime, convert
+from overfly.model.fields import Table, Text, ZonedTime, convert, shown, suggestion
 from overfly.model.fleet import (
     BUILT_IN_OPS,
     GROUND,
@@ -33,6 +33,7 @@ from overfly.model.fleet import (
     Power,
     Settings,
     Station,
+    Variant,
     Weather,
 )
 from overfly.model.job import CAPTURE, DOWNLINK
@@ -43,6 +44,11 @@ _WGS72_RADIUS_KM = 6378.135
 _WGS72_MU_KM3_S2 = 398_600.8
 _LARGEST_REAL_PIECE_MB = 4
 _TYPICAL_CONTACT_S = 120
+_NO_CROSSLINKS = Crosslink(
+    terminals=0, max_range_km=1, min_grazing_km=0, full_rate_km=1, max_mbps=1000, min_mbps=1000,
+    min_window_s=120, max_window_s=600, repoint_s=0,
+)  # fmt: skip
+"""What a file without a `[crosslink]` table stands for. With no terminals, the other figures limit nothing."""
 
 
 class _Shell(Table, frozen=True):
@@ -74,7 +80,8 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     """Every satellite is where its orbit would take it this much later. The Earth and the Sun are not moved."""
     stations: Annotated[tuple[Station, ...], _ONE_OR_MORE] = field(name="station")
     satellite: Hardware
-    crosslink: Crosslink
+    variants: tuple[Variant, ...] = field(name="variant", default=())
+    crosslink: Crosslink = _NO_CROSSLINKS
     ground_link: GroundLink
     ground: Ground | None = None
     power: Power | None = None
@@ -148,10 +155,12 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
     file = replace(file, epoch=file.epoch.astimezone(UTC))
     passed_on = {key: value for key, value in asdict(file).items() if key in Fleet.__struct_fields__}
     fleet = Fleet(satellites=_satellites(file, folder), **passed_on)
+    fleet = replace(fleet, variants=_named_variants(file, fleet, place))
     name, count = Counter((GROUND, *fleet.names)).most_common(1)[0]
     if count > 1:
         why = "stands for any station" if name == GROUND else "is used twice"
         raise InputError(f"{place}: the name `{name}` {why}; give each shell and station a name of its own")
+    _check_hardware(fleet, place)
     settings, chosen = fleet.settings, raw.get("overfly", {})
     if "imagery" in chosen:
         scenes = scenes_at(folder / settings.imagery, f"{place}, [overfly]")
@@ -175,6 +184,54 @@ def _satellites(file: _FleetFile, folder: Path) -> tuple[Elements, ...]:
     else:
         given = tuple(one for shell in file.shell or () for one in _walker_delta(shell, file.epoch))
     return tuple(replace(one, epoch=one.epoch - timedelta(seconds=file.orbits_ahead_s)) for one in given)
+
+
+def _named_variants(file: _FleetFile, fleet: Fleet, place: str) -> tuple[Variant, ...]:
+    """Return the file's variants, each with the names of all its satellites."""
+    shells, named = {shell.name for shell in file.shell or ()}, []
+    known = {satellite.name: [satellite.name, satellite.title] for satellite in fleet.satellites}
+    for name in known if shells else ():
+        known[name][1] = name.rpartition("-")[0]
+    for number, variant in enumerate(file.variants, 1):
+        names: dict[str, None] = {}
+        for pattern in variant.satellites:
+            matches = re.compile(".*".join(map(re.escape, pattern.split("*")))).fullmatch
+            if not (
+                found := [name for name, words in known.items() if any(map(matches, filter(None, words)))]
+            ):
+                hint = suggestion(
+                    pattern, dict.fromkeys(word for words in known.values() for word in words[::-1] if word)
+                )
+                raise InputError(
+                    f"{place}, variant {number}: `satellites` has {shown(pattern)}, which is none; {hint}"
+                )
+            names |= dict.fromkeys(found)
+        if file.power is None and (
+            key := next((k for k in variant.given if k in Power.__struct_fields__), None)
+        ):
+            raise InputError(
+                f"{place}, variant {number}: `{key}` needs a [power] table for the fleet; add one"
+            )
+        if file.crosslink is _NO_CROSSLINKS and variant.terminals:
+            raise InputError(f"{place}, variant {number}: `terminals` needs a [crosslink] table; add one")
+        named.append(replace(variant, satellites=tuple(names)))
+    return tuple(named)
+
+
+def _check_hardware(fleet: Fleet, place: str) -> None:
+    try:
+        nodes = fleet.capabilities
+    except ValueError as error:
+        raise InputError(f"{place}, in a variant: {error}") from None
+    if not fleet.cameras:
+        raise InputError(
+            f"{place}: the variants leave no satellite with a camera; set `camera = true` for some"
+        )
+    if name := next((name for name, node in nodes.items() if node.camera and not node.processors), None):
+        raise InputError(
+            f"{place}: satellite {name} has a camera but no processor to prepare its images; "
+            "give it one, with a low `speedup` if need be, or set `camera = false`"
+        )
 
 
 def _walker_delta(shell: _Shell, epoch: datetime) -> list[Elements]:
@@ -228,10 +285,10 @@ def _fitting_piece_mb(fleet: Fleet) -> float:
     limits_mb = [
         settings.piece_mb,
         settings.byte_scale * _LARGEST_REAL_PIECE_MB,
-        fleet.satellite.storage_mb / 40,
+        min(node.storage_mb for node in fleet.capabilities.values()) / 40,
         fleet.ground_link.down_mbps / 8 * _TYPICAL_CONTACT_S / 4,
     ]
-    if link.terminals:
+    if fleet.most_terminals:
         # Estimate the distance between neighbours as if the satellites were spread evenly at an altitude of 550 km.
         spacing_km = math.sqrt(4 * math.pi * (_WGS72_RADIUS_KM + 550) ** 2 / len(fleet.satellites))
         falloff = min(1.0, link.full_rate_km / min(spacing_km, link.max_range_km)) ** 2

@@ -26,6 +26,14 @@ class StoreLoad(Struct, frozen=True):
     """The peak of the satellite's reserved storage, as a share of the storage that plans may reserve."""
 
 
+class BatteryLevel(Struct, frozen=True):
+    satellite: str
+    charge_wh: float
+    """The least that the battery is thought to hold now."""
+    share: float
+    """How much of its energy above the reserve is left."""
+
+
 class Load(Struct, frozen=True):
     """The most heavily reserved resources of each kind, from now until `until_s`."""
 
@@ -56,3 +64,5 @@ class Overview(Struct, frozen=True):
     """The passes that are booked on demand, and are open now or begin in the next few minutes."""
     performance: tuple[Comparison, ...] = ()
     """The declared and the observed figures of each op and each kind of link."""
+    batteries: tuple[BatteryLevel, ...] = ()
+    """Every satellite's battery, the lowest first, if the fleet has them."""

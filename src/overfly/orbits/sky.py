@@ -37,7 +37,12 @@ class View(NamedTuple):
 class Sky:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
-        self._sight = Sight(_NEAR_SIDE_DEG, fleet.satellite.max_off_nadir_deg)
+        self._steepest_deg = np.zeros(len(fleet.satellites))
+        """How far off nadir each satellite can look. It is 0 for one without a camera."""
+        for camera, satellites in fleet.cameras.items():
+            self._steepest_deg[satellites] = camera.max_off_nadir_deg
+        self._sight = Sight(_NEAR_SIDE_DEG, float(self._steepest_deg.max()))
+        self._is_uniform = bool((self._steepest_deg == self._steepest_deg.max()).all())
         self._orbits: LruCache[str, Orbit] = LruCache(512)
         self._hours: LruCache[int, Ephemeris] = LruCache(36)
         self._spans: LruCache[tuple[int, int], Ephemeris] = LruCache(8)
@@ -78,13 +83,23 @@ class Sky:
             if screened is None:
                 screened = screen(ephemeris, point, within_km, self._sight, start_s, end_s)
                 screens.append((point.km, screened))
-            steepest_deg = min(self._sight.max_off_nadir_deg, target.max_off_nadir_deg or 90)
-            sight = self._sight._replace(max_off_nadir_deg=steepest_deg)
-            found_windows = windows(ephemeris, screened, point, sight, start_s, end_s)
+            parts = [
+                windows(ephemeris, rows, point, Sight(_NEAR_SIDE_DEG, steepest_deg), start_s, end_s)
+                for steepest_deg, rows in self._by_angle(screened, target.max_off_nadir_deg or 90)
+            ]
+            found_windows = parts[0] if len(parts) == 1 else _merged(parts)
             if target.min_sun_elevation_deg is not None or target.window:
                 found_windows = cut(found_windows, allowed_spans(target, self._fleet.epoch, start_s, end_s))
             found.append(found_windows)
         return found
+
+    def _by_angle(self, screened: Ints, at_most_deg: float) -> list[tuple[float, Ints]]:
+        """Group the rows of `screened` by how far off nadir their satellites may look. There is at least one group."""
+        if self._is_uniform:
+            return [(min(self._sight.max_off_nadir_deg, at_most_deg), screened)]
+        angles_deg = np.minimum(self._steepest_deg[screened[:, 0]], at_most_deg)
+        groups = [(angle, screened[angles_deg == angle]) for angle in np.unique(angles_deg).tolist() if angle]
+        return groups or [(at_most_deg, screened[:0])]
 
     def _orbit(self, satellite: str) -> Orbit:
         return Orbit(self._fleet, self._fleet.satellites[self._fleet.index[satellite]])
@@ -103,6 +118,12 @@ class Sky:
 
     def _hour(self, hour: int) -> Ephemeris:
         return self._all.ephemeris(hour * _HOUR_S, (hour + 1) * _HOUR_S)
+
+
+def _merged(parts: list[AccessWindows]) -> AccessWindows:
+    satellite, start_s, end_s = map(np.concatenate, zip(*parts, strict=True))
+    order = np.argsort(start_s, kind="stable")
+    return AccessWindows(satellite[order], start_s[order], end_s[order])
 
 
 def cut(found_windows: AccessWindows, spans_s: Floats) -> AccessWindows:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.routes import Router
 from overfly.model.job import CAPTURE
-from overfly.model.plan import Demand, Hop, Output, Plan, Route, Target, Task, Transfer
+from overfly.model.plan import Demand, FlightNote, Hop, Output, Plan, Route, Target, Task, Transfer
 from overfly.planning.placement.draft import Draft, Flow
 from overfly.planning.problem.lifetimes import ended_by_delivery, ended_by_passage
 from overfly.planning.problem.residual import ResidualPlan
@@ -58,7 +58,14 @@ def build_plan(
         is_repaired=residual is not None,
         uplink_s=uplink_s if uplink_s > draft.problem.request.now_s else 0,
         sites=_sites(draft),
+        flight=(residual.plan.flight if residual else {}) | _flight_notes(draft),
     )
+
+
+def _flight_notes(draft: Draft) -> dict[str, FlightNote]:
+    limits = draft.problem.limits
+    notes = limits.notes(draft.since(draft.start).rows) if limits.memory_s else {}
+    return {draft.graph.steps[position].id: note for position, note in notes.items()}
 
 
 def _sites(draft: Draft) -> tuple[str, ...]:
@@ -92,12 +99,14 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
         if residual and old and step.id in residual.resumable and (old.node, old.inputs) == (node, inputs):
             output, issued_s = old.output, old.issued_s
         window_end_s = float(placed.window_end_s + problem.fleet.settings.access_guard_s)
+        camera = problem.fleet.capabilities[node].camera if step.op == CAPTURE else None
+        takes_s = camera.capture_s if camera else graph.duration_s[step.id] / problem.speedup(placed.node)
         tasks[step.id] = Task(
             output,
             step.op,
             node,
             start_s=float(placed.start_s),
-            end_s=placed.start_s + graph.duration_s[step.id] / problem.speedup(placed.node),
+            end_s=placed.start_s + takes_s,
             size_mb=graph.declared_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,

@@ -98,7 +98,8 @@ def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
 
     A job is also refused if it has more pieces than can be planned.
     """
-    storage_mb, (part, needs_mb) = fleet.satellite.storage_mb, graph.largest_need()
+    part, needs_mb = graph.largest_need()
+    storage_mb = fleet.largest_store_mb
     spare_mb = storage_mb * fleet.settings.spare_storage_share
     if needs_mb > storage_mb - spare_mb:
         return (

@@ -136,9 +136,12 @@ def _store_use(audit: Audit, logs: Sequence[JobLog], edges_s: Floats) -> tuple[F
             stores.add(log, trace_outputs(audit, log, audit.sizes_mb(log.job)))
     levels = [
         np.zeros(len(edges_s) - 1),
-        *(_mean_level(held_mb, edges_s) for held_mb in stores.held.values()),
+        *(
+            _mean_level(held_mb, edges_s) / fleet.capabilities[node].storage_mb
+            for node, held_mb in stores.held.items()
+        ),
     ]
-    shares = np.array(levels) / fleet.satellite.storage_mb
+    shares = np.array(levels)
     return shares.sum(axis=0) / len(fleet.satellites), shares.max(axis=0)
 
 

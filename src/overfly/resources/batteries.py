@@ -81,6 +81,12 @@ class Batteries:
             start_s = tl.reserve_first_gap(timelines, processor, from_s, slot_s, by_s, purpose, step)
         return int(start_s)
 
+    def depth_wh(self, satellite: int, time_s: int) -> float:
+        """Return how far the battery will be below full at the end of the bin that has `time_s`."""
+        at = max(time_s // BIN_S + 1, self.first_bin)
+        known, known_wh = self._known(satellite, at, at)
+        return _depth_wh(self._books, self._ledger.timelines.busy, satellite, known, known_wh, at)
+
     def drains_wh(self, at_bin: int) -> Floats:
         """Return each satellite's drain in one bin."""
         self._cover(at_bin, at_bin)
@@ -88,11 +94,14 @@ class Batteries:
 
     def _fails_s(self, satellite: int, start_s: int, end_s: int) -> int:
         first, last = max(start_s // BIN_S, self.first_bin), max((end_s - 1) // BIN_S, self.first_bin)
+        known, known_wh = self._known(satellite, first, last + REFILL_BINS)
+        return _fails_s(self._books, self._ledger.timelines.busy, satellite, known, known_wh, first, last)
+
+    def _known(self, satellite: int, first: int, last: int) -> tuple[int, float]:
+        """Prepare to follow a battery from bin `first` to `last`. Return an earlier bin, and its depth then."""
         known = max(first - _LOOK_BACK_BINS, self.first_bin)
-        self._cover(known, last + REFILL_BINS)
-        books, busy = self._books, self._ledger.timelines.busy
-        depth_wh = self.depths_wh.item(satellite) if known == self.first_bin else 0.0
-        return _fails_s(books, busy, satellite, known, depth_wh, first, last)
+        self._cover(known, last)
+        return known, self.depths_wh.item(satellite) if known == self.first_bin else 0.0
 
     def _cover(self, first_bin: int, last_bin: int) -> None:
         for chunk in range(first_bin // _CHUNK_BINS, last_bin // _CHUNK_BINS + 1):
@@ -135,6 +144,23 @@ def _drains_wh(books: _Books, busy: NDArray[np.uint64], at: int) -> Floats:
 
 
 @njit(cache=True)
+def _depth_wh(
+    books: _Books, busy: NDArray[np.uint64], satellite: int, known: int, known_wh: float, first: int
+) -> float:
+    """Return the depth when bin `first` begins, if it is `known_wh` when bin `known` does.
+
+    That is the greatest sum of the drain since any earlier time. What came before a whole refill is not read.
+    """
+    deepest_wh, depth_wh, since_wh = max(books.limit_wh[satellite], known_wh), 0.0, 0.0
+    for at in range(first - 1, known - 1, -1):
+        since_wh += _drain_wh(books, busy, satellite, at)
+        depth_wh = max(depth_wh, since_wh)
+        if since_wh + deepest_wh <= depth_wh:
+            break
+    return max(depth_wh, since_wh + known_wh)
+
+
+@njit(cache=True)
 def _fails_s(
     books: _Books,
     busy: NDArray[np.uint64],
@@ -146,16 +172,9 @@ def _fails_s(
 ) -> int:
     """Apply `can_bear` to a load from bin `first` to `last`, if the depth is `known_wh` when bin `known` begins.
 
-    Return _BORNE, or else when the battery would fail. It reads no more of the ledger than it must.
+    Return _BORNE, or else when the battery would fail.
     """
-    limit_wh, depth_wh, since_wh = books.limit_wh[satellite], 0.0, 0.0
-    # The depth is the greatest sum of the drain since any earlier time. What came before a whole refill does not count.
-    for at in range(first - 1, known - 1, -1):
-        since_wh += _drain_wh(books, busy, satellite, at)
-        depth_wh = max(depth_wh, since_wh)
-        if since_wh + max(limit_wh, known_wh) <= depth_wh:
-            break
-    depth_wh = max(depth_wh, since_wh + known_wh)
+    limit_wh, depth_wh = books.limit_wh[satellite], _depth_wh(books, busy, satellite, known, known_wh, first)
     full = first
     for at in range(first, last + REFILL_BINS):
         depth_wh = max(depth_wh + _drain_wh(books, busy, satellite, at), 0.0)

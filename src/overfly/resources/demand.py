@@ -94,5 +94,8 @@ def _swath_deg(fleet: Fleet) -> float:
     """Return about how far from its ground track the fleet's median satellite can capture, in degrees of arc."""
     rad_per_s = np.median([s.mean_motion_rev_per_day for s in fleet.satellites]) * math.tau / 86_400
     altitude_km = (_GM_KM3_S2 / rad_per_s**2) ** (1 / 3) - _EARTH_KM
-    reach_km = altitude_km * math.tan(math.radians(min(fleet.satellite.max_off_nadir_deg, 70)))
+    angles_deg = [
+        camera.max_off_nadir_deg for camera, satellites in fleet.cameras.items() for _ in satellites
+    ]
+    reach_km = altitude_km * math.tan(math.radians(min(np.median(angles_deg), 70)))
     return float(np.clip(math.degrees(1.05 * reach_km / _EARTH_KM), *_SWATH_DEG))

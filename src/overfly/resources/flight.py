@@ -12,7 +12,8 @@ import numpy as np
 from overfly.contacts.energy import REFILL_BINS, depth_after
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
-from overfly.model.plan import FlightState, Reservations
+from overfly.model.overview import BatteryLevel
+from overfly.model.plan import FlightNote, FlightState, Reservations
 from overfly.orbits.sky import Sky
 from overfly.resources import timelines as tl
 from overfly.resources.batteries import Batteries
@@ -57,6 +58,19 @@ class FlightLimits:
             new += set(_loads(ledger.unpack(reservations))).difference(_loads(old))
         with ledger.supposing(change):
             return all(map(self._allows, new))
+
+    def notes(self, rows: tl.Rows) -> dict[int, FlightNote]:
+        """Return what to expect of each step in orbit among the trial reservations `rows`, by its position."""
+        notes = {}
+        for row in _loads(rows):
+            node = self._ledger.resources.node.item(row.resource)
+            if row.purpose != tl.PASS and node < len(self._fleet.satellites):
+                turn_deg = self.turns.turn_deg(row) if self.turns and row.purpose == tl.CAPTURE else None
+                power, battery_wh = self._fleet.capabilities[self._fleet.names[node]].power, None
+                if self.batteries and power:
+                    battery_wh = round(power.battery_wh - self.batteries.depth_wh(node, row.end_s), 1)
+                notes[row.step] = FlightNote(turn_deg, battery_wh)
+        return notes
 
     def _allows(self, row: tl.Row) -> bool:
         node = self._ledger.resources.node.item(row.resource)
@@ -114,14 +128,16 @@ class FlightLog:
             drain_wh = self._drains_wh[np.arange(since, self._bin) % REFILL_BINS, node]
             self._depths_wh[node] = depth_after(drain_wh, power.battery_wh - charge_wh)
 
-    def charges_wh(self) -> dict[str, float]:
-        """Return the least charge that each satellite with a battery is thought to have."""
+    def levels(self) -> tuple[BatteryLevel, ...]:
+        """Return the level of each satellite's battery, the lowest first."""
         self._advance()
-        return {
-            name: power.battery_wh - depth_wh
-            for name, depth_wh in zip(self._fleet.names, self._depths_wh.tolist(), strict=False)
-            if (power := self._fleet.capabilities[name].power)
-        }
+        levels = []
+        for name, depth_wh in zip(self._fleet.names, self._depths_wh.tolist(), strict=False):
+            if power := self._fleet.capabilities[name].power:
+                share = max(1 - depth_wh / (power.battery_wh - power.reserve_wh), 0)
+                charge_wh = max(power.battery_wh - depth_wh, power.reserve_wh)
+                levels.append(BatteryLevel(name, round(charge_wh, 1), round(share, 3)))
+        return tuple(sorted(levels, key=lambda level: level.share))
 
     def _advance(self) -> None:
         now_s = self._now()

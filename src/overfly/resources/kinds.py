@@ -58,6 +58,11 @@ class Resources:
         self.number = {resource_id: number for number, resource_id in enumerate(self.ids)}
         self.node = np.array(nodes, np.int64)
         """For each resource number, the node that the resource belongs to."""
+        able = fleet.capabilities.values()
+        self.speedup = np.array([float(node.speedup) for node in able])
+        """For each node, how many times as fast as the fleet's figures it runs a step."""
+        self.capture_s = np.array([math.ceil(node.camera.capture_s) if node.camera else 0 for node in able])
+        """For each node, the whole seconds for which a capture reserves its camera."""
         self.parts_per_mb = FULL / np.array([fleet.plannable_storage_mb(name) for name in fleet.names])
         """For each node, the share of its plannable storage that one MB takes, in parts of `FULL`."""
 

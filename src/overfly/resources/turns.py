@@ -83,12 +83,17 @@ class Turns:
         if from_s + slot_s > until_s:
             return NEVER
         timelines, mount = self._ledger.timelines, self._mount(satellite, from_s, until_s)
-        others = (
-            self._ledger.captures_on(mount.camera),
-            timelines.log[: timelines.log_length[0]],
-            self.released,
-        )
+        others = self._others(mount.camera)
         return _first_start_s(mount, timelines.busy, others, _flags_for(capture), from_s, slot_s, until_s)
+
+    def turn_deg(self, capture: tl.Row) -> float | None:
+        """Return the angle to `capture` from the one before it, or None if that is longer ago than any turn takes."""
+        mount = self._mount(self._ledger.resources.node[capture.resource], capture.start_s, capture.end_s)
+        rows = _near(mount, np.concatenate(self._others(mount.camera)), capture.start_s, capture.start_s)
+        if not (earlier := [row for row in tl.from_array(rows) if row.start_s < capture.start_s]):
+            return None
+        last = max(earlier, key=lambda row: row.start_s)
+        return round(_turn_deg(mount, last.flags, last.start_s, capture.flags, capture.start_s, 0.0), 1)
 
     def in_the_way(self, capture: tl.Row) -> list[tl.Row]:
         """Return the other captures, held or released, that leave no time to turn to or from `capture`."""
@@ -100,6 +105,11 @@ class Turns:
             if other != capture
             and _clear_s(mount, capture.flags, capture.start_s, other.flags, other.start_s) > capture.start_s
         ]
+
+    def _others(self, camera: int) -> tuple[Rows, Rows, Rows]:
+        """Return rows among which are all captures of `camera`: those that are held, on trial and released."""
+        timelines = self._ledger.timelines
+        return self._ledger.captures_on(camera), timelines.log[: timelines.log_length[0]], self.released
 
     def _camera(self, satellite: int) -> int:
         return int(self._ledger.resources.first[CAMERA, satellite])
@@ -122,11 +132,16 @@ def _look(mount: _Mount, flags: int, time_s: float) -> Vector:
 
 
 @njit(cache=True)
+def _turn_deg(mount: _Mount, first: int, first_s: int, second: int, second_s: int, doubt_km: float) -> float:
+    """Return the angle between captures of two targets that start at these times."""
+    return angle_deg(_look(mount, first, first_s + mount.capture_s), _look(mount, second, second_s), doubt_km)
+
+
+@njit(cache=True)
 def _short_s(mount: _Mount, first: int, first_s: int, second: int, second_s: int) -> float:
     """Return how much time is lacking to turn between captures of two targets that start at these times."""
-    ends_s = first_s + mount.capture_s
-    turn_deg = angle_deg(_look(mount, first, ends_s), _look(mount, second, second_s), _ROUNDING_KM)
-    return ends_s + mount.settle_s + turn_deg / mount.deg_per_s + _GUARD_S - second_s
+    turn_s = _turn_deg(mount, first, first_s, second, second_s, _ROUNDING_KM) / mount.deg_per_s
+    return first_s + mount.capture_s + turn_s + mount.settle_s + _GUARD_S - second_s
 
 
 @njit(cache=True)

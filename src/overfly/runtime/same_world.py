@@ -6,8 +6,8 @@ The world is what plans, stored data and peers depend on:
 - the few `[overfly]` settings that decide the contact plan, a piece's bytes or the wire format. These count with the
   value that is in force, since a release that changed their defaults would misread the data.
 
-Everything else may change between starts and differ between hosts: the fleet's name, `[policy]`, the limits of
-plug-ins, and the other settings.
+Everything else may change between starts and differ between hosts: the fleet's name, the satellites' titles,
+`[policy]`, the limits of plug-ins, and the other settings.
 """
 
 import hashlib
@@ -73,6 +73,7 @@ def _flatten(table: dict[str, object], prefix: str = "") -> Iterator[tuple[str, 
                 yield from _flatten(value, f"{prefix}{key}.")
             case tuple():
                 entries = sorted(_flatten({str(number): entry for number, entry in enumerate(value)}))
+                entries = [entry for entry in entries if not entry[0].endswith(".title")]
                 yield prefix + key, _CHECKSUM + hashlib.sha256(msgspec.json.encode(entries)).hexdigest()
             case int() | float():
                 # The last digits of a computed number, such as a mean motion, may differ between machines.

@@ -4,6 +4,7 @@ A capture's image is computed when the capture starts, so that the computation o
 computed at the end, each capture would finish late. Processing steps run on the host's `Computer`.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
@@ -11,6 +12,7 @@ from typing import Protocol
 from overfly.dtn.store import Store
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
+from overfly.model import fleet as hardware
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
@@ -26,6 +28,9 @@ from overfly.satellite.unit import Execution
 TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""
 _PROMPT_S = 1
+"""A capture has had to wait for a turn if that put it off by more than this."""
+_NO_CAMERA = hardware.Camera(max_off_nadir_deg=0, capture_s=math.inf)
+"""What a relay has. It is given no capture, and could finish none in time."""
 
 
 class Owner(Protocol):
@@ -90,8 +95,7 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
 class Camera:
     def __init__(self, host: Host, fleet: Fleet, imager: Imager, supply: Supply, owner: CameraOwner) -> None:
         self._host = host
-        camera = fleet.capabilities[host.name].camera
-        assert camera is not None
+        camera = fleet.capabilities[host.name].camera or _NO_CAMERA
         self._capture_s = camera.capture_s
         self._fleet = fleet
         self._sky = Sky(fleet)

@@ -59,7 +59,7 @@ class FairShare:
         self._sky, self._ledger = Sky(fleet), ledger
         nodes, count = list(fleet.capabilities.values()), len(fleet.satellites)
         terminals = np.array([node.terminals for node in nodes[:count]])
-        self._processors, self._terminals = count, int(terminals.sum())
+        self._processors, self._terminals = sum(n.processors for n in nodes[:count]), int(terminals.sum())
         self._antennas = sum(node.antennas for node in nodes[count:])
         self._ground_radios = ledger.resources.first[TRANSMITTER, :count] + terminals
         """The resource index of each satellite's ground radio, which comes after those of its crosslink terminals.

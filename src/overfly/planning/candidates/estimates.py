@@ -197,7 +197,7 @@ def estimate_merge(
     """
     done_s, scores = np.full(len(net.usable), NEVER), np.full(len(net.usable), np.inf)
     for node in range(len(net.usable)):
-        if gathered_s[node] >= limit_s:
+        if gathered_s[node] >= limit_s or not net.stations.processors[node]:
             continue
         end_s, cost = finish(
             net, timelines, prices, objective, node, gathered_s[node] + net.hop_guard_s, load.steps_s, limit_s

@@ -5,6 +5,7 @@ opportunities. A tile is *offloaded* if another node processes it, wholly or in 
 camera can take tiles ten times as fast as a processor can finish them, so it often saves a long queue.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -57,21 +58,24 @@ def finish(
     steps_s: Ints,
     limit_s: int,
 ) -> tuple[int, float]:
-    """Return when steps that last `steps_s` on a satellite would end on `node`, and the cost of their processor time.
+    """Return when steps of the usual lengths `steps_s` would end on `node`, and the cost of their processor time.
 
     The end is beyond `limit_s` if they do not fit by then.
     """
-    priced = 0.0
+    priced, speedup = 0.0, net.stations.speedup[node]
+    if len(steps_s) and net.resources[PROCESSOR, node] < 0:
+        return NEVER, priced
     if node >= net.satellites:
         first, count = net.resources[PROCESSOR, node], net.stations.processors[node]
         for step_s in steps_s:
-            slot_s = int(step_s / net.stations.speedup) + 1
+            slot_s = int(step_s / speedup) + 1
             ready_s = first_gap_among(timelines.busy, first, count, ready_s, slot_s, limit_s)[1] + slot_s
             priced += net.stations.prices[PROCESSING, node] * slot_s
         return ready_s, priced
     for step_s in steps_s:
-        ready_s = first_gap(timelines.busy, net.resources[PROCESSOR, node], ready_s, step_s, limit_s) + step_s
-        priced += priced_s(prices, node, ready_s - step_s, ready_s)
+        slot_s = math.ceil(step_s / speedup)
+        ready_s = first_gap(timelines.busy, net.resources[PROCESSOR, node], ready_s, slot_s, limit_s) + slot_s
+        priced += priced_s(prices, node, ready_s - slot_s, ready_s)
     return ready_s, objective.processor * priced
 
 
@@ -103,7 +107,7 @@ def find_on_board(
     prices: Prices,
     objective: Objective,
     flights: Overflights,
-    capture_s: int,
+    captures_s: Ints,
     turn_s: int,
     load: Load,
     limit_s: int,
@@ -111,14 +115,15 @@ def find_on_board(
 ) -> Ints:
     """Return each opportunity to capture a tile in `flights` and process it on board by `limit_s`, soonest first.
 
-    The turn from one tile to the next takes `turn_s`. When a camera, processor or store is too busy for a tile,
-    its count in `shortages` is incremented.
+    Each satellite's capture takes its time in `captures_s`, and the turn to the next tile takes `turn_s`. When a
+    camera, processor or store is too busy for a tile, its count in `shortages` is incremented.
     """
     found = np.empty((flights.start_s.size, 3), np.int64)
     count = 0
     for flight, satellite in enumerate(flights.satellite):
         first_s = captured_s = flights.start_s[flight].min()
-        unhindered_s = first_s + capture_s + load.steps_s.sum()
+        capture_s = captures_s[satellite]
+        unhindered_s = first_s + capture_s + load.steps_s.sum() / net.stations.speedup[satellite]
         camera, last_s, ready_s = net.resources[CAMERA, satellite], flights.end_s[flight].max(), 0
         for rank in range((flights.start_s[flight] != NEVER).sum()):
             captured_s = (

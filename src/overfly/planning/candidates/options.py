@@ -117,7 +117,9 @@ def _on_board(tier: Tier, number: int, scene: Scene, branches: list[Branch]) -> 
         flights = open_overflights(problem, every)
         tier.shortages[CAMERAS] += len(every.satellite) - len(flights.satellite)
         flights, turn_s = with_time_to_turn(tier, flights, [pipeline.capture for pipeline in scene.pipelines])
-        found = find_on_board(*tier.context, flights, capture_s, turn_s, load, tier.limit_s, tier.shortages)
+        found = find_on_board(
+            *tier.context, flights, problem.capture_s, turn_s, load, tier.limit_s, tier.shortages
+        )
         in_span = np.count_nonzero(found[:, READY] <= until_s + capture_s + load.steps_s.sum())
         if until_s == last_s or in_span >= 3 * to_capture + 4 or not to_capture:
             break
@@ -160,10 +162,10 @@ def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[
     done_s = np.cumsum(graph.slots_s(steps)) - graph.slots_s(steps)
     halfway = int(np.abs(done_s - graph.slots_s(steps).sum() / 2).argmin())
     cuts = {cut: (graph.slots_s(steps[:cut]), _Offload(tier, steps[cut:])) for cut in (0, halfway)}
-    capture_s, firsts_s = graph.slot_s[tile.capture.id], group.flights.start_s.min(axis=1)
+    firsts_s = group.flights.start_s.min(axis=1)
     for option, busy_until_s in {o.option: o.ready_s for o in group.captures}.items():
         node, limit_s = option.node, min(busy_until_s + 100, by_s)
-        camera = tier.net.resources[CAMERA, node]
+        camera, capture_s = tier.net.resources[CAMERA, node], tier.problem.capture_s[node]
         captured_s = (
             first_gap(tier.timelines.busy, camera, firsts_s[option.flight], capture_s, limit_s) + capture_s
         )

@@ -93,7 +93,7 @@ class Scene:
         tile = np.repeat(np.arange(len(found)), [len(windows.satellite) for windows in found])
         start_s = np.maximum(np.maximum(start_s, from_s), self._problem.commanded_s[satellite])
         fresh = np.array([satellite, start_s, end_s, tile], np.int64)
-        fresh = fresh[:, end_s - start_s >= math.ceil(fleet.satellite.capture_s)]
+        fresh = fresh[:, end_s - start_s >= self._problem.capture_s[satellite]]
         cut = self._windows[2] >= self._known_s - fleet.settings.access_guard_s - 1
         cut &= self._windows[1] >= from_s
         if self._known_s > self._from_s:
@@ -116,9 +116,13 @@ def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list
     return [Scene(sky, problem, group) for group in groups]
 
 
+def apart_deg(a: Step, b: Step) -> float:
+    """Return the distance between the targets of two nearby captures, in degrees of arc."""
+    return math.hypot(a.lat - b.lat, ((a.lon - b.lon + 180) % 360 - 180) * math.cos(math.radians(a.lat)))
+
+
 def _near(a: Step, b: Step, within_deg: float) -> bool:
-    east_deg = ((a.lon - b.lon + 180) % 360 - 180) * math.cos(math.radians(a.lat))
-    return _terms(a) == _terms(b) and math.hypot(a.lat - b.lat, east_deg) <= within_deg
+    return _terms(a) == _terms(b) and apart_deg(a, b) <= within_deg
 
 
 def _terms(capture: Step) -> tuple[object, ...]:

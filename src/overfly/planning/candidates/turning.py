@@ -26,14 +26,12 @@ def with_time_to_turn(tier: Tier, flights: Overflights, captures: list[Step]) ->
     tiles, firsts_s, lasts_s = flights.end_s.argmax(axis=1), starts_s.min(axis=1), flights.end_s.max(axis=1)
     columns = (column.tolist() for column in (flights.satellite, tiles, firsts_s, lasts_s))
     for flight, (node, tile, first_s, last_s) in enumerate(zip(*columns, strict=True)):
-        slot_s = problem.graph.slot_s[captures[tile].id]
+        slot_s = problem.capture_s.item(node)
         free_s = first_gap(tier.timelines.busy, tier.net.resources[CAMERA, node], first_s, slot_s, last_s)
         start_s = turns.first_start_s(node, captures[tile], free_s, slot_s, last_s)
         is_open[flight] = start_s != NEVER or free_s == NEVER
         if free_s < start_s < NEVER:
             np.maximum(starts_s[flight], start_s, out=starts_s[flight])
     tier.shortages[TURNS] += np.count_nonzero(~is_open)
-    camera = problem.fleet.capabilities[problem.fleet.names[flights.satellite[0]]].camera
-    assert camera is not None
-    turn_s = math.ceil(camera.settle_s + _NEXT_TILE_DEG / camera.slew_deg_per_s)
+    turn_s = min(math.ceil(c.settle_s + _NEXT_TILE_DEG / c.slew_deg_per_s) for c in problem.fleet.cameras)
     return Overflights(flights.satellite[is_open], starts_s[is_open], flights.end_s[is_open]), turn_s

@@ -17,6 +17,7 @@ import numpy as np
 
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.options import Group, Option
+from overfly.planning.candidates.overflights import apart_deg
 from overfly.planning.candidates.ranking import Candidate
 from overfly.planning.placement.delivery import deliver
 from overfly.planning.placement.draft import Additions, Draft
@@ -204,7 +205,7 @@ class BranchPlacer:
             return option.branch if option.branch in left else None
         group, flight = self._groups[option.group], option.flight
         satellites, starts_s, ends_s = group.flights
-        for index in left:
+        for index in self._nearest_first(group, satellites.item(flight), left):
             tile, window_s = (
                 group.branches[index].pipeline,
                 (starts_s.item(flight, index), ends_s.item(flight, index)),
@@ -212,6 +213,27 @@ class BranchPlacer:
             if tile and self._draft.capture(tile.capture.id, satellites.item(flight), *window_s):
                 return index
         return None
+
+    def _nearest_first(self, group: Group, satellite: int, left: list[int]) -> list[int]:
+        """Return `left` in the order in which `satellite` would turn least, if it has captured another tile already.
+
+        Tiles that have no data yet still come first.
+        """
+        if self._draft.problem.limits.turns is None:
+            return left
+        steps = self._work.graph.job.step
+        taken = [placed for placed in self._draft.steps if placed.node == satellite and placed.window_end_s]
+        if not taken:
+            return left
+        last = steps[max(taken, key=lambda placed: placed.start_s).step]
+
+        def order(index: int) -> tuple[bool, float]:
+            branch = group.branches[index]
+            return branch.steps_left is not None, apart_deg(
+                last, branch.pipeline.capture
+            ) if branch.pipeline else 0
+
+        return sorted(left, key=order)
 
     def _finish(self, option: Option, branch: Branch, aggregator: int, enough_s: int, by_s: int) -> int:
         """Schedule the branch's steps and send its outputs. Return from when `aggregator` has them, or NEVER."""

@@ -85,7 +85,7 @@ class JobGraph:
         self._may_merge_on_ground = any(station.processors for station in fleet.stations)
 
     def slot_at(self, step: str, speedup: float) -> int:
-        """Return the `slot_s` of a processing step on a node that is `speedup` times as fast as a satellite."""
+        """Return the `slot_s` of a processing step on a node that is `speedup` times as fast as usual."""
         return max(1, math.ceil(self.duration_s[step] / speedup + self._guard_s[step]))
 
     def size_mb(self, steps: Iterable[str]) -> float:

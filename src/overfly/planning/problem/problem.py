@@ -17,7 +17,7 @@ from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.problem.prices import Prices, congestion, link_price
 from overfly.planning.problem.stations import stations_for
 from overfly.resources.flight import FlightLimits
-from overfly.resources.kinds import parts_of
+from overfly.resources.kinds import PROCESSOR, parts_of
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints
 
@@ -64,12 +64,14 @@ class Problem:
         """For each node, the earliest time at which it can act on a command from this plan."""
         self.hold_until_s = math.ceil(request.start_s + request.job.deadline_s + EXPIRY_S)
         """When the job's data expires. Storage for what a fault could strand on a satellite is reserved until then."""
-        self.smallest_store = int(ledger.resources.parts_per_mb.argmax())
-        """The satellite that has the least storage."""
+        self.capture_s = ledger.resources.capture_s
+        parts_per_mb = ledger.resources.parts_per_mb
+        self.smallest_store = int((parts_per_mb * (ledger.resources.count[PROCESSOR] > 0)).argmax())
+        """The satellite that has the least storage, of those that can run steps."""
         link, settings = fleet.crosslink, fleet.settings
         window_s = link.min_window_s - settings.open_guard_s - settings.close_guard_s
         window_mb = min(link.min_mbps * window_s, fleet.ground_link.down_mbps * 60) / 8
-        store_mb = fleet.plannable_storage_mb(fleet.names[self.smallest_store])
+        store_mb = fleet.plannable_storage_mb(fleet.names[parts_per_mb.argmax()])
         self._batch_mb = min(self.policy.transfers.batch_mb, window_mb, store_mb / 32)
         self._batches: dict[tuple[object, ...], tuple[list[Sequence[int]], NDArray[np.float64]]] = {}
 
@@ -78,8 +80,8 @@ class Problem:
         return node if node < self.satellites or self.stations.lanes else self.ground
 
     def speedup(self, node: int) -> float:
-        """Return how many times as fast as a satellite `node` runs a step."""
-        return 1 if node < self.satellites else self.stations.speedup
+        """Return how many times as fast as the fleet's figures `node` runs a step."""
+        return self.stations.speedup.item(min(node, self.ground - 1))
 
     def parts(self, node: int, size_mb: float) -> int:
         """Return the share of the node's storage that `size_mb` takes, in parts of `FULL`."""

@@ -32,7 +32,8 @@ class Stations(NamedTuple):
     lane_mb_per_s: float
     can_process: bool
     """Whether any station that the plan may use has a processor."""
-    speedup: float
+    speedup: NDArray[np.float64]
+    """How fast each node runs a step, as in `Resources`."""
     processors: Ints
     """How many processors the plan may use on each node."""
     is_site: NDArray[np.bool_]
@@ -46,12 +47,12 @@ def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], from_s
     processors, is_site = ledger.resources.count[PROCESSOR] * usable, np.zeros_like(usable)
     prices = np.zeros((PROCESSING + 1, len(usable)))
     if fleet.ground is None:
-        return Stations(0, 0.0, False, 1.0, processors, is_site, prices)
+        return Stations(0, 0.0, False, ledger.resources.speedup, processors, is_site, prices)
     is_site[[fleet.index[site] for site in fleet.product_sites]] = True
     satellites, lanes = len(fleet.satellites), int(ledger.resources.count[LINE_IN, -1])
     prices[:, satellites:] = _prices(fleet, ledger, from_s)
     lane_mb_per_s, can_process = fleet.ground.backhaul_mbps / 8 / lanes, bool(processors[satellites:].any())
-    speedup = float(fleet.ground.speedup)
+    speedup = ledger.resources.speedup
     return Stations(lanes, lane_mb_per_s, can_process, speedup, processors, is_site & usable, prices)
 
 

@@ -33,7 +33,7 @@ def is_opening(net: Network, row: int) -> bool:
 @njit(cache=True)
 def _radio_and_antenna(net: Network, satellite: int, opening: int) -> tuple[int, int]:
     table = net.contacts
-    radio = net.resources[TRANSMITTER, satellite] + net.booking.radio_lane
+    radio = net.resources[TRANSMITTER, satellite + 1] - 1  # It is the last of the satellite's transmitters.
     return radio, net.resources[TRANSMITTER, table.peer[opening]] + table.lane[opening]
 
 

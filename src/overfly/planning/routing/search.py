@@ -51,7 +51,6 @@ class BookingRules(NamedTuple):
 
     commanded_s: Ints
     """For each satellite, when it can have the plan's command."""
-    radio_lane: int
     pointing_s: int
     slack_s: int
     repoint_s: int
@@ -121,7 +120,6 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         weight=0.0,
         booking=BookingRules(
             commanded_s=problem.commanded_s,
-            radio_lane=problem.fleet.crosslink.terminals,
             pointing_s=math.ceil(problem.fleet.pointing_s),
             slack_s=max(policy.transfers.booking_slack_s, math.ceil(settings.close_guard_s)) + overrun_s,
             repoint_s=max(1, math.ceil(problem.fleet.ground_link.repoint_s)),

@@ -1,0 +1,138 @@
+"""A satellite keeps its flight limits by itself, whatever it is commanded to do and whatever it has forgotten.
+
+B is in the Earth's shadow from 673 s to 2,696 s. Its battery has enough for the bus and for one step of 200 s in there,
+and not for two.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.model.contact import Contact
+from overfly.model.fleet import OpCost, Power
+from overfly.model.messages import Command
+from overfly.model.plan import Hop, Output, Target, Task, Transfer
+from overfly.model.variation import Variation
+from overfly.simulation.disk import MemoryDisk
+from tests.dtn.samples import B
+from tests.satellite.bench import FLEET, Bench
+from tests.satellite.test_core import command
+
+SUNRISE_S = 2696
+POWER = Power(2000, 100, 40, bus_w=50, capture_w=0, compute_w=360, crosslink_w=0, downlink_w=0)
+POWERED = replace(FLEET, power=POWER, ops={"cloud_mask": OpCost(mb_per_s=0.5, output_ratio=0.5)})
+AGILE = replace(FLEET, satellite=replace(FLEET.satellite, slew_deg_per_s=2, settle_s=2))
+BELOW = 5.7, -99.6
+"""Where B is at 115 s. A target one degree further north is about 11° away from there."""
+
+
+def capture(job: str, at_s: float, north_deg: float = 0, issued_s: float = 0) -> Task:
+    target = Target(BELOW[0] + north_deg, BELOW[1], until_s=at_s + 40)
+    return Task(Output(job, "cap", 1), "capture", B, at_s, at_s + 15, 100, issued_s, target=target)
+
+
+def processing(job: str, capture_s: float, step_s: float, issued_s: float = 0) -> Command:
+    cap = capture(job, capture_s, issued_s=issued_s)
+    mask = Task(Output(job, "mask", 1), "cloud_mask", B, step_s, step_s + 200, 50, issued_s, (cap.output,))
+    return command(cap, mask)
+
+
+def starts_s(b: Bench, event: str) -> dict[str, float]:
+    return {fields["job"]: fields["start"] for _, name, fields in b.events if name == event}
+
+
+def test_a_capture_waits_until_the_satellite_has_turned_and_settled() -> None:
+    b = Bench(fleet=AGILE)
+    b.is_told(command(capture("a", 100)))
+    b.until(116)
+    b.is_told(command(capture("b", 119.5, north_deg=1)))
+    b.until(200)
+    (turn_deg,) = (fields["turn_deg"] for *_, fields in b.events if "turn_deg" in fields)
+    assert 5 < turn_deg < 12
+    assert starts_s(b, "captured")["b"] == pytest.approx(115 + 2 + turn_deg / 2, abs=0.1)
+
+
+def test_a_capture_that_the_turn_would_put_off_too_long_is_dropped() -> None:
+    b = Bench(fleet=AGILE)
+    b.is_told(command(capture("a", 100)))
+    b.until(116)
+    b.is_told(command(capture("b", 119.5, north_deg=-6)))
+    assert "failure missed_access_window" in b.until(200)
+    assert starts_s(b, "captured") == {"a": 100}
+
+
+def test_a_withdrawn_capture_leaves_a_later_booking_its_time_to_turn() -> None:
+    b = Bench(fleet=AGILE)
+    b.is_told(command(capture("withdrawn", 100)))
+    b.is_told(command(capture("booked later", 117, north_deg=-6, issued_s=5)))
+    b.until(200)
+    assert starts_s(b, "captured") == {"booked later": 117}
+
+
+def test_after_a_restart_it_allows_for_the_longest_turn() -> None:
+    b = Bench(fleet=AGILE)
+    b.until(1000)
+    b = b.restarted(MemoryDisk())
+    b.is_told(command(capture("soon", 1030, issued_s=1001)))
+    b.is_told(command(capture("later", 1090, issued_s=1001)))
+    b.until(1200)
+    assert starts_s(b, "captured") == {"later": 1000 + 2 + 180 / 2}
+
+
+def test_a_step_that_the_battery_cannot_bear_waits_for_the_sun() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("a", 100, 1000))
+    b.is_told(processing("b", 200, 1500))
+    assert b.until(4000).count("failure battery_low") == 1
+    started_s = starts_s(b, "computed")
+    assert started_s["a"] == 1000 and SUNRISE_S < started_s["b"] < SUNRISE_S + 300
+
+
+def test_a_step_that_has_lost_its_slot_leaves_the_energy_to_one_that_has_not() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("on plan", 100, 2000))
+    b.is_told(processing("late", 1000, 900))
+    b.until(4000)
+    started_s = starts_s(b, "computed")
+    assert started_s["on plan"] == 2000 and started_s["late"] > SUNRISE_S
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_after_a_restart_it_takes_the_battery_to_be_as_low_as_it_can_be(disk: str) -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("before", 100, 800))
+    b.until(1100)
+    b = b.restarted(MemoryDisk() if disk == "lost" else None)
+    b.is_told(processing("after", 1200, 1300, issued_s=1101))
+    b.is_told(processing("next night", 1250, 7000, issued_s=1101))
+    b.until(8000)
+    started_s = starts_s(b, "computed")
+    assert started_s["after"] > SUNRISE_S and started_s["next night"] == 7000
+
+
+@pytest.mark.parametrize(("factor", "outcome"), [(1.2, "computed mask"), (2, "failure battery_low")])
+def test_a_step_that_runs_long_is_given_up_before_it_reaches_the_reserve(factor: float, outcome: str) -> None:
+    b = Bench(fleet=POWERED, variation=Variation(1, step_time=(factor, factor)))
+    b.is_told(processing("a", 100, 1000))
+    assert outcome in b.until(1300)
+    assert "computed mask" not in b.until(SUNRISE_S)
+
+
+@pytest.mark.parametrize(("frozen_s", "is_finished"), [(50, True), (500, False)])
+def test_a_step_is_paid_for_while_it_is_suspended(frozen_s: float, is_finished: bool) -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("a", 100, 1000))
+    b.until(1190)
+    b.is_frozen_for(frozen_s)
+    b.until(SUNRISE_S)
+    assert bool(starts_s(b, "computed")) == is_finished
+
+
+@pytest.mark.parametrize(("downlink_w", "is_pointed"), [(1, True), (30, False)])
+def test_it_points_for_a_booked_pass_only_if_it_can_pay(downlink_w: float, is_pointed: bool) -> None:
+    # The bench's standing pass never ends, so it is paid for besides.
+    b, pointed = Bench(fleet=replace(POWERED, power=replace(POWER, downlink_w=downlink_w))), list[Contact]()
+    b.point = pointed.append
+    cap, hop = capture("a", 100), Hop("dubai", 800, 801, 2000, booked_until_s=2400)
+    b.is_told(command(cap, transfers=(Transfer(cap.output, (0,), B, (hop,), 2400, 0),)))
+    b.until(799)
+    assert bool(pointed) == is_pointed

@@ -153,3 +153,9 @@ def test_every_cause_of_a_new_plan_has_words(cause):
         transfers=(),
     )
     assert "(s9), so it was planned again" in render(explain_history(history))
+
+
+def test_a_record_tells_of_turns_and_batteries(tmp_path):
+    draft = Draft(tmp_path)
+    draft.event("captured").update(turn_deg=12.3, battery_wh=251.2)
+    assert f"on {CAMERA}  after a turn of 12°, leaving at least 251 Wh" in explain(draft, "j").stdout

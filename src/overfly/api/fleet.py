@@ -42,6 +42,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "name": fleet.name,
             "epoch": fleet.epoch,
             "satellites": satellites,
+            "titles": fleet.titles,
             "stations": fleet.stations,
             "resolution_m": resolutions_m(fleet),
         }

@@ -130,11 +130,14 @@ class Captured(OutputEvent):
     start: float
     off_nadir_deg: float = 0.0
     azimuth_deg: float = 0.0
+    turn_deg: float | None = None
+    battery_wh: float | None = None
 
 
 class Computed(OutputEvent):
     start: float
     inputs: dict[str, int]
+    battery_wh: float | None = None
 
 
 class Saved(OutputEvent):

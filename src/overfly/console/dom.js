@@ -34,6 +34,11 @@ export const figure = (name, value, note, tone = "") =>
   html("div", { class: "card figure", "data-figure": name },
     html("h3", {}, name), html("b", { class: tone }, value), html("small", { title: note }, note));
 
+/** What the fleet's element file calls each satellite. A node without a title goes by its name. */
+export const titles = new Map();
+export const called = (node) => titles.get(node) ?? node;
+export const inFull = (node) => (titles.has(node) ? `${titles.get(node)} (${node})` : node);
+
 export const jobHref = (key) => `#job=${encodeURIComponent(key)}`;
 
 const colours = {};

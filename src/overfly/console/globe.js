@@ -1,6 +1,6 @@
 // The globe. Positions and standing contacts follow from the fleet file; booked passes and colours come from the leader.
 
-import { $, blank, colour } from "./dom.js";
+import { $, blank, colour, inFull } from "./dom.js";
 import { subsolar } from "./sky.js";
 import { clock, dateOf, span } from "./time.js";
 import { feature, geoCircle, geoGraticule10, geoOrthographic, geoPath } from "./vendor/geo.js";
@@ -162,8 +162,10 @@ export class Globe {
     tip.hidden = !node;
     if (!node) return;
     const [heardS, downS] = [overview.heard_s[node.i], overview.down[node.name]];
+    const battery = overview.batteries.find(({ satellite }) => satellite === node.name);
     tip.textContent = [
-      node.name,
+      inFull(node.name),
+      battery && `battery has at least ${Math.round(battery.charge_wh)} Wh`,
       downS !== undefined && `down for ${span(nowS - downS)}`,
       overview.suspected.includes(node.name) && "suspected: one node missed a contact with it",
       heardS === null ? "no telemetry in this leader's term" : `telemetry is ${span(nowS - heardS)} old`,

@@ -1,6 +1,6 @@
 // The leader's incidents, one for each fault. A row unfolds to its evidence and the jobs that it set back.
 
-import { $, html, jobHref, show } from "./dom.js";
+import { $, called, html, inFull, jobHref, show } from "./dom.js";
 import { count, moment, span, timeOfDay } from "./time.js";
 
 const TONES = { lost_contact: "dim", unexplained: "warn", product_out_of_reach: "warn" };
@@ -15,7 +15,7 @@ function outcome({ kind, state, since_s, until_s }, nowS) {
 }
 
 const evidenceLine = ({ kind, about, witness, noticed_s, heard_s }) =>
-  html("li", { title: about.join(", ") }, `${moment(noticed_s, timeOfDay)} · ${inWords(kind)} · noticed by ${witness}`,
+  html("li", { title: about.map(inFull).join(", ") }, `${moment(noticed_s, timeOfDay)} · ${inWords(kind)} · noticed by ${called(witness)}`,
     heard_s - noticed_s >= 1 && `, heard ${span(heard_s - noticed_s)} later`);
 
 function row(incident, nowS) {
@@ -27,7 +27,7 @@ function row(incident, nowS) {
     html("details", { ontoggle, ...(unfolded.has(id) && { open: "" }) },
       html("summary", { class: "incident" },
         html("span", { class: "dim" }, moment(since_s, timeOfDay)),
-        html("span", { title: about.join(", ") }, about.join(", ")),
+        html("span", { title: about.map(inFull).join(", ") }, about.map(called).join(", ")),
         html("span", { class: tone }, words),
         html("span", { class: "dim" }, count(total)),
         html("span", {}, job_count > 0 && count(job_count))),

@@ -2,7 +2,7 @@
 
 import { call, get, jobPath } from "./api.js";
 import { drawDag } from "./dag.js";
-import { $, figure, html, show } from "./dom.js";
+import { $, called, figure, html, show } from "./dom.js";
 import { STATUS_TONE, hasEnded, isLate, latencyOf } from "./jobs.js";
 import { clock, count, moment, span, timeOfDay } from "./time.js";
 import { drawTimeline } from "./timeline.js";
@@ -95,13 +95,14 @@ export class JobPage {
           latencyS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
         figure("Satellites at work", working.length - onGround.length, `and ${relays.size} relaying`),
         onGround.length > 0 && figure("On the ground", `${tasks.filter((task) => task.on_ground).length} of ${tasks.length} steps`, `at ${onGround.join(", ")}`),
+        ...flightFigures(tasks),
         figure("Data sent", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
       html("div", { class: "stack" }, job.steps.length > MAX_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
       html("div", { class: "stack" },
         card("Product", "", ...this.#product(record)),
         card("Plans", "", html("ol", { class: "revisions" }, revisions.map(({ revision, at_s, expected_s, cause, about }) =>
           html("li", {}, `${revision}. ${CAUSES[cause] ?? cause}`,
-            about.length > 0 && html("small", {}, `because of ${about.join(", ")}`),
+            about.length > 0 && html("small", {}, `because of ${about.map(called).join(", ")}`),
             html("small", {}, `at ${timeOfDay(at_s)}, for delivery at ${timeOfDay(expected_s)}`)))))),
     ]);
   }
@@ -110,7 +111,7 @@ export class JobPage {
     const { record, tasks } = this.#history;
     const task = tasks.find((placed) => placed.step === step.id);
     if (!task) return { words: step.op, tone: record.delivery ? "good" : "dim" };
-    const words = `${task.node} · ${step.op}${task.attempt > 1 ? ` #${task.attempt}` : ""}`;
+    const words = `${called(task.node)} · ${step.op}${task.attempt > 1 ? ` #${task.attempt}` : ""}`;
     if (record.delivery || (task.reported_end_s ?? Infinity) <= nowS) return { words, tone: "good" };
     return { words, tone: !hasEnded(record) && task.start_s <= nowS ? "busy" : "dim" };
   }
@@ -128,6 +129,16 @@ export class JobPage {
       html("button", { onclick: () => download(record.key) }, "Download the product"),
     ];
   }
+}
+
+/** What the plan expects of the flight limits, where the fleet has them. */
+function flightFigures(tasks) {
+  const turns = tasks.map((task) => task.turn_deg).filter((angle) => angle !== null);
+  const [lowest] = tasks.filter((task) => task.battery_wh !== null).sort((a, b) => a.battery_wh - b.battery_wh);
+  return [
+    turns.length > 0 && figure("Largest turn", `${Math.round(Math.max(...turns))}°`, `of ${turns.length} between captures`),
+    lowest && figure("Lowest battery", `${Math.round(lowest.battery_wh)} Wh`, `${called(lowest.node)}, after ${lowest.step}`),
+  ];
 }
 
 async function download(key) {

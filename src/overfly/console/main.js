@@ -1,7 +1,7 @@
 // Signs in, and then keeps the page in step with the site that served it.
 
 import { get, repeat } from "./api.js";
-import { $, figure, show } from "./dom.js";
+import { $, called, figure, show, titles } from "./dom.js";
 import { Globe } from "./globe.js";
 import { drawIncidents } from "./incidents.js";
 import { JobList } from "./job-list.js";
@@ -17,6 +17,7 @@ const STALE_WALL_S = 4;
 const FRAME_MS = 30;
 
 const fleet = await signIn();
+for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title);
 const isOperator = fleet.role === "operator";
 const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
@@ -84,7 +85,7 @@ function fleetFigures() {
   const heard = heard_s.slice(0, fleet.satellites.length).filter((timeS) => timeS !== null);
   const ages = Float64Array.from(heard, (timeS) => at_s - timeS).sort();
   const lost = Object.keys(down).sort();
-  const notes = [suspected.length && `${suspected.length} suspected`, outages.length && `${outages.length} planned`, lost.join(", ")];
+  const notes = [suspected.length && `${suspected.length} suspected`, outages.length && `${outages.length} planned`, lost.map(called).join(", ")];
   return [
     figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
     figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of ${ages.length} satellites`),

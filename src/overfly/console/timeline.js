@@ -2,7 +2,7 @@
 // An outline is what was planned. It is filled where the node has reported the step, at the time it reported.
 
 import { clip } from "./dag.js";
-import { svg } from "./dom.js";
+import { called, svg } from "./dom.js";
 import { hasEnded } from "./jobs.js";
 import { minuteOfDay, span, ticks, timeOfDay } from "./time.js";
 
@@ -38,7 +38,7 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
   const frame = [
     ...lanes.flatMap((node, i) => [
       i % 2 === 0 && svg("rect", { class: "lane", y: y(node) - LANE / 2, width, height: LANE, rx: 4 }),
-      svg("text", { x: 8, y: y(node) + 4, class: stations.has(node) ? "label good" : working.has(node) ? "" : "dim" }, clip(node, 14)),
+      svg("text", { x: 8, y: y(node) + 4, class: stations.has(node) ? "label good" : working.has(node) ? "" : "dim" }, clip(called(node), 14)),
     ]),
     ...ticks(fromS, toS, width / 90).flatMap((timeS) => [
       svg("line", { class: "rule", x1: x(timeS), x2: x(timeS), y1: TOP, y2: foot }),
@@ -54,20 +54,21 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
       if (lanes.includes(leg.to)) d += `L${x(leg.end_s)} ${y(leg.to)}`;
     });
     return svg("g", { class: stations.has(to) ? "good" : "busy" },
-      svg("title", {}, `${Math.round(size_mb)} MB of ${step}: ${[source, ...route.map((leg) => leg.to)].join(" → ")}`),
+      svg("title", {}, `${Math.round(size_mb)} MB of ${step}: ${[source, ...route.map((leg) => leg.to)].map(called).join(" → ")}`),
       svg("path", { class: "hop", d }),
       svg("circle", { class: "done", cx: right, cy: y(to), r: 2.5 }));
   });
 
-  const slots = tasks.map(({ step, attempt, op, node, start_s, end_s, reported_end_s: realS }) => {
+  const slots = tasks.map(({ step, attempt, op, node, start_s, end_s, reported_end_s: realS, turn_deg, battery_wh }) => {
     // The camera works while the processor does, so it has a strip of its own.
     const [top, height] = op === "capture" ? [-SLOT / 2 - CAMERA_PX - 2, CAMERA_PX] : [-SLOT / 2, SLOT];
     const box = { y: y(node) + top, height, width: Math.max(4, x(end_s) - x(start_s)), rx: 2 };
     const isDone = realS !== null && realS <= nowS;
     const left = x(isDone ? start_s + realS - end_s : start_s);
     const report = isDone ? `reported ended at ${timeOfDay(realS)}` : "not reported ended";
+    const flight = [turn_deg !== null && `; after a turn of ${Math.round(turn_deg)}°`, battery_wh !== null && `; leaves at least ${Math.round(battery_wh)} Wh`];
     return svg("g", { class: op === "capture" ? "capture" : "compute" },
-      svg("title", {}, `${step}, attempt ${attempt}: planned from ${timeOfDay(start_s)} for ${span(end_s - start_s)}; ${report}`),
+      svg("title", {}, `${step}, attempt ${attempt}: planned from ${timeOfDay(start_s)} for ${span(end_s - start_s)}; ${report}`, flight),
       svg("rect", { ...box, class: "slot", x: x(start_s) }),
       isDone && svg("rect", { ...box, class: "done", x: left + 1, width: box.width - 2, y: box.y + 1.5, height: height - 3, rx: 1 }),
       height === SLOT && box.width > LETTER_PX * step.length + 6 && svg("text", { class: isDone ? "on" : "label", x: left + 4, y: y(node) + 4 }, step));

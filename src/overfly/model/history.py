@@ -3,11 +3,12 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
-from overfly.model.plan import Plan
+from overfly.model.plan import FlightNote, Plan
 
 Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage", "moved"]
 """Why a plan was made. It is `improved` when a change, such as a satellite's return, allowed an earlier delivery.
@@ -44,6 +45,11 @@ class PlacedStep(Struct, frozen=True):
     """The step's end time as its node reported it, or None if no report has come."""
     on_ground: bool = False
     """Whether the node is a station."""
+    title: str = ""
+    """What the fleet's element file calls the satellite."""
+    turn_deg: float | None = None
+    battery_wh: float | None = None
+    """These two are as in `FlightNote`."""
 
 
 class Leg(Struct, frozen=True):
@@ -79,6 +85,8 @@ def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[Place
             *(t.output.step, t.output.attempt, t.op, t.node, t.start_s, t.end_s, t.size_mb),
             reported_end_s=ends_s.get(t.output),
             on_ground=fleet.is_station(t.node),
+            title=fleet.titles.get(t.node, ""),
+            **asdict(plan.flight.get(t.output.step, FlightNote())),
         )
         for t in plan.tasks
     )

@@ -80,14 +80,15 @@ def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, 
 
     shots = sorted(shown.shots, key=lambda shot: shot.time_s)
     satellites = sorted({shot.satellite for shot in shots})
+    camera = fleet.capabilities[shots[-1].satellite].camera if shots[-1].satellite in fleet.index else None
     steepest = max(shots, key=lambda shot: shot.off_nadir_deg)
     return {
         "datetime": when(shots[0].time_s),
         "start_datetime": when(shots[0].time_s),
-        "end_datetime": when(shots[-1].time_s + fleet.satellite.capture_s),
+        "end_datetime": when(shots[-1].time_s + (camera or fleet.satellite).capture_s),
         "created": when(created_s),
         "constellation": fleet.name.lower(),
-        **({"platform": satellites[0]} if len(satellites) == 1 else {}),
+        **({"platform": fleet.titles.get(satellites[0], satellites[0])} if len(satellites) == 1 else {}),
         "view:off_nadir": round(steepest.off_nadir_deg, 2),
         "view:azimuth": round(steepest.azimuth_deg % 360, 2),
         **({} if shown.is_detections else _grid_properties(shown)),

@@ -31,6 +31,11 @@ class Execution(Struct, frozen=True):
     """`planned` if no telemetry has confirmed this execution yet, or `not used` if the product used another attempt."""
     on_ground: bool = False
     """Whether the node is a station."""
+    title: str = ""
+    """What the fleet's element file calls the satellite."""
+    turn_deg: float | None = None
+    battery_wh: float | None = None
+    """These two are as in `FlightNote`."""
 
 
 class Route(Struct, frozen=True):

@@ -25,6 +25,9 @@ def explain_history(history: JobHistory) -> Explanation:
             *(task.step, task.attempt, task.op, task.node, *_span_s(task)),
             note="" if delivered or task.reported_end_s is not None else "planned",
             on_ground=task.on_ground,
+            title=task.title,
+            turn_deg=task.turn_deg,
+            battery_wh=task.battery_wh,
         )
         for task in history.tasks
     )

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from overfly.audit.critical_path import critical_path, time_spent_s
-from overfly.audit.events import Delivered, Failed, Failure, Replanned, Stored
+from overfly.audit.events import Captured, Delivered, Failed, Failure, Replanned, Stored
 from overfly.audit.job_log import JobLog, gather_job_logs, status_shown
 from overfly.audit.outages import Outages
 from overfly.audit.record import Record, read_record
@@ -25,6 +25,7 @@ _FAILURES = {
     "overrun": "{node} fell behind the clock, because its host was too slow",
     "missed_access_window": "{node} could not start a capture while its target was in view",
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
+    "battery_low": "{node} could not count on enough charge in its battery for a step",
     "paused_sender": "{node} was paused while it had data to send",
     "operation_failed": "{node} could not run a step",
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
@@ -96,7 +97,10 @@ def _executions(log: JobLog, record: Record) -> Iterator[Execution]:
         op, used = log.job.step[step].op, accepted.get(step, attempt) == attempt
         on_ground = record.fleet.is_station(made.node)
         yield Execution(
-            step, attempt, op, made.node, made.start, made.t, "" if used else "not used", on_ground
+            *(step, attempt, op, made.node, made.start, made.t, "" if used else "not used", on_ground),
+            title=record.fleet.titles.get(made.node, ""),
+            turn_deg=made.turn_deg if isinstance(made, Captured) else None,
+            battery_wh=made.battery_wh,
         )
 
 

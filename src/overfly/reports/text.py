@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from overfly.reports.explanation import PART_LABELS, Explanation
+from overfly.reports.explanation import PART_LABELS, Execution, Explanation
 from overfly.reports.units import minutes
 
 _BAR = 30
@@ -113,11 +113,24 @@ def _steps(explanation: Explanation) -> list[tuple[str, ...]]:
             f"{_at(explanation, run.start_s)} to {_at(explanation, run.end_s)}",
             _output(run.step, run.attempt),
             run.op,
-            f"at the station {run.node}" if run.on_ground else f"on {run.node}",
+            _place(run),
+            _flight(run),
             run.note and f"({run.note})",
         )
         for run in explanation.executions
     ]
+
+
+def _place(run: Execution) -> str:
+    if run.on_ground:
+        return f"at the station {run.node}"
+    return f"on {run.title} ({run.node})" if run.title else f"on {run.node}"
+
+
+def _flight(run: Execution) -> str:
+    turn = [] if run.turn_deg is None else [f"after a turn of {run.turn_deg:.0f}°"]
+    battery = [] if run.battery_wh is None else [f"leaving at least {run.battery_wh:.0f} Wh"]
+    return ", ".join(turn + battery)
 
 
 def _routes(explanation: Explanation, in_full: bool) -> Iterator[tuple[str, ...]]:
@@ -136,7 +149,8 @@ def _routes(explanation: Explanation, in_full: bool) -> Iterator[tuple[str, ...]
 
 def _aligned(rows: Sequence[tuple[str, ...]]) -> list[str]:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    return ["  " + "  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+    cells = ([cell.ljust(width) for cell, width in zip(row, widths, strict=True) if width] for row in rows)
+    return ["  " + "  ".join(row).rstrip() for row in cells]
 
 
 def _output(step: str, attempt: int) -> str:

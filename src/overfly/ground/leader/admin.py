@@ -5,6 +5,7 @@ import math
 from msgspec import json, msgpack
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
@@ -17,7 +18,6 @@ from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.model.ports import Host
-from overfly.resources.ledger import Ledger
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
 FRESH_WALL_S = 0.9
@@ -31,13 +31,13 @@ class Admin:
         state: FleetState,
         writer: FencedWriter,
         contacts: ContactPlan,
-        ledger: Ledger,
+        committer: Committer,
         incidents: IncidentLog,
         jobs: JobRunner,
         learning: Learning,
     ) -> None:
         self._host, self._state, self._writer, self._contacts = host, state, writer, contacts
-        self._ledger, self._incidents, self._jobs, self._learning = ledger, incidents, jobs, learning
+        self._committer, self._incidents, self._jobs, self._learning = committer, incidents, jobs, learning
         self._overview = Answer(200)
         self._made_s = -math.inf
 
@@ -70,9 +70,10 @@ class Admin:
             tuple(node for node in state.detector.suspected if node not in down),
             tuple(int(time_s) if time_s >= 0 else None for time_s in heard_s),
             tuple(outage for outage in state.outages if outage.until_s > now_s),
-            load_of(fleet, self._contacts, self._ledger, now_s),
+            load_of(fleet, self._contacts, self._committer.ledger, now_s),
             self._jobs.passes.between(now_s, now_s + CARRYING_AHEAD_S),
             performance=self._learning.comparisons(),
+            batteries=self._committer.flight.levels(),
         )
 
     async def _announce(self, outage: PlannedOutage) -> Answer:

@@ -78,14 +78,7 @@ class Leader:
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
         self._admin = Admin(
-            host,
-            state,
-            self.writer,
-            contacts,
-            self.committer.ledger,
-            self.incidents,
-            self.jobs,
-            self.learning,
+            host, state, self.writer, contacts, self.committer, self.incidents, self.jobs, self.learning
         )
 
     async def recover(self) -> None:

@@ -47,16 +47,15 @@ def ended(status: Status, ended_s: float) -> JobRecord:
     return JobRecord("a", status, "", "routine", 0, 10_800, 0, ended_s, delivery=delivery)
 
 
-@pytest.mark.parametrize("set_back_share", [0.15, 0.9])
-def test_nine_jobs_in_ten_meet_their_time_however_often_they_are_set_back(set_back_share: float) -> None:
-    slips, draw, met = Slips(), random.Random(1), 0
-    for _ in range(3000):
-        first = Revision(1, 0, draw.uniform(1000, 5000), "admitted")
-        slip = draw.expovariate(5) if draw.random() < set_back_share else 0
-        ended_s = first.expected_s * (1 + slip)
-        met += ended_s <= slips.likely_by_s(first, 0)
-        slips.add(ended("delivered", ended_s), (first,))
-    assert 0.88 < met / 3000 < 0.92
+def test_nine_jobs_in_ten_meet_their_time_although_long_plans_are_set_back_far_more_often() -> None:
+    slips, draw, met = Slips(), random.Random(1), {1000: 0, 4000: 0}
+    for _ in range(1500):
+        for latency_s, set_back_share in ((1000, 0.15), (4000, 0.9)):
+            first = Revision(1, 0, latency_s, "admitted")
+            ended_s = latency_s * (1 + draw.expovariate(5) * (draw.random() < set_back_share))
+            met[latency_s] += ended_s <= slips.likely_by_s(first, 0)
+            slips.add(ended("delivered", ended_s), (first,))
+    assert all(0.87 < count / 1500 < 0.93 for count in met.values())
 
 
 @pytest.mark.parametrize(("status", "is_near"), [("cancelled", True), ("failed", False)])

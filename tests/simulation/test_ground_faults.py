@@ -205,7 +205,8 @@ def test_a_product_that_waited_out_a_loss_of_control_is_late_for_that_reason_tho
     monkeypatch.setattr(SpareStorage, "make_room", lambda *_: False)  # So the spares go to stations.
     stage = Stage(tmp_path, slow_join() | {"deadline_s": 16_000})
     stage.until("computed", step="join")
-    stage.strike("pause", *stage.world.fleet.sites[:3], for_s=24_000 - stage.now_s)
+    unbooked = [site for site in stage.world.fleet.sites if site not in stage.all("booked")[-1]["nodes"]]
+    stage.strike("reboot", *unbooked[:3], for_s=24_000 - stage.now_s)
     assert stage.keeps_every_promise().figures["late"] == 1
     landings = [
         e for e in stage.all("stored") if stage.world.fleet.is_station(e["node"]) and e["step"] != "join"

@@ -203,10 +203,10 @@ def test_a_product_that_waited_out_a_loss_of_control_is_late_for_that_reason_tho
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(SpareStorage, "make_room", lambda *_: False)  # So the spares go to stations.
-    stage = Stage(tmp_path, slow_join() | {"deadline_s": 16_000})
+    stage = Stage(tmp_path, slow_join() | {"deadline_s": 5000})
     stage.until("computed", step="join")
     unbooked = [site for site in stage.world.fleet.sites if site not in stage.all("booked")[-1]["nodes"]]
-    stage.strike("reboot", *unbooked[:3], for_s=24_000 - stage.now_s)
+    stage.strike("reboot", *unbooked[:3], for_s=12_000 - stage.now_s)
     assert stage.keeps_every_promise().figures["late"] == 1
     landings = [
         e for e in stage.all("stored") if stage.world.fleet.is_station(e["node"]) and e["step"] != "join"

@@ -20,12 +20,17 @@ def test_stations_run_steps_and_a_plug_in_there_fails_only_its_own_job(
 ) -> None:
     """Every operation is far too slow for orbit."""
     monkeypatch.setenv("PYTHONPATH", install(tmp_path, ["works", *BAD]))
-    fleet, out = three_site_fleet(tmp_path, "[ground]", "speedup = 1000", "backhaul_mbps = 200"), tmp_path / "out"
+    fleet, out = (
+        three_site_fleet(tmp_path, "[ground]", "speedup = 1000", "backhaul_mbps = 200"),
+        tmp_path / "out",
+    )
     text = with_ops(fleet.read_text(), ["works", *BAD]).replace("mb_per_s = 40", "mb_per_s = 0.02")
     fleet.write_text(text.replace("control = true", "control = true, processors = 2"))
     write_workload(tmp_path / "workload.jsonl", jobs_with((*BAD, *GOOD)))
 
-    code, said = command("run", "--fleet", fleet, "--workload", tmp_path / "workload.jsonl", "--out", out, "--speed", 120)
+    code, said = command(
+        "run", "--fleet", fleet, "--workload", tmp_path / "workload.jsonl", "--out", out, "--speed", 120
+    )
     assert code == 0, said
     assert command("check", out)[0] == 0
     summary = json.loads((out / "summary.json").read_text())

@@ -48,7 +48,7 @@ def test_every_promise_holds_while_urgent_jobs_move_others(first: int) -> None:
     assert sum(result.figures["moved"] for result in results) > 0
 
 
-@pytest.mark.parametrize("first", range(FIRST_VARIED, FIRST_VARIED + VARIED_SEEDS, BATCH))
+@pytest.mark.parametrize("first", range(FIRST_VARIED, GROUND_SEEDS, FIRST_VARIED + VARIED_SEEDS, BATCH))
 def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
 
@@ -56,6 +56,10 @@ def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
 @pytest.mark.parametrize("first", [FLIGHT_SEEDS.start, FLIGHT_SEEDS.start + len(FLIGHT_SEEDS) // 2])
 def test_every_promise_and_flight_limit_holds(first: int) -> None:
     assert problems(range(first, first + len(FLIGHT_SHAPES))) == {}
+
+
+def test_every_promise_holds_with_processors_on_the_ground() -> None:
+    assert problems(GROUND_SEEDS[:14]) == {}
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

@@ -168,3 +168,31 @@ def test_of_two_data_bundles_in_one_slot_the_one_booked_later_has_it(
         link.offer_data_bundle(bundles[number], 101)
     link.delay(frozen_s, 101 + frozen_s)
     assert command(link) == [(111 + frozen_s, 2), (121 + frozen_s, 3), (131 + frozen_s, 1)]
+
+
+def slow_pacer() -> tuple[Pacer, list[dict[str, object]]]:
+    """Return a link at half its rate, on which a piece takes 20 s, and the failures that it logs."""
+    logged: list[dict[str, object]] = []
+    return Pacer(FLEET, A, Contact(B, 0, 1000, 80), 0.5, lambda _, **fields: logged.append(fields)), logged
+
+
+def test_in_a_slow_contact_data_bundles_keep_the_booked_order_however_late() -> None:
+    link, _ = slow_pacer()
+    link.offer_data_bundle(data_bundle(1, slot=(0, 10)), 100)
+    link.offer_data_bundle(data_bundle(2, slot=(105, 115)), 104)
+    assert command(link) == [(120, 1), (140, 2)]
+
+
+def test_in_a_slow_contact_a_booked_data_bundle_that_is_nearly_across_is_not_preempted() -> None:
+    link, _ = slow_pacer()
+    link.offer_data_bundle(data_bundle(2, slot=(105, 115)), 100)
+    link.offer_data_bundle(data_bundle(1, slot=(95, 105)), 110)
+    assert command(link) == [(120, 2), (140, 1)]
+
+
+@pytest.mark.parametrize(("slot_s", "is_named"), [(10, True), (25, False)])
+def test_a_slow_contact_is_not_named_for_a_piece_that_only_came_late(slot_s: float, is_named: bool) -> None:
+    link, logged = slow_pacer()
+    link.offer_data_bundle(data_bundle(slot=(0, slot_s)), 100)
+    drain(link)
+    assert [failure["kind"] for failure in logged] == ["slow_contact"] * is_named

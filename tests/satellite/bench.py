@@ -70,6 +70,7 @@ class Bench:
         self._serial = count()
         self._transcript: list[str] = []
         self.events: list[tuple[float, str, dict[str, Any]]] = []
+        self.reports: list[Report] = []
         self._unanswered: list[tuple[str, int]] = []
         self.computer = OnBoardComputer(self, fleet, variation)
         self.core = SatelliteCore(self, fleet, FixedContacts())
@@ -134,6 +135,7 @@ class Bench:
         elif isinstance(bundle, ControlBundle):
             assert (peer, bundle.destination) == (STATION, GROUND)
             self._transcript += map(_described, reports := decode_telemetry(bundle.body).reports)
+            self.reports += reports
             self._transcript += [] if reports else ["telemetry with no report"]
         elif bundle.accepted:
             assert self.disk.after_crash().holds_pieces(), "confirmed before it was durable"

@@ -119,3 +119,24 @@ def test_an_event_must_name_something_that_was_worse_than_its_figure(
     make_late(draft)
     held_up(draft, 305, named)
     draft.breaks(Rule.VARIATION, untruth, also=(Rule.LATE,))
+
+
+def test_a_slow_contact_excuses_no_job_that_had_nothing_to_send_over_it(draft: Draft) -> None:
+    slow_down(draft)
+    make_late(draft)
+    held_up(draft, 301, SLOW_CONTACT | {"peer": WORKER}, "alpha")
+    draft.breaks(Rule.LATE, "had nothing to send")
+
+
+@pytest.mark.parametrize("start_s", [245, 250], ids=["pushed back", "after a break"])
+def test_a_slow_step_is_in_the_way_until_the_steps_that_it_pushed_back_have_run(
+    draft: Draft, start_s: float
+) -> None:
+    slow_down(draft)
+    make_late(draft)
+    draft.output(start_s + 35, WORKER, "computed", "mask", attempt=2, start=start_s, inputs={"cap": 1})
+    held_up(draft, 308, SLOW_STEP)
+    if start_s == 245:
+        draft.passes()
+    else:
+        draft.breaks(Rule.LATE, "was not logged while what it names was in the way")

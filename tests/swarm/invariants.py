@@ -30,7 +30,6 @@ from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore, Worker
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
-from overfly.workloads.faults import Fault
 from tests.swarm.copies import CopyBound
 
 CHECKS_TO_CATCH_UP = 4
@@ -161,16 +160,17 @@ class Invariants:
         self._ledger.apply([reservations])
 
 
-def excess_repairs(events: Iterable[Mapping[str, Any]], faults: Sequence[Fault]) -> Iterator[str]:
+def excess_repairs(events: Iterable[Mapping[str, Any]], faults_s: Sequence[float]) -> Iterator[str]:
     """Yield each job that has had more new plans than the faults so far can explain, since repairs cause no repairs.
 
+    `faults_s` has the time at which each fault began.
     One fault may take several: to get round it, as word of it comes in, and to gain from the node's return.
     A move for an urgent job is no repair, and is not counted.
     """
     plans: Counter[str] = Counter()
     flagged = set()
     for event in (event for event in events if event["event"] == "replanned" and event["cause"] != "moved"):
-        job, begun = event["job"], sum(fault.at <= event["t"] for fault in faults)
+        job, begun = event["job"], sum(at_s <= event["t"] for at_s in faults_s)
         plans[job] += 1
         if plans[job] > PLANS_PER_FAULT * (begun + 1) and job not in flagged:
             flagged.add(job)

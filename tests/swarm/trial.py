@@ -116,10 +116,11 @@ class Trial:
         problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
-        is_exact = not self._noise and self.world.variation == EXACT
-        if self.faults and is_exact:
-            problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, self.faults)]
-        if not self.faults and is_exact:
+        # Variation counts as one fault, which holds from the start.
+        begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
+        if begun_s and not self._noise:
+            problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, begun_s)]
+        if not begun_s and not self._noise:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             problems += [f"calm: with no fault, {event}" for event in failures if not is_move(event)]
         return Outcome(problems, verdict.figures | {"moved": sum(map(is_move, self.events))})

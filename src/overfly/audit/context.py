@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import NamedTuple
 
-from overfly.audit.events import Failure, JobEvent, Ordered, Replanned, Stored
+from overfly.audit.events import Computed, Failure, JobEvent, Ordered, Replanned, Stored
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
@@ -72,6 +72,17 @@ class Audit:
     def jobs(self) -> dict[str | None, Job]:
         """The valid jobs, by key."""
         return {log.key: log.job for log in gather_job_logs(self.record) if log.job}
+
+    @cached_property
+    def steps_at(self) -> defaultdict[str, list[tuple[float, float]]]:
+        """The start and end of each processing step that each node has run, in order."""
+        steps: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
+        computed = (
+            e for events in self.record.job_events.values() for e in events if isinstance(e, Computed)
+        )
+        for event in sorted(computed, key=lambda event: event.start):
+            steps[event.node].append((event.start, event.t))
+        return steps
 
     @cached_property
     def contact_from(self) -> dict[tuple[str, str | None, float | None], Contact]:

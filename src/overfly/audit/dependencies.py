@@ -69,6 +69,10 @@ class Dependencies:
         down_s = max((piece.t for piece in firsts if piece.step == product), default=math.inf)
         return [piece.t for piece in firsts if piece.t <= down_s and piece.source not in (None, *stations)]
 
+    def held(self, node: str, at_s: float) -> bool:
+        """Return whether the node held some of the job's data at this time."""
+        return self._overlap(self._held[node], at_s, at_s)
+
     def _back_s(self, outage: Outage) -> float:
         """Return the time by which the station that `outage` struck can be expected to serve again.
 

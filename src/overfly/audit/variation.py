@@ -1,7 +1,9 @@
 """Holds each failure event that blames variation to the record, so that variation is no blanket excuse.
 
 Such an event names one step, output or contact. It is false unless that really was worse than its figure. Even if it
-is true, it excuses a job only if the job had work or data at that node while the step, output or contact was there.
+is true, it excuses a job only if the job had something at that node while the step, output or contact was in the way:
+data for a contact, and work or data for the others. A step is in the way until the steps that it has pushed back have
+run, as the record shows by their following each other without a break.
 """
 
 import math
@@ -32,6 +34,8 @@ def variation_objection(audit: Audit, dependencies: Dependencies, failure: Failu
     since_s = min(from_s, at_s) if failure.kind == "slow_step" else at_s
     if not dependencies.touched(node, since_s - act_s, at_s):
         return "names a node at which the job had no work or data just then"
+    if failure.peer is not None and not dependencies.held(node, at_s):
+        return "names a contact over which the job had nothing to send just then"
     until_s += audit.outages.seconds(node, from_s, at_s, ("pause",))
     if not from_s - SKEW_S <= at_s <= until_s + act_s:
         return "was not logged while what it names was in the way"
@@ -82,7 +86,11 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
             isinstance(e, Ordered) and e.t <= failure.start + SKEW_S for e in events
         ):
             return never
-        return failure.start, failure.start + _takes_s(audit, job, str(failure.step), node)
+        until_s = failure.start + _takes_s(audit, job, str(failure.step), node)
+        for start_s, end_s in audit.steps_at[node]:
+            if start_s <= until_s + SKEW_S:
+                until_s = max(until_s, end_s)
+        return failure.start, until_s
     held = [e for e in events if isinstance(e, Stored | Kept | Released) and e.step == failure.step]
     if not held:
         return never

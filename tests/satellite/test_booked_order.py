@@ -81,7 +81,7 @@ def test_a_step_whose_input_is_late_pushes_another_jobs_step_only_if_that_can_wa
 def test_a_step_that_has_waited_beyond_its_allowance_is_reported_to_have_no_time() -> None:
     b = Bench()
     with_late_input(b, job("late", 200, allowance_s=100), 400)
-    assert [run.end_s for report in b.reports for run in report.behind][0] == math.inf
+    assert next(run.end_s for report in b.reports for run in report.behind) == math.inf
 
 
 def small(told: Command) -> Command:

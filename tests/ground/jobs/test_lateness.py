@@ -87,3 +87,13 @@ def test_mere_lateness_uses_up_none_of_the_repairs_after_which_a_job_is_given_up
     job.planned(recapture(2, delay_s=1800))
     job.saved()
     assert job.controller.live.reruns == 100
+
+
+@pytest.mark.parametrize(("arrival_s", "said"), [(370, []), (390, ["plan plan_broken"])])
+def test_a_late_piece_whose_detour_is_in_time_spares_the_job_a_repair(
+    arrival_s: float, said: list[str]
+) -> None:
+    job = varied()
+    job.at(330)
+    detour = Detour(CAPTURE, 1, MERGER, 0, 330, arrival_s, (MERGER, RELAY), is_late=True)
+    assert plans(job.hears(RELAY, on_plan=False, detours=(detour,))) == said

@@ -29,9 +29,20 @@ def _hops(transfer: Transfer) -> Iterator[tuple[str, Hop]]:
 
 class JobEstimate:
     def __init__(
-        self, state: FleetState, plan: Plan, telemetry: JobTelemetry, leaving: dict[str, float] | None = None
+        self,
+        state: FleetState,
+        plan: Plan,
+        telemetry: JobTelemetry,
+        leaving: dict[str, float] | None = None,
+        *,
+        is_hopeful: bool = False,
     ) -> None:
-        """Estimate the job's state as of now, assuming that the nodes in `leaving` go down at the times given."""
+        """Estimate the job's state as of now, assuming that the nodes in `leaving` go down at the times given.
+
+        A hopeful estimate counts on the detours of pieces that were merely late. It can spare the job a repair, but no
+        repair is built on it.
+        """
+        self._is_hopeful = is_hopeful and state.allowance_s > 0
         self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
         self._unreachable = state.unreachable_stations()
         if state.fleet.ground and self._unreachable:
@@ -181,7 +192,8 @@ class JobEstimate:
         """Expect the pieces of the product that are on detours to the ground, and are not yet overdue.
 
         A detour gets only idle link time, and often fails. So these can spare the job a repair, but no repair counts on
-        them. Any other detour counts only once it has arrived, since waiting for it costs more than a repair does.
+        them. Any other detour round a failure counts only once it has arrived, since waiting for it costs more than a
+        repair does.
         """
         policy = self._fleet.policy.detection
         for detour in self._telemetry.detours.values():
@@ -294,6 +306,8 @@ class JobEstimate:
     def _follow_transfer(self, transfer: Transfer) -> None:
         output = transfer.output
         destination = self._fleet.address(transfer.destination)
+        if self._is_hopeful and self._telemetry.detours and not self._fleet.is_on_ground(destination):
+            self._follow_late_detours(transfer)
         at_source = self._ready_s[output].get(transfer.source, {})
         leaves_s = transfer.route[0].start_s
         # If the source got the pieces too late for their slot, its latest report lists them as detours, which are
@@ -328,6 +342,16 @@ class JobEstimate:
             self._blame_unconfirmed(output)
         elif len(on_route) == len(transfer.pieces):
             self._transfers.append(transfer)
+
+    def _follow_late_detours(self, transfer: Transfer) -> None:
+        """Expect the pieces that were too late for a contact of their route, if a detour brings them in time."""
+        output, node, policy = transfer.output, transfer.destination, self._fleet.policy.detection
+        for piece in transfer.pieces:
+            detour = self._telemetry.detours.get((output, piece, node, transfer.issued_s))
+            if detour and detour.is_late and detour.arrival_s is not None:
+                arrival_s = detour.arrival_s + policy.detour_slack_s
+                if arrival_s <= transfer.needed_s and self._can_leave(detour):
+                    self._expect(output, (piece,), node, arrival_s, arrival_s + policy.unreported_s)
 
     def _has_arrived(self, transfer: Transfer) -> bool:
         """Return whether the transfer's destination is known to have its pieces."""

@@ -167,7 +167,7 @@ class Replanner:
 
         Give up instead if the job is late and has used up its reruns.
         """
-        estimate = JobEstimate(self._state, live.plan, self._telemetry)
+        estimate = JobEstimate(self._state, live.plan, self._telemetry, is_hopeful=True)
         if not (is_delayed := estimate.is_delayed) and not self._copies.wants_backup(live.plan, estimate):
             self._stall.since_s = None
             self._setbacks.notice_slip(estimate, live)

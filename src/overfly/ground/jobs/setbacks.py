@@ -52,10 +52,9 @@ class Setbacks:
 
     def causes(self, estimate: JobEstimate, live: LiveJob) -> set[str]:
         """Return the nodes to blame for the broken parts of the plan, and for contacts that pieces have missed."""
-        state, missed = self._state, self._telemetry.missed
+        state, missed = self._state, self._telemetry.failed if estimate.is_behind else self._telemetry.missed
         since_s = live.revisions[0].at_s
-        about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s))
-        about = about or set(self._telemetry.failed if estimate.is_behind else missed)
+        about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
         about.update(*map(state.detector.doubtful_witnesses, about))
         if any(map(state.fleet.is_station, about)):
             about.add(self._state.site)  # It may be this site that was cut off from that station.

@@ -77,6 +77,26 @@ def test_a_satellite_logs_a_step_that_a_pause_has_suspended(tmp_path: Path) -> N
     assert (failure["about"], failure["jobs"]) == ([worker], ["a"])
 
 
+def test_a_satellite_logs_a_step_whose_slot_it_has_slept_through(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    step = stage.plan("a").tasks[-1]
+    stage.world.timeline.run_until(step.start_s - 0.2)
+    stage.strike("pause", step.node, for_s=100)
+    failure = stage.until("failure", kind="step_suspended")
+    assert (failure["about"], failure["jobs"], failure["step"]) == ([step.node], ["a"], "ortho")
+
+
+def test_a_submission_that_a_short_partition_has_lost_keeps_its_first_time(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("other"))
+    stage.until("booked")
+    site, sent_s = next(site for site in stage.world.fleet.sites if site != stage.leader()), stage.now_s + 1
+    stage.isolate(site, for_s=20)
+    stage.run(1)
+    assert stage.ask(site, "submit", "a", chain()).code == 201
+    assert stage.record("a").start_s == pytest.approx(sent_s, abs=1)
+
+
 @pytest.mark.parametrize("kind", ["pause", "reboot"])
 def test_no_client_sees_a_late_delivery_before_its_failure_is_logged(tmp_path: Path, kind: str) -> None:
     stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")

@@ -34,7 +34,7 @@ _FAILURES = {
     "product_lost": "{node} found that no site has a copy of the product any more",
     "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} did not answer)",
     "plan_slipped": "{node} saw that it would be a little later than planned ({about})",
-    "step_suspended": "{node} was paused in the middle of a step",
+    "step_suspended": "{node} was paused while it should have run a step",
     "admission_held_up": "{node} admitted it after trouble on the ground, which may have cost it time ({about})",
     "delivery_held_up": "{node} saw that its product was kept waiting on the ground ({about})",
     "corrupt": "{node} found a piece corrupt",

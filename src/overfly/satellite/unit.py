@@ -261,8 +261,11 @@ class Unit:
 
     def _schedule(self, task: Task) -> None:
         host, output = self._host, task.output
+        frozen_s, is_in_time = host.frozen_s, host.now() <= task.start_s
 
         def when_due() -> None:
+            if is_in_time and host.frozen_s > frozen_s and host.now() > task.start_s + ON_TIME_S:
+                self._log_slept_through(task)
             if self.pending.get(output) is task and self._is_in_the_way(task):
                 self.interrupt()
             self.advance()
@@ -285,6 +288,14 @@ class Unit:
         host.at(task.start_s, when_due)
         if host.now() < self._earliest_s(task) < task.start_s:
             host.at(self._earliest_s(task), self.advance)
+
+    def _log_slept_through(self, task: Task) -> None:
+        """Log a failure if a step has lost its slot while the satellite was frozen. A capture logs its own."""
+        output, running = task.output, self.running
+        has_just_begun = running and running.task is task and running.start_s > task.start_s + ON_TIME_S
+        if task.target is None and (has_just_begun or self.pending.get(output) is task):
+            about = [self._host.name]
+            self._host.log("failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step)
 
     def _fall_behind(self, task: Task) -> None:
         """Note why a task cannot start now that it is due, unless its command was late or the satellite was frozen."""

@@ -5,7 +5,7 @@ from itertools import count
 from typing import Concatenate, ParamSpec
 
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import Message, Reply, Request
+from overfly.ground.network.messages import Admit, Message, Reply, Request
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import Host
@@ -39,8 +39,18 @@ class Calls:
         answer: Future[Answer] = Future()
         self.pending[call_id] = site, answer
         host.at(host.now() + wall_s * host.speed, lambda: self.replied(Reply(call_id, UNSURE)))
-        self._tell(site, kind(host.name, call_id, *args, **kwargs))
+        self._tell(site, request := kind(host.name, call_id, *args, **kwargs))
+        if isinstance(request, Admit):
+            host.at(host.now() + wall_s * host.speed / 2, lambda: self._repeat(site, request))
         return answer
+
+    def _repeat(self, site: str, request: Admit) -> None:
+        """Send an unanswered submission again, so that the leader learns when the job's time began.
+
+        It may have been lost in a partition that was too short for any site to notice.
+        """
+        if request.call_id in self.pending and not self._membership.has_just_woken:
+            self._tell(site, request)
 
     async def ask_leader(self, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Answer:
         leader = self._membership.leader

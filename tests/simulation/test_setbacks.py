@@ -8,6 +8,7 @@ import pytest
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Delivery
+from overfly.runs.calls import Call
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
 from tests.swarm.trial import Event
 
@@ -95,6 +96,21 @@ def test_a_submission_that_a_short_partition_has_lost_keeps_its_first_time(tmp_p
     stage.run(1)
     assert stage.ask(site, "submit", "a", chain()).code == 201
     assert stage.record("a").start_s == pytest.approx(sent_s, abs=1)
+
+
+def test_both_ends_are_named_for_a_submission_that_a_short_partition_has_held_up(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("other"))
+    stage.until("booked")
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    stage.isolate(site, for_s=20)
+    stage.run(1)
+    held_up = stage.world.call(site, Call("submit", "a", chain(deadline_s=3000)))
+    stage.run(30)
+    assert stage.ask(stage.leader(), "submit", "hopeless", chain("hopeless", deadline_s=1)).code == 409
+    stage.run(300)
+    assert held_up.result().code == 503
+    assert stage.ask(stage.leader(), "submit", "a", chain(deadline_s=3000)).code == 201
+    assert {site, stage.leader()} <= set(naming(stage)[0]["about"])
 
 
 @pytest.mark.parametrize("kind", ["pause", "reboot"])

@@ -49,7 +49,8 @@ class Submissions:
         It starts at this term's start, since an earlier leader may have refused one.
         """
 
-    async def answer(self, job: Job, received_s: float, who: Principal) -> Answer:
+    async def answer(self, job: Job, received_s: float, who: Principal, site: str) -> Answer:
+        """Answer one try, which `site` received at `received_s` and has passed on."""
         was_held_up = not self._is_listening(received_s)
         first_s = received_s
         while earlier := self.open.get(job.key):
@@ -75,7 +76,7 @@ class Submissions:
         finally:
             first_tries, now_s = self._state.membership.first_tries, self._clock.now()
             if may_come_again and was_held_up:
-                first_tries.trouble(self._state.site)
+                self._state.membership.missed(site)
             knows_first_try = first_s < received_s or not was_held_up
             forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
             self._clock.at(now_s, lambda: submission.decided.resolve(None))

@@ -157,7 +157,7 @@ class Leader:
             match request:
                 case msg.Admit():
                     answer = await self.admissions.submissions.answer(
-                        request.job, request.received_s, request.who
+                        request.job, request.received_s, request.who, request.caller
                     )
                 case msg.DryRun():
                     answer = await self.admissions.dry_run(request.job, request.received_s, request.who)

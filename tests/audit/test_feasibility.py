@@ -79,6 +79,19 @@ def test_a_fault_before_a_reservation_counts_only_if_the_reservation_was_given_u
     draft.passes()
 
 
+def test_a_reservation_is_also_given_up_by_a_repair_that_only_the_next_leader_logs(draft: Draft) -> None:
+    make_late(draft)
+    booked = draft.event("booked")
+    nodes = booked["nodes"]
+    booked |= {"nodes": [*nodes, SPARE], "spans": {SPARE: [250, 300]}, "revision": 1}
+    draft.fault(20, "blackout", SPARE, 20)
+    blame(draft, 45, SPARE)
+    draft.log(60, "beta", "booked", job="j", nodes=nodes, revision=2)
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+    draft.events[-1]["about"] = [SPARE]
+    draft.passes()
+
+
 def test_a_fault_at_a_holder_of_the_data_is_an_excuse(draft: Draft) -> None:
     make_late(draft)
     draft.event("booked")["spans"] = {CAMERA: [10, 205]}

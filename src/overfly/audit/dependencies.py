@@ -97,6 +97,8 @@ class Dependencies:
             replaced_s = following.t if following else log.ended_s
             repairs = (repair for repair in log.all(Replanned) if plan.t <= repair.t <= replaced_s)
             given_up = {node for repair in repairs for node in repair.about}
+            if following and following.revision != plan.revision:
+                given_up.update(following.about)
             for node in plan.nodes:
                 from_s, until_s = (plan.t, replaced_s)
                 if plan.spans is not None:

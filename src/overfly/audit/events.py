@@ -88,6 +88,8 @@ class Booked(JobEvent):
     """
     spans: dict[str, tuple[float, float]] | None = None
     """The interval in which the plan uses each node. The field is optional in a record."""
+    about: tuple[str, ...] = ()
+    """If a new leader has taken over a repaired plan, the nodes that the repair was made to avoid."""
     uplink_s: float | None = None
     """When the plan's commands are to leave the ground, if they are held back."""
     start_s: float | None = None

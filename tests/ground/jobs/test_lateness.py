@@ -26,6 +26,10 @@ def varied(job: Transcript | None = None) -> Transcript:
     return job.start()
 
 
+def doubted(job: Transcript) -> set[str]:
+    return {node for node in (CAMERA, RELAY, MERGER) if job.state.doubts(node, 1)}
+
+
 def plans(said: list[str]) -> list[str]:
     return [line for line in said if line.startswith(("plan", "failure", "save failed"))]
 
@@ -42,14 +46,14 @@ def test_a_late_step_is_planned_again_only_if_its_output_misses_a_contact_and_no
     job, late = varied(), (Run(PRODUCT, end_s),)
     job.at(600)
     assert plans(job.hears(MERGER, **HAS_INPUT, ran=late * has_begun, behind=late)) == said
-    assert not job.state.blamed_s
+    assert not doubted(job)
 
 
 def test_a_step_that_has_missed_its_slot_and_is_not_merely_behind_is_still_blamed() -> None:
     job = varied()
     job.at(600)
     said = job.hears(MERGER, **HAS_INPUT, on_plan=False)
-    assert said[0].startswith("failure plan_broken") and MERGER in job.state.blamed_s
+    assert said[0].startswith("failure plan_broken") and MERGER in doubted(job)
 
 
 def test_a_step_that_has_no_time_left_gets_a_new_slot_and_keeps_its_attempt() -> None:
@@ -75,7 +79,7 @@ def test_a_piece_that_misses_a_contact_blames_its_ends_only_if_it_failed(is_late
     job.at(390)
     detour = Detour(CAPTURE, 1, MERGER, 0, 390, None, (MERGER, RELAY), is_late=is_late)
     assert plans(job.hears(RELAY, on_plan=False, detours=(detour,)))[-1] == "plan plan_broken"
-    assert job.state.blamed_s.keys() == (set() if is_late else {MERGER, RELAY})
+    assert doubted(job) == (set() if is_late else {MERGER, RELAY})
 
 
 def test_mere_lateness_uses_up_none_of_the_repairs_after_which_a_job_is_given_up() -> None:

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.jobs.actions import RequestPlan
-from overfly.ground.jobs.events import OutageAnnounced
+from overfly.ground.jobs.events import OutageAnnounced, Started
 from overfly.model.messages import Holding, Run
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Copy, Output, Refusal
@@ -30,6 +30,13 @@ def repaired(delay_s: float = 1800) -> Transcript:
     job.hears(OTHER, revision=2)
     job.hears(MERGER, revision=2)
     return job
+
+
+def test_a_new_leader_logs_whom_the_repair_that_it_takes_over_was_made_to_avoid() -> None:
+    before = repaired().controller
+    job = Transcript(before.record, before.live)
+    assert job.on(Started(is_inherited=True))[0] == "log booked"
+    assert job.actions[0].fields["about"] == (CAMERA,)
 
 
 def test_a_broken_plan_is_repaired_and_no_command_leaves_before_the_repair_is_saved() -> None:

@@ -355,6 +355,10 @@ class JobController:
             **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
             **self._chosen_start(),
         }
+        if not use_reserved_routes and (about := self.live.revisions[-1].about):
+            fields["about"] = (
+                about  # The leader that saved this repair may have stopped before it logged `replanned`.
+            )
         self._actions.append(act.Log("booked", fields))
         # Commands that are held back are sent by whichever site leads by then.
         senders = fleet.sites if plan.uplink_s else (self.live.planned_by,)

@@ -50,7 +50,7 @@ class Membership:
             self.lead, self._led_s = beat, now_s
 
     def missed(self, station: str) -> None:
-        """Record lost or late messages as a fault at both `station` and this station, as either may have been cut off."""
+        """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""
         self.first_tries.trouble(station)
         self.first_tries.trouble(self._host.name)
 

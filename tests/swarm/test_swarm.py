@@ -14,6 +14,7 @@ from tests.swarm.seeds import (
     FIRST_SURGE,
     FIRST_VARIED,
     FLIGHT_SEEDS,
+    GROUND_SEEDS,
     play,
 )
 
@@ -48,7 +49,7 @@ def test_every_promise_holds_while_urgent_jobs_move_others(first: int) -> None:
     assert sum(result.figures["moved"] for result in results) > 0
 
 
-@pytest.mark.parametrize("first", range(FIRST_VARIED, GROUND_SEEDS, FIRST_VARIED + VARIED_SEEDS, BATCH))
+@pytest.mark.parametrize("first", range(FIRST_VARIED, FIRST_VARIED + VARIED_SEEDS, BATCH))
 def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
 

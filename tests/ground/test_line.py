@@ -18,7 +18,7 @@ DELAY_S = 0.1
 class Network:
     def __init__(self) -> None:
         self.timeline = Timeline()
-        ports = dict.fromkeys(("point", "transmit", "tell"))
+        ports = dict.fromkeys(("point", "cancel", "transmit", "tell"))
         self.machines = {
             name: Machine(name, MemoryDisk(), self.timeline, None, **ports) for name in (A, B, C)
         }

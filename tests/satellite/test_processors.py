@@ -30,7 +30,7 @@ class Work:
 @pytest.mark.parametrize("count", [2, 3, 5])
 def test_every_step_starts_in_its_slot_in_whatever_order_full_processors_were_booked(count: int) -> None:
     rng, timeline, work = Random(count), Timeline(), Work()
-    host = Machine("oregon", MemoryDisk(), timeline, None, point=None, transmit=None, tell=None)
+    host = Machine("oregon", MemoryDisk(), timeline, None, point=None, cancel=None, transmit=None, tell=None)
     processors, tasks = Processors(host, work, count), []
     for _ in range(count):
         start_s = 100

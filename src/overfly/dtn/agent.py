@@ -70,6 +70,7 @@ class Agent(CustodyOwner):
         A booked pass that never came up says nothing about the peer's health, since the peer may not have had word of
         it. It is a failure only for the pieces that waited for it, and ground control hears of their detours.
         """
+        broken = broken and not self.links.is_cancelled(contact.peer, contact.start_s)
         is_unanswered = contact.is_booked and contact.peer not in self.links.up
         if is_unanswered:
             broken = self.custody.waits_for(contact)

@@ -16,6 +16,8 @@ SUSPECT_S = 900
 NEVER_OPENED_S = 60
 """A contact that is not up this long after its start counts as failed, even if the radio has not said so."""
 
+_REMEMBER_S = 86_400
+
 
 class Links:
     def __init__(self, host: Host, router: Router, bookings: Bookings) -> None:
@@ -27,6 +29,8 @@ class Links:
         self.missed_s: dict[str, float] = {}
         """When a contact with each peer last failed."""
         self._opened_s: dict[str, float] = {}
+        self._cancelled: set[tuple[str, float]] = set()
+        """The peer and the start of each crosslink that this node has cancelled."""
         self.on_line: Collection[str] = ()
         """The peers that are reached over a line, and not by radio."""
 
@@ -36,6 +40,16 @@ class Links:
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         (self._transmit_on_line if peer in self.on_line else self._host.transmit)(peer, bundle)
+
+    def cancel(self, contact: Contact) -> None:
+        """Do not point for a standing crosslink, and route nothing over it."""
+        self._cancelled = {old for old in self._cancelled if old[1] + _REMEMBER_S > self._host.now()}
+        self._cancelled.add((contact.peer, contact.start_s))
+        self._host.log("link_cancelled", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
+        self._host.cancel(contact)
+
+    def is_cancelled(self, peer: str, start_s: float) -> bool:
+        return (peer, start_s) in self._cancelled
 
     def opened(self, contact: Contact) -> None:
         self.up[contact.peer] = contact
@@ -60,7 +74,9 @@ class Links:
         return hop.to in self.on_line if contact is None else contact.start_s == hop.opens_s
 
     def is_gone(self, hop: Hop) -> bool:
-        """Return whether the hop's contact has ended or failed, or is a booked pass that began without this node."""
+        """Return whether the hop's contact is over, failed or cancelled, or is a pass that began without this node."""
+        if self.is_cancelled(hop.to, hop.opens_s):
+            return True
         if self.is_open(hop):
             return False
         if hop.booked_until_s and self._host.now() >= hop.opens_s and not self.bookings.has_pointed(hop):
@@ -75,10 +91,10 @@ class Links:
         return self.missed_s.get(hop.to, -math.inf) >= hop.opens_s
 
     def has_run_out(self, hop: Hop) -> bool:
-        """Return whether the hop's contact has ended on time, and no contact with that peer has ever failed."""
+        """Return whether the hop's contact has run out or is cancelled, and none with that peer has ever failed."""
         last = self._last.get(hop.to)
         is_over = last is not None and last.start_s >= hop.opens_s and last.end_s <= self._host.now()
-        return is_over and hop.to not in self.missed_s
+        return (is_over or self.is_cancelled(hop.to, hop.opens_s)) and hop.to not in self.missed_s
 
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
         """Return the route from this node that reaches `destination` earliest, leaving at `at_s`, or None.
@@ -106,6 +122,9 @@ class Links:
             route = self._router.route(self._host.name, destination, at_s, size_mb, avoid)
             if not route or not self.is_gone(route[0]):
                 return route or None
+            if self.is_cancelled(route[0].to, route[0].opens_s) and route[0].to != destination:
+                avoid = {*avoid, route[0].to}
+                continue
             last = self._last.get(route[0].to)
             at_s = max(at_s + NEVER_OPENED_S, last.end_s if last else -math.inf)
         return None

@@ -165,6 +165,7 @@ class PlannerQueue:
             request = replace(
                 request,
                 avoid=request.avoid | will_be_out,
+                broken=request.broken | self._state.cancelled.ahead(asked_s),
                 performance=self._state.performance,
                 flight=self._committer.flight.state(),
             )
@@ -189,6 +190,8 @@ class PlannerQueue:
                 if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.
                     will_be_out |= outages.during(asked_s, plan.delivery_s)
                 will_be_out |= crossed
+            elif any(self._state.cancelled.are_used_by(new, host.now()) for new in change.plans):
+                continue
             elif not commit:
                 return change
             elif host.now() + self._lead.saving_s > request.now_s + stale_s:

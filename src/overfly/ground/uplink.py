@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from overfly.contacts.routes import Router
+from overfly.contacts.routes import Reach, Router
 from overfly.dtn.forwarding import address
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
@@ -30,12 +30,17 @@ class CommandRouter:
 
     @property
     def _router(self) -> Router:
-        """A router that keeps off the contacts which are known to have broken."""
+        """A router that keeps off the contacts which are known to have broken, or have been cancelled."""
         state = self._state
-        if (broken := state.detector.broken_contacts(state.now_s)) != self._broken:
+        broken = state.detector.broken_contacts(state.now_s) | state.cancelled.ahead(state.now_s)
+        if broken != self._broken:
             self._broken = broken
             self._unbroken = Router(state.fleet, state.contacts.without(broken)) if broken else self._whole
         return self._unbroken
+
+    def reach(self, until_s: float) -> Reach:
+        """Return when a telecommand could reach each satellite that is not suspected, if that is by `until_s`."""
+        return self._router.from_ground(self._state.now_s, self._state.to_avoid(), until_s)
 
     def route(self, satellite: str, also_avoid: Iterable[str] = ()) -> CommandRoute | None:
         """Return the quickest route that avoids suspected nodes, and planned outages too if that is possible.

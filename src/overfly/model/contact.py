@@ -19,3 +19,12 @@ class BrokenContact(Struct, frozen=True, array_like=True):
     witness: str
     peer: str
     end_s: float
+
+
+class StandingLink(Struct, frozen=True, array_like=True):
+    """One crosslink of the standing contact plan, between the satellites `a` and `b`."""
+
+    a: str
+    b: str
+    start_s: float
+    end_s: float

@@ -9,8 +9,9 @@ the next one makes up for it.
 
 import zlib
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
+from overfly.model.contact import StandingLink
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 
@@ -81,6 +82,8 @@ class Telecommand(Struct, frozen=True, array_like=True):
     """The pieces of which the satellite should send a spare copy, since no other holder is known."""
     release: Release | None = None
     sightings: tuple[Sighting, ...] = ()
+    cancelled: tuple[StandingLink, ...] = ()
+    """The crosslinks for which the satellite should not point. It is the last field, and is not sent if empty."""
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -200,7 +203,8 @@ decode_telemetry = msgpack.Decoder(Telemetry).decode
 
 
 def encode(message: Telecommand | Telemetry) -> bytes:
-    plain = msgpack.encode(message)
+    is_short = isinstance(message, Telecommand) and not message.cancelled
+    plain = msgpack.encode(structs.astuple(message)[:-1] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
 

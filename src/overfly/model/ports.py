@@ -170,6 +170,9 @@ class Host(NodeClock, Protocol):
     def point(self, contact: Contact) -> None:
         """Have the radio open a booked pass that has not begun, as it opens the standing contacts by itself."""
 
+    def cancel(self, contact: Contact) -> None:
+        """Keep the terminal off for a standing crosslink that has not begun. It then ends as one that never came up."""
+
     def transmit(self, peer: str, bundle: Bundle) -> None:
         """Hand a bundle to the radio, between `link_up` and `link_down` for that peer."""
 

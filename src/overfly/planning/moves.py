@@ -71,7 +71,10 @@ class Proposer:
 
     def _with_moves(self, request: PlanRequest) -> Proposal | None:
         """Return a plan that displaces some of `request.in_the_way`, with their new plans, or None if none gains."""
-        others = {other.job.key: replace(other, flight=request.flight) for other in request.in_the_way}
+        others = {
+            other.job.key: replace(other, flight=request.flight, broken=other.broken | request.broken)
+            for other in request.in_the_way
+        }
         current = (other.progress.plan for other in request.in_the_way if other.progress)
         movable = {plan.job: plan for plan in current if self.ledger.held.get(plan.job) == plan.reservations}
         for _ in range(self._policy.rounds):

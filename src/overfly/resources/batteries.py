@@ -62,9 +62,9 @@ class Batteries:
         self.first_bin, self.depths_wh = 0, np.zeros(count)
         """How far each battery is below full when this bin begins. Nothing earlier is read from the ledger."""
 
-    def can_bear(self, satellite: int, start_s: int, end_s: int) -> bool:
-        """Return whether the satellite's battery can bear a reservation for this span that has been made already."""
-        return self._fails_s(satellite, start_s, end_s) == _BORNE
+    def can_bear(self, satellite: int, start_s: int, end_s: int, share: float = 1.0) -> bool:
+        """Return whether the battery can bear a load that it has already, with this `share` of what it may give."""
+        return self._fails_s(satellite, start_s, end_s, share) == _BORNE
 
     def put_off_step(self, satellite: int, by_s: int) -> int:
         """Move the latest trial reservation, a processing step, to the first time at which the battery can bear it.
@@ -92,10 +92,12 @@ class Batteries:
         self._cover(at_bin, at_bin)
         return _drains_wh(self._books, self._ledger.timelines.busy, at_bin)
 
-    def _fails_s(self, satellite: int, start_s: int, end_s: int) -> int:
+    def _fails_s(self, satellite: int, start_s: int, end_s: int, share: float = 1.0) -> int:
         first, last = max(start_s // BIN_S, self.first_bin), max((end_s - 1) // BIN_S, self.first_bin)
         known, known_wh = self._known(satellite, first, last + REFILL_BINS)
-        return _fails_s(self._books, self._ledger.timelines.busy, satellite, known, known_wh, first, last)
+        return _fails_s(
+            self._books, self._ledger.timelines.busy, satellite, known, known_wh, first, last, share
+        )
 
     def _known(self, satellite: int, first: int, last: int) -> tuple[int, float]:
         """Prepare to follow a battery from bin `first` to `last`. Return an earlier bin, and its depth then."""
@@ -169,12 +171,16 @@ def _fails_s(
     known_wh: float,
     first: int,
     last: int,
+    share: float,
 ) -> int:
     """Apply `can_bear` to a load from bin `first` to `last`, if the depth is `known_wh` when bin `known` begins.
 
     Return _BORNE, or else when the battery would fail.
     """
-    limit_wh, depth_wh = books.limit_wh[satellite], _depth_wh(books, busy, satellite, known, known_wh, first)
+    limit_wh, depth_wh = (
+        share * books.limit_wh[satellite],
+        _depth_wh(books, busy, satellite, known, known_wh, first),
+    )
     full = first
     for at in range(first, last + REFILL_BINS):
         depth_wh = max(depth_wh + _drain_wh(books, busy, satellite, at), 0.0)

@@ -104,8 +104,12 @@ class FlightLog:
         self._advance()
         return FlightState(self._bin * BIN_S, self._depths_wh.tobytes(), self._captures.tobytes())
 
-    def allows(self, change: Sequence[Reservations]) -> bool:
+    def catch_up(self) -> None:
+        """Bring `limits` up to the present."""
         self.limits.resume(self.state(), self._now())
+
+    def allows(self, change: Sequence[Reservations]) -> bool:
+        self.catch_up()
         return self.limits.allow(change)
 
     def before(self, change: Sequence[Reservations]) -> None:

@@ -8,10 +8,12 @@ import heapq
 import json
 import shutil
 import tempfile
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from itertools import chain
 from operator import itemgetter
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -100,12 +102,14 @@ class Record:
         rows: Iterable[_Row],
         control_bytes: Mapping[tuple[str, str, float], int],
     ) -> None:
-        """Write `contacts.csv`: the standing contacts in `rows`, and the booked passes that both ends pointed for.
+        """Write `contacts.csv`: the standing contacts in `rows` and the booked passes that both ends pointed for.
 
         Nothing may be logged after this call, which reads the event logs.
         """
         self.close()
-        added_s = self._booked_passes()
+        events = list(read_events(self.folder / EVENTS_FOLDER, ("pointed", "link_cancelled", "started")))
+        added_s, cancelled = self._booked_passes(events), _cancelled_links(events)
+        rows = (row for row in rows if row[:3] not in cancelled)
         with (self.folder / CONTACTS).open("w", encoding="utf-8") as file:
             file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
             for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
@@ -113,14 +117,15 @@ class Record:
                 control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
                 file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
 
-    def _booked_passes(self) -> dict[_Row, float]:
+    def _booked_passes(self, events: list[dict[str, Any]]) -> dict[_Row, float]:
         """Return each booked pass that both ends pointed for, and when ground control decided on it.
 
         A plan is dated by when it should be ready. If it was ready early, the first word of it shows when.
         """
-        events = read_events(self.folder / EVENTS_FOLDER, ("pointed",))
         pointed = {
-            (e["node"], e["peer"], e["start_s"], e["end_s"]): min(e["added_s"], e["heard_s"]) for e in events
+            (e["node"], e["peer"], e["start_s"], e["end_s"]): min(e["added_s"], e["heard_s"])
+            for e in events
+            if e["event"] == "pointed"
         }
         fleet = load_fleet(self.folder / FLEET)
         return {
@@ -163,6 +168,21 @@ class Record:
         )
         (self.folder / SUMMARY).write_text(json.dumps(summary.to_json(), indent=2) + "\n")
         return summary
+
+
+def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]]:
+    """Return the two nodes, either way round, and the start of each crosslink for which an end did not point.
+
+    An end that has restarted since it cancelled one has forgotten that, and counts as having pointed.
+    """
+    starts_s, cancelled = defaultdict(list), set[tuple[str, str, float]]()
+    for event in events:
+        if event["event"] == "started":
+            starts_s[event["node"]].append(event["t"])
+    for e in events:
+        if e["event"] == "link_cancelled" and not any(e["t"] < t < e["end_s"] for t in starts_s[e["node"]]):
+            cancelled |= {(e["node"], e["peer"], e["start_s"]), (e["peer"], e["node"], e["start_s"])}
+    return cancelled
 
 
 def _refuse_foreign(out: Path) -> None:

@@ -27,6 +27,7 @@ from overfly.contacts.energy import (
     limits_of,
 )
 from overfly.contacts.plan import ContactPlan
+from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import BookedPass, Task
@@ -48,7 +49,7 @@ class Load:
     end_s: float
     watts: float
     is_open: bool = False
-    """Whether it is a task that is under way, whose end may still change."""
+    """Whether its end may still change, as that of a task under way does."""
 
 
 class Battery:
@@ -108,6 +109,20 @@ class Battery:
             self.take(load)
         return is_borne
 
+    def save(self, contact: Contact, then: Callable[[], None]) -> None:
+        """Credit the energy of a cancelled crosslink once its time is over, and call `then`.
+
+        A satellite that restarts forgets the cancellation and points after all, so until then nothing is sure.
+        """
+        load = Load(contact.start_s, contact.start_s, -self._power.crosslink_w, is_open=True)
+        self.take(load)
+
+        def credit() -> None:
+            load.end_s, load.is_open = contact.end_s, False
+            then()
+
+        self._host.at(contact.end_s, credit)
+
     def _deepest_wh(self) -> float:
         """Return the greatest depth that the battery can have now, whatever this satellite has done.
 
@@ -122,7 +137,7 @@ class Battery:
         return float(max(min(deepest_wh, flat_out_wh), 0))
 
     def _settle(self) -> None:
-        """Close the books up to the present bin, or to the first in which a task's load may still change."""
+        """Close the books up to the present bin, or to the first in which a load may still change."""
         open_s = (load.end_s for load in self._loads if load.is_open)
         until = int(min(self._host.now(), math.inf, *open_s) // BIN_S)
         if until > self._bin:

@@ -536,8 +536,23 @@ class SatelliteCore(Worker):
         clear_spools(self.host)
 
     def read_control_bundle(self, body: bytes) -> None:
-        if (telecommand := self._signer.open_telecommand(body)) is not None:
+        if (telecommand := self._signer.open_telecommand(body)) is None:
+            return
+        for link in telecommand.cancelled:
+            self._cancel_link(
+                Contact(link.b if link.a == self.host.name else link.a, link.start_s, link.end_s, 0)
+            )
+        if not telecommand.cancelled:
             self.obey(telecommand)
+
+    def _cancel_link(self, contact: Contact) -> None:
+        """Save the energy of a standing crosslink, unless the terminal is already turning for it."""
+        is_in_time = self.host.now() < contact.start_s - self.fleet.pointing_s
+        if self._battery and is_in_time and not self.links.is_cancelled(contact.peer, contact.start_s):
+            self.links.cancel(contact)
+            self._battery.save(contact, self._send_telemetry_soon)
+            self.forwarder.review()
+            self.custody.review()
 
     def send_to_ground(self, telemetry: Telemetry) -> None:
         self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))

@@ -33,12 +33,14 @@ class Machine:
         events: Events,
         *,
         point: Callable[[Contact], None],
+        cancel: Callable[[Contact], None],
         transmit: Callable[[str, Bundle], None],
         tell: Callable[[str, bytes], None],
     ) -> None:
         self._timeline = timeline
         self._events = events
         self.point = point
+        self.cancel = cancel
         self.transmit = transmit
         self.tell = tell
         self._deferred: list[Callable[[], None]] = []

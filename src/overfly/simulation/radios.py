@@ -51,6 +51,10 @@ def tick_s(fleet: Fleet) -> float:
     return next((seconds for seconds in TICKS_S if seconds <= longest_s), TICKS_S[-1])
 
 
+def _link(one: str, other: str, end_s: float) -> tuple[str, str, float]:
+    return min(one, other), max(one, other), end_s
+
+
 @dataclass(slots=True, eq=False)
 class End:
     """One node's side of a contact."""
@@ -88,6 +92,8 @@ class Radios:
         self._notices: list[Frame] = []
         self._calls: dict[tuple[str, str], tuple[float, float]] = {}
         """For a node and a peer, the start and end of the last booked pass on which that peer has called the node."""
+        self._cancelled: set[tuple[str, str, float]] = set()
+        """The two nodes, in order of name, and the end of each crosslink for which one of them will not point."""
         self.exchange = Exchange()
         self.off_air: set[str] = set()
         """The nodes that are down, paused or blacked out, including those that other processes simulate."""
@@ -111,6 +117,10 @@ class Radios:
             contact.start_s - self._tick_s / 2,
             partial(self._call, End(machine, contact, (a, b, contact.start_s))),
         )
+
+    def cancel(self, node: str, contact: Contact) -> None:
+        self._cancelled.add(_link(node, contact.peer, contact.end_s))
+        self._notify(Frame(node, contact.peer, notice="cancel", until_s=contact.end_s))
 
     def transmit(self, sender: str, peer: str, bundle: Bundle) -> None:
         end, now_s = self._ends[sender][peer], self._timeline.now_s
@@ -169,7 +179,8 @@ class Radios:
         """
         for row in rows:
             a, b, start_s, end_s, mbps = row
-            is_up = a not in self.off_air and b not in self.off_air
+            is_cancelled = bool(self._cancelled) and _link(a, b, end_s) in self._cancelled
+            is_up = a not in self.off_air and b not in self.off_air and not is_cancelled
             if is_up and a in self._machines:
                 self.control_bytes[a, b, start_s] += SESSION_BYTES
             back_mbps = self._fleet.ground_link.up_mbps if self._fleet.is_station(b) else mbps
@@ -182,7 +193,9 @@ class Radios:
                     machine.core.link_up(end.contact)
                 elif first and machine.running:
                     machine.at(start_s + NEVER_UP_S, partial(self._report_down, end, broken=True))
-            if not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
+            if is_cancelled:
+                self._cancelled.remove(_link(a, b, end_s))
+            elif not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, [row], first=False))
 
     def _call(self, end: End) -> None:
@@ -280,6 +293,8 @@ class Radios:
             receiver = self._ends[frame.receiver].get(frame.sender)
             if frame.notice == "call":
                 self._calls[frame.receiver, frame.sender] = now_s, frame.until_s
+            elif frame.notice == "cancel":
+                self._cancelled.add(_link(frame.sender, frame.receiver, frame.until_s))
             elif receiver is not None and receiver.carrying:
                 self._receive(receiver, frame)
 

@@ -99,8 +99,10 @@ class World:
 
     def _build(self, name: str, disk: MemoryDisk) -> Machine:
         transmit, tell = partial(self.radios.transmit, name), partial(self.terrestrial.tell, name)
-        point = partial(self.radios.point, name)
-        machine = Machine(name, disk, self.timeline, self.events, point=point, transmit=transmit, tell=tell)
+        point, cancel = partial(self.radios.point, name), partial(self.radios.cancel, name)
+        machine = Machine(
+            name, disk, self.timeline, self.events, point=point, cancel=cancel, transmit=transmit, tell=tell
+        )
         self.machines[name] = machine
         machine.plug_ins = self.plug_ins
         machine.computer = OnBoardComputer(machine, self.fleet, self.variation)

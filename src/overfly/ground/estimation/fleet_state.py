@@ -9,6 +9,7 @@ missing news against a plan, only while the records confirm that this site leads
 from collections.abc import Iterable
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.estimation.cancelled import CancelledLinks
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
@@ -38,6 +39,7 @@ class FleetState:
         known = (membership.lead.down, membership.lead.suspicions) if membership.lead else ({}, ())
         self.detector = FailureDetector(fleet.policy.detection, *known)
         self.outages = Outages()
+        self.cancelled = CancelledLinks()
         self.stores = StoreReports()
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""

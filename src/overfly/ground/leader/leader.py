@@ -16,6 +16,7 @@ from overfly.ground.jobs.events import NodeChanged, Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
 from overfly.ground.leader.learning import Learning
+from overfly.ground.leader.savings import Savings
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.pass_schedule import PassSchedule
@@ -63,6 +64,7 @@ class Leader:
         self.committer = Committer(fleet, contacts, host.planners, self.term, host.now)
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
+        self._savings = Savings(host, state, self.writer, self.committer, self._uplinks)
         self.passes = PassSchedule(host, term, tell)
         self.jobs = JobRunner(
             host,
@@ -101,6 +103,7 @@ class Leader:
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
         await self.learning.recover()
+        await self._savings.recover()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
             self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
@@ -112,6 +115,7 @@ class Leader:
         self.term.spawn(self._watch_nodes)
         self.term.spawn(self.jobs.vacating.watch)
         self.term.spawn(self.learning.watch)
+        self.term.spawn(self._savings.watch)
 
     def handle(self, message: msg.Message) -> None:
         match message:
@@ -239,6 +243,8 @@ class Leader:
 
     def _suspect(self, witness: str, miss: MissedContact) -> list[str]:
         """Weigh a missed contact, and return the nodes about whose outages it changes the verdict."""
+        if self.state.cancelled.explain(witness, miss):
+            return []
         self.incidents.missed_contact(witness, miss)
         changed = self.state.detector.suspect(witness, miss)
         for node in changed:

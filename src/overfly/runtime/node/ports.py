@@ -93,6 +93,9 @@ class ProcessHost:
     def point(self, contact: Contact) -> None:
         self.radio.point(contact)
 
+    def cancel(self, contact: Contact) -> None:
+        self.radio.cancel(contact)
+
     def transmit(self, peer: str, bundle: Bundle) -> None:
         self.radio.transmit(peer, bundle)
 

@@ -44,7 +44,7 @@ class Link:
         self.dials = radio.fleet.index[radio.name] < radio.fleet.index[contact.peer]
         self._connection: Connection | None = None
         self._dialling: asyncio.Task[None] | None = None
-        self._opened = self._reported = self._broken = False
+        self._opened = self._reported = self._broken = self._cancelled = False
         rate_factor = radio.variation.rate_factor(radio.name, contact.peer, contact.start_s)
         self._pacer = Pacer(radio.fleet, radio.name, contact, rate_factor, radio.log)
         self._frozen_s = radio.clock.frozen_s
@@ -85,6 +85,11 @@ class Link:
         connection.session.admit()
         connection.flush()
         self._come_up()
+
+    def cancel(self) -> None:
+        """Neither call the peer nor answer it. The contact must not have begun."""
+        self._cancelled = True
+        self._drop_connection()
 
     def open(self) -> None:
         """Note that the contact's window has begun. The link comes up as soon as its TCPCL session is open too."""
@@ -131,7 +136,7 @@ class Link:
         self._drop_connection()
 
     def may_write(self) -> bool:
-        return self._clock.now() < self.contact.end_s and not self._dark()
+        return self._clock.now() < self.contact.end_s and not self._cancelled and not self._dark()
 
     def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
         if self._dark():

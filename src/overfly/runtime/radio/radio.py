@@ -69,6 +69,8 @@ class Radio:
         """The incoming connections that have not yet identified their node, and when each arrived."""
         self._pointed_early: list[Contact] = []
         """The booked passes that the core pointed for as it started, before the radio was listening."""
+        self._cancelled: set[tuple[str, float]] = set()
+        """The peer and the start of each cancelled crosslink whose link has not been created yet."""
         self._server: asyncio.Server | None = None
 
     async def start(self, core: Node) -> None:
@@ -112,10 +114,20 @@ class Radio:
             return
         link, clock = Link(self._context, contact, self._addresses[contact.peer]), self._clock
         bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
+        if (contact.peer, contact.start_s) in self._cancelled:
+            self.cancel(contact)
         if link.dials:
             clock.at(contact.start_s - self._context.timeouts.dial_ahead_s, link.dial)
         clock.at(contact.start_s, partial(self._open, link))
         clock.at(contact.end_s + SKEW_S, partial(self._end, link))
+
+    def cancel(self, contact: Contact) -> None:
+        """Keep a standing crosslink from coming up."""
+        self._cancelled.add(key := (contact.peer, contact.start_s))
+        for link in self._links:
+            if (link.contact.peer, link.contact.start_s) == key:
+                self._cancelled.discard(key)
+                link.cancel()
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         if self._server is not None:

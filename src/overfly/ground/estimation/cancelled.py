@@ -1,0 +1,47 @@
+"""The leader's list of the crosslinks that it has cancelled, which `ground/leader/savings.py` keeps."""
+
+from collections.abc import Iterable
+
+from overfly.model.contact import BrokenContact, StandingLink
+from overfly.model.messages import MissedContact
+from overfly.model.plan import Plan
+
+_REPORTED_S = 120
+"""A satellite reports a missed contact at most this long after its end."""
+_REMEMBERED_S = 3600
+"""A cancelled crosslink is remembered this long after its end, since such a report may take long to come down."""
+
+
+class CancelledLinks:
+    """The standing crosslinks that will not take place, or lately have not."""
+
+    def __init__(self) -> None:
+        self.links: tuple[StandingLink, ...] = ()
+
+    def add(self, links: Iterable[StandingLink], now_s: float) -> None:
+        self.links = (*(link for link in self.links if link.end_s + _REMEMBERED_S > now_s), *links)
+
+    def ahead(self, now_s: float) -> frozenset[BrokenContact]:
+        """Return those that are not over, as contacts that routes must keep off."""
+        return frozenset(
+            BrokenContact(link.a, link.b, link.end_s) for link in self.links if link.end_s > now_s
+        )
+
+    def explain(self, witness: str, miss: MissedContact) -> bool:
+        """Return whether a missed contact is one of these, of which the witness had no word."""
+        return not miss.cut_until_s and any(
+            {witness, miss.peer} == {link.a, link.b} and link.start_s <= miss.at_s <= link.end_s + _REPORTED_S
+            for link in self.links
+        )
+
+    def are_used_by(self, plan: Plan, now_s: float) -> bool:
+        """Return whether `plan` sends data or a command over one that is not over."""
+        if not (gone := {(frozenset((k.a, k.b)), k.start_s) for k in self.links if k.end_s > now_s}):
+            return False
+        ways = [(transfer.source, transfer.route) for transfer in plan.transfers]
+        ways += [(way.station, way.route) for way in plan.command_routes.values()]
+        return any(
+            (frozenset((sender, hop.to)), hop.opens_s) in gone
+            for source, route in ways
+            for sender, hop in zip((source, *(hop.to for hop in route)), route, strict=False)
+        )

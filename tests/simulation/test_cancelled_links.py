@@ -1,0 +1,70 @@
+"""Idle crosslinks are cancelled where a battery is short, and lost word of that costs only the saving."""
+
+import csv
+from pathlib import Path
+
+from overfly.model.contact import BrokenContact
+from overfly.runs.record import CONTACTS
+from tests.simulation.stage import Stage, chain
+from tests.swarm.trial import Event
+
+POLICY = "energy.spare_share = 0.5"
+
+
+def staged(folder: Path) -> tuple[Stage, Event]:
+    """Play until one end has word of a cancellation. A second job keeps the run going until the link's time is over."""
+    stage = Stage(folder, chain(), chain("b"), shape="flight", gap_s=3000, policy=POLICY)
+    return stage, stage.until("link_cancelled")
+
+
+def is_in_the_record(folder: Path, cancelled: Event) -> bool:
+    with (folder / "record" / CONTACTS).open() as file:
+        rows = [({row["a"], row["b"]}, float(row["start_s"])) for row in csv.DictReader(file)]
+    assert max(start_s for _, start_s in rows) > cancelled["end_s"]
+    return ({cancelled["node"], cancelled["peer"]}, cancelled["start_s"]) in rows
+
+
+def test_both_ends_are_told_and_nobody_misses_the_link(tmp_path: Path) -> None:
+    stage, cancelled = staged(tmp_path)
+    stage.run(cancelled["start_s"] + 30 - stage.now_s)
+    assert stage.all(
+        "link_cancelled", node=cancelled["peer"], peer=cancelled["node"], start_s=cancelled["start_s"]
+    )
+    assert cancelled["peer"] not in stage.world.machines[cancelled["node"]].core.links.up
+    stage.keeps_every_promise()
+    assert not is_in_the_record(tmp_path, cancelled)
+
+
+def test_the_saving_raises_the_charge_that_satellites_report(tmp_path: Path) -> None:
+    def charge_wh(policy: str) -> float:
+        stage = Stage(tmp_path / policy[-3:], chain(), shape="flight", policy=policy)
+        stage.run(5000)
+        return sum(level.charge_wh for level in stage.ground_control.committer.flight.levels())
+
+    assert charge_wh(POLICY) > charge_wh("energy.spare_share = 0.0") + 10
+
+
+def test_an_end_that_has_forgotten_gets_its_peer_no_blame(tmp_path: Path) -> None:
+    stage, cancelled = staged(tmp_path)
+    stage.strike("reboot", cancelled["node"], for_s=1)
+    stage.run(cancelled["start_s"] + 600 - stage.now_s)
+    assert stage.all("failure", kind="missed_contact", about=[cancelled["peer"], cancelled["node"]])
+    assert not any(cancelled["peer"] in incident.about for incident in stage.incidents())
+    stage.keeps_every_promise()
+
+
+def test_a_link_that_both_ends_have_forgotten_is_paid_for(tmp_path: Path) -> None:
+    stage, cancelled = staged(tmp_path)
+    stage.run(cancelled["start_s"] - 100 - stage.now_s)
+    stage.strike("reboot", cancelled["node"], cancelled["peer"], for_s=1)
+    stage.keeps_every_promise()
+    assert is_in_the_record(tmp_path, cancelled)
+
+
+def test_the_next_leader_keeps_off_it_too(tmp_path: Path) -> None:
+    stage, cancelled = staged(tmp_path)
+    stage.strike("reboot", first := stage.leader(), for_s=600)
+    stage.run(cancelled["start_s"] - stage.now_s)
+    assert stage.leader() != first
+    ends = sorted((cancelled["node"], cancelled["peer"]))
+    assert BrokenContact(*ends, cancelled["end_s"]) in stage.ground_control.state.cancelled.ahead(stage.now_s)

@@ -123,6 +123,14 @@ def test_a_satellite_still_turns_from_a_capture_whose_job_has_ended() -> None:
     assert then.node != taken.node or then.start_s >= taken.end_s + 200
 
 
+def test_a_satellite_that_has_restarted_is_left_time_for_the_longest_turn() -> None:
+    ground = Ground("slew_deg_per_s = 1")
+    (unhindered,) = ground.propose(snapshot("a")).tasks
+    ground.log.restarted(unhindered.node, 0)
+    (task,) = ground.propose(snapshot("a")).tasks
+    assert unhindered.start_s < 180 and (task.node != unhindered.node or task.start_s > 180)
+
+
 def test_a_refusal_names_the_time_to_turn() -> None:
     assert "no time to turn" in Ground("settle_s = 600").refusal_when_full(snapshot("j", hours=1)).reason
 

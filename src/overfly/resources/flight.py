@@ -132,6 +132,12 @@ class FlightLog:
             drain_wh = self._drains_wh[np.arange(since, self._bin) % REFILL_BINS, node]
             self._depths_wh[node] = depth_after(drain_wh, power.battery_wh - charge_wh)
 
+    def restarted(self, node: str, boot_s: float) -> None:
+        """Note that a node has started. A satellite then allows for the longest turn before its first capture."""
+        if self.limits.turns and self._fleet.capabilities[node].camera:
+            row = self.limits.turns.from_anywhere(self._fleet.index[node], boot_s)
+            self._captures = np.concatenate((self._captures, tl.to_array([row])))
+
     def levels(self) -> tuple[BatteryLevel, ...]:
         """Return the level of each satellite's battery, the lowest first."""
         self._advance()

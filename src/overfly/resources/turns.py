@@ -5,6 +5,7 @@ new one must keep its distance from every other within the longest turn. It is c
 only its neighbours, so that the rest still fit when one is given up.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,8 @@ _LAT_STEPS, _LON_STEPS, _FLAG_BITS = 1 << 14, 1 << 15, 2
 _ROUNDING_KM = 0.9
 """A target is rounded to fit beside the flags of its reservation, which moves it by up to this much."""
 _GUARD_S = 0.1
+_ANYWHERE = -1 << _FLAG_BITS
+"""The FLAGS of a capture whose target is not known."""
 
 
 def _flags_for(capture: Step) -> int:
@@ -93,6 +96,8 @@ class Turns:
         if not (earlier := [row for row in tl.from_array(rows) if row.start_s < capture.start_s]):
             return None
         last = max(earlier, key=lambda row: row.start_s)
+        if last.flags == _ANYWHERE:
+            return None
         return round(_turn_deg(mount, last.flags, last.start_s, capture.flags, capture.start_s, 0.0), 1)
 
     def in_the_way(self, capture: tl.Row) -> list[tl.Row]:
@@ -105,6 +110,11 @@ class Turns:
             if other != capture
             and _clear_s(mount, capture.flags, capture.start_s, other.flags, other.start_s) > capture.start_s
         ]
+
+    def from_anywhere(self, satellite: int, time_s: float) -> tl.Row:
+        """Return a capture that stands for a camera which may have pointed in any direction until `time_s`."""
+        end_s, slot_s = math.ceil(time_s) + 1, self._ledger.resources.capture_s.item(satellite)
+        return tl.Row(self._camera(satellite), end_s - slot_s, end_s, 0, tl.CAPTURE, -1, _ANYWHERE)
 
     def _others(self, camera: int) -> tuple[Rows, Rows, Rows]:
         """Return rows among which are all captures of `camera`: those that are held, on trial and released."""
@@ -134,6 +144,8 @@ def _look(mount: _Mount, flags: int, time_s: float) -> Vector:
 @njit(cache=True)
 def _turn_deg(mount: _Mount, first: int, first_s: int, second: int, second_s: int, doubt_km: float) -> float:
     """Return the angle between captures of two targets that start at these times."""
+    if min(first, second) == _ANYWHERE:
+        return 180.0
     return angle_deg(_look(mount, first, first_s + mount.capture_s), _look(mount, second, second_s), doubt_km)
 
 

@@ -238,6 +238,7 @@ class Leader:
         if has_changed := detector.hear(node, boot_s, at_s):
             self.incidents.review(node, heard_s)
         if has_restarted:
+            self.committer.flight.restarted(node, boot_s)
             self.incidents.node_failure("restarted", node, node, boot_s)
         return has_changed
 

@@ -85,9 +85,12 @@ The first row counted readers and senders among the three, so its bound was the 
 Three, and not two, because a relay counts on an origin that may have been told to delete, and a keeper may be lost meanwhile.
 The bound is therefore not instant: it holds once the ground has heard of the copies.
 
-One surplus can still outlast the swarm's bound of three hours. A holder does not delete a piece that it is still to pass on, and in a
-sparse fleet a detour may wait that long for its pass. Seeds 200726 and 212462 showed this at 8180237. We left it, since that holder may
-be the piece's quickest way down.
+One surplus outlasted the swarm's bound of three hours (seeds 200726 and 212462 at 8180237). A holder does not delete a piece that it is
+still to pass on, and in a sparse fleet a detour may wait four hours for its pass. In both seeds that detour brought the piece down.
+We first let the order turn that holder into a mere relay. That was worse, with six holders in both seeds, because a relay that waits long sends
+spares of its own. Now a report lists the pieces that wait to be sent, and such a holder is the third keeper, so that another copy goes.
+In 212462 two holders had detours of one piece, so the one that arrives first is the keeper, and the other gives its detour up if that is an hour off.
+Two keepers still come first by name, which is all that the argument about crossing orders needs.
 
 Two means of copying remain. A backup has reserved link time and room, which a small or busy fleet needs. A spare needs no plan,
 which a replaced attempt and a job without a repair need. And a satellite still sends a spare unasked where no order could reach it in time.

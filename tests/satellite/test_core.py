@@ -308,6 +308,20 @@ def test_a_surplus_copy_is_deleted_only_while_the_order_is_sound(since_then: str
     assert ("released ortho" in b.is_told(release=order)) == (since_then is None)
 
 
+@pytest.mark.parametrize(
+    ("opens_s", "detours", "is_deleted"), [(9000, 1, True), (900, 1, False), (9000, 0, False)]
+)
+def test_a_surplus_copy_gives_up_only_a_detour_that_is_far_off(
+    opens_s: int, detours: int, is_deleted: bool
+) -> None:
+    b, holding = holding_a_backup()
+    down = Hop(DOWN.to, opens_s, opens_s, opens_s + 10)
+    onward = SourceRoute(A, GROUND, (TO_B, down), 610, issued_s=1, detours=detours)
+    b.receives(A, replace(relayed("port", size_mb=STORE_MB - 50), source_route=onward))
+    order = Release((holding,), revision=1, keepers={A: 6, C: 6})
+    assert ("released ortho" in b.is_told(release=order)) == is_deleted
+
+
 def test_an_origin_keeps_a_surplus_copy_while_relays_may_count_on_it() -> None:
     b, order = after_the_usual_job(), Release((Holding(MASK.output, (0,)),), revision=1)
     b.is_confirmed_by(C)

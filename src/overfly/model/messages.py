@@ -130,6 +130,14 @@ class StepError(Struct, frozen=True, array_like=True):
     why: str
 
 
+class Sending(Struct, frozen=True, array_like=True):
+    """A piece that a satellite keeps, and that also waits there to go on by a detour."""
+
+    output: Output
+    piece: int
+    arrival_s: float
+
+
 class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A satellite's report of everything that it holds and has done for one job."""
 
@@ -150,6 +158,7 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
 
     Each has its real or expected end. That is infinite for a step that has no time left for it.
     """
+    sending: tuple[Sending, ...] = ()
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

@@ -32,6 +32,8 @@ from overfly.satellite.assignment import Assignment
 
 NEAR_GROUND_S = 600
 """The telemetry delay up to which a satellite waits for ground control to replace a lost copy."""
+LONG_WAIT_S = 3600
+"""A surplus copy is deleted in spite of its detour if that leaves no sooner than this."""
 UNDER_WAY_S = 1200
 """A piece may still be on a detour this long after it was due, with relays that count on its origin's copy."""
 
@@ -69,8 +71,18 @@ class CopyKeeper:
         return [
             held
             for held in self._store.resting_among(release.holdings)
-            if not held.source_routes and (held.piece.output, held.piece.index) not in sent
+            if all(map(self._is_long_detour, held.source_routes))
+            and (held.piece.output, held.piece.index) not in sent
         ]
+
+    def _is_long_detour(self, source_route: SourceRoute) -> bool:
+        """Return whether this is a detour of another origin's piece, which must wait here for long."""
+        is_relayed = source_route.origin != self._host.name
+        return (
+            is_relayed
+            and source_route.detours > 0
+            and source_route.route[0].opens_s > self._host.now() + LONG_WAIT_S
+        )
 
     def note_alone(self, holdings: Iterable[Holding]) -> None:
         """Take in that ground control knows of no other holder of these pieces."""

@@ -34,6 +34,7 @@ from overfly.model.messages import (
     Release,
     Report,
     Run,
+    Sending,
     StepError,
     Telecommand,
     Telemetry,
@@ -158,7 +159,9 @@ class Worker(Agent):
         job = release.holdings[0].output.job
         if job in self._assignments:
             surplus = self.surplus(release, self._assignments[job])
-            self.store.release(held for held in surplus if not self._is_being_read(held.piece.output))
+            for held in (held for held in surplus if not self._is_being_read(held.piece.output)):
+                self._give_up_routes(held)
+                self.store.release([held])
             self._report_soon(job)
 
     def _end(self, job: str) -> None:
@@ -384,10 +387,14 @@ class Worker(Agent):
         for unit in self._processors.reading(held.piece.output):
             unit.interrupt()
         if not held.resting:
-            for route in held.source_routes:
-                journey = held.piece.output, held.piece.index, route.destination, route.issued_s
-                self.detoured(Detour(*journey, self.host.now(), None, (self.host.name,)))
+            self._give_up_routes(held)
         self.report_setback(held.job)
+
+    def _give_up_routes(self, held: Held) -> None:
+        """Tell ground control that a piece will not arrive by the routes that it has from here."""
+        for route in held.source_routes:
+            journey = held.piece.output, held.piece.index, route.destination, route.issued_s
+            self.detoured(Detour(*journey, self.host.now(), None, (self.host.name,)))
 
     @abstractmethod
     def send_spares(self, holdings: tuple[Holding, ...]) -> None:
@@ -464,6 +471,12 @@ class Worker(Agent):
             detours=tuple(assignment.detours.values()),
             errors=tuple(assignment.errors),
             behind=tuple(self._processors.behind(job, runs)),
+            sending=tuple(
+                Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)
+                for held in self.store.of_job(job)
+                for source_route in held.source_routes
+                if held.resting and source_route.detours and not source_route.spare
+            ),
         )
 
     def _overdue(self) -> set[str]:

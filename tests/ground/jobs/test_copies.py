@@ -8,7 +8,7 @@ from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
-from overfly.model.messages import Holding
+from overfly.model.messages import Holding, Sending
 from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, PLAN, PRODUCT, Ground
 
 SLOW = replace(PLAN, delivery_s=20_000)
@@ -47,6 +47,13 @@ def test_an_order_that_was_lost_is_given_again() -> None:
     ground.at(2200)
     ground.hears(OTHERS[3])
     assert ground.frees() == {OTHERS[3]}
+
+
+def test_the_third_keeper_is_the_holder_whose_detour_arrives_first() -> None:
+    ground = Owner(*OTHERS[:3])
+    for holder, arrival_s in zip(OTHERS[3:], (19_000, 15_000), strict=True):
+        ground.hears(holder, sending=tuple(Sending(CAPTURE, piece, arrival_s) for piece in (0, 1)))
+    assert ground.frees() == set(OTHERS[2:4])
 
 
 def test_a_holder_that_is_down_is_no_keeper() -> None:

@@ -23,6 +23,8 @@ class SatelliteReport(NamedTuple):
     """The pieces that the satellite holds, and when each was first reported."""
     behind: dict[Output, float]
     """The steps that are behind their slots through no failure of the satellite, each with its real or expected end."""
+    sending: dict[tuple[Output, int], float]
+    """The pieces that wait there on a detour, by output and number, and when each should arrive."""
 
 
 @dataclass(slots=True)
@@ -73,7 +75,13 @@ class JobTelemetry:
             if pieces := {i: before.get(i, telemetry.at_s) for i in holding.pieces if i not in freed}:
                 held[holding.output] = pieces
         behind = {run.output: run.end_s for run in report.behind}
-        self.satellites[telemetry.node] = SatelliteReport(telemetry.at_s, telemetry.boot_s, held, behind)
+        self.satellites[telemetry.node] = SatelliteReport(
+            telemetry.at_s,
+            telemetry.boot_s,
+            held,
+            behind,
+            {(s.output, s.piece): s.arrival_s for s in report.sending},
+        )
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
         self.saved.update(report.saved)

@@ -16,8 +16,9 @@ The first plan gives an output its second holder, by a transfer or a backup. Eve
 for too long, so a lost copy is made again even if no order can get through.
 
 Orders may be late, repeated, or from two leaders, and must still never leave a piece with fewer than two holders. So a
-copy is deleted only in favour of `max_copies` *keepers* that have reported the piece and whose names come before its
-holder's. Whatever orders cross, nobody can then tell the first of all holders to delete theirs.
+copy is deleted only in favour of `max_copies` *keepers* that have reported the piece, of which two have names that come
+before its holder's. Whatever orders cross, nobody can then tell the first two of all holders to delete theirs. The
+other keepers are by preference those from which a detour will soonest bring the piece to its destination.
 """
 
 import math
@@ -155,12 +156,14 @@ class Copies:
         self, output: Output, nodes: list[str], most: int, plan: Plan
     ) -> Iterator[tuple[int, list[str], list[str]]]:
         """Yield each piece of `output`, with the `most` of `nodes` that are to keep it and those that need not."""
-        held = {node: self._telemetry.satellites[node].held[output] for node in sorted(nodes)}
+        reports = self._telemetry.satellites
+        held = {node: reports[node].held[output] for node in sorted(nodes)}
         readers = {task.node for task in plan.tasks if most and output in task.inputs}
         down = self._state.detector.down
         transfers = [t for t in plan.transfers if most and t.output == output and t.destination not in down]
         for piece in sorted(set[int]().union(*held.values())):
             have = [node for node, pieces in held.items() if piece in pieces]
+            have[2:] = sorted(have[2:], key=lambda node: reports[node].sending.get((output, piece), math.inf))
             # A relay counts on the source's copy, so a source is in use until its transfer is known to have arrived.
             pending = (t for t in transfers if piece in t.pieces and t.destination not in have)
             in_use = readers.union(

@@ -62,3 +62,16 @@ After trouble on the ground the leader assumes the earliest first try that a cli
 job that would be late from it. All of those were called `late`: one run with three late jobs logged 106. A shorter guess would
 weaken promise 5, so the entries stay, and those that rest on the guess are now `maybe_late`. `benchmarks.fault_check` with
 seed 24 and `parts` then logged 1 `late` and 43 `maybe_late`, and its verdict held.
+
+## What a deposed leader logs
+
+A leader that woke from a pause, or was cut off, found every station silent and every product overdue. It logged an outage of each
+station and a broken plan for each job before it learned that it was deposed, and nobody ever closed those incidents.
+
+We considered going by heartbeats: no verdict unless most sites are heard. That fails just after a partition heals, when the sites
+are heard again and the plain stations report to the new leader. But a leader already asks the records for its term at every heartbeat. So that
+answer now serves as a lease. A station is silent only if it had been for two heartbeats when the term was last confirmed, and no plan is reviewed
+more than a second after that.
+
+One test had relied on a false `plan_broken`, and showed a real gap: a leader that woke before the stations had reported a product forgot that it
+had been paused, and logged no `delivery_held_up`.

@@ -189,3 +189,22 @@ That bound failed in 2 of 9,000 seeds, and each showed a missing rule.
 |---|---|---|
 | 201736 | After one missed pass, twenty pieces of a product were on detours over slow links. Each repair counted on those that had not failed yet, and broke with the next. | A detour to the ground can spare a job its repair, but no repair counts on it. |
 | 211370 | A frozen satellite had a capture, and no witness had missed it. Seven repairs in a row asked it to send that down. | A satellite that is blamed a third time in a row, and has been silent since the first, is done without. |
+
+## Seven plans for one fault
+
+Three of 126,500 seeds broke the swarm's bound on repairs. They looked alike, and had four causes. In each, a repair knew less than
+ground control did.
+
+| seed | what happened | the rule now | new plans, before and after |
+|---|---|---|---|
+| 21231914 | A frozen satellite was avoided by the third repair, and the next search for a sooner plan went back to it. | It is avoided by every plan of the job until it is heard from. | 7 or more, 3 |
+| 21242253 | A blackout of one second broke a pass of ten minutes. The satellite held the data, so it was not avoided, and repairs and their commands were routed over that pass. | Searches see the contact plan without the contacts that are known to have broken. | 7 or more, 2 |
+| 21244353 | Other jobs' stranded pieces filled the aggregator, where the ledger showed room. The merge was placed there again and again. | A satellite that has dropped a step is avoided while its own report shows no room for it. | 7 or more, 3 with the next |
+| the same | Each repair then took the inputs from another relay's trail, which those tight stores had shed. | Once a relay has lacked its copy, the job counts on no trail. | |
+
+The third seed passed as soon as the second was mended, since other routes left no piece stranded. With that fix taken out again, our
+first rule for full stores changed nothing: it held for one repair, that repair broke on a trail, and the next went back. Making it last
+left six plans, just within the bound, and only then did we see the trails. `ground/jobs/precautions.py` has three of the rules.
+
+A satellite whose contact has broken still gets no new work until that contact's end, since its other contacts may have broken unreported.
+We did not measure doing without that.

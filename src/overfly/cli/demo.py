@@ -1,25 +1,49 @@
-"""`overfly demo`: runs a fleet with churn for a few mission hours, checks the run, and saves its products."""
+"""`overfly demo`: runs a fleet with churn for a few mission hours, checks the run, and saves its products.
+
+Most of its jobs are random, and so lie mostly at sea. A dozen are orders of real coasts, and those get pictures.
+"""
 
 import os
 import sys
+import tomllib
 from contextlib import redirect_stdout
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import typer
 
 from overfly.cli.fleet import check, play
 from overfly.cli.options import AsJson, Seed
-from overfly.model.errors import InputError
 
-EXAMPLES = Path(__file__).parents[3] / "examples"
+if TYPE_CHECKING:
+    from overfly.workloads.workload import Submission
+
+FLEETS = Path(__file__).with_name("fleets")
+"""Links to the example fleets, which a wheel holds as copies."""
 KESTREL_CORES = 16
 KESTREL_MEMORY_GB = 16
-QUICKLOOKS = 24
 CANDIDATES = 20
 """So many jobs are drawn for each that is played, since most are for places where it is night."""
 CHURN_TAIL_HOURS = 1.5
 """How long churn continues after the last order, so that the last jobs also meet faults."""
+SIGHTS = {
+    "auckland-mosaic": (-36.84, 174.77),
+    "sydney-mosaic": (-33.87, 151.2),
+    "melbourne-change": (-37.95, 144.85),
+    "oahu-mosaic": (21.45, -157.95),
+    "hobart-mosaic": (-42.95, 147.45),
+    "tokyo-change": (35.55, 139.85),
+    "suva-mosaic": (-18.05, 178.45),
+    "kagoshima-mosaic": (31.55, 130.62),
+    "perth-change": (-32.0, 115.85),
+    "manila-mosaic": (14.5, 121.0),
+    "bali-mosaic": (-8.65, 115.35),
+    "hong-kong-change": (22.4, 114.05),
+}
+"""The latitude and longitude of each order that gets a picture, by its key, which ends in its recipe.
+
+The demo begins at midnight UTC, when these places have daylight or soon will.
+"""
 
 
 class Preset(NamedTuple):
@@ -30,12 +54,26 @@ class Preset(NamedTuple):
     max_lat_deg: float
     deadline_s: float
     speed: float
+    byte_scale: float
+    """This is lower than in the fleet's file, for sharper pictures."""
+    sight_km: float
+    """The side of each area in `SIGHTS`."""
 
 
 KESTREL = Preset(
-    "kestrel.toml", jobs=400, hours=1.5, max_tiles=12, max_lat_deg=78, deadline_s=10800, speed=120
+    "kestrel.toml",
+    jobs=400,
+    hours=1.5,
+    max_tiles=12,
+    max_lat_deg=78,
+    deadline_s=10800,
+    speed=120,
+    byte_scale=25_000,
+    sight_km=59,
 )
-SMALL = Preset("small.toml", jobs=60, hours=3, max_tiles=4, max_lat_deg=65, deadline_s=10800, speed=120)
+SMALL = KESTREL._replace(
+    fleet_file="small.toml", jobs=60, hours=3, max_tiles=4, max_lat_deg=65, byte_scale=5000, sight_km=39
+)
 
 
 def demo(
@@ -51,6 +89,11 @@ def demo(
     with redirect_stdout(sys.stderr if as_json else sys.stdout):
         record = _fly(out, small, seed)
     check(record, as_json)
+    print(
+        "\nTo watch a fleet on the console's globe, and order pictures of your own, start one. It prints the address:\n"
+        f"  overfly up --fleet {out / 'fleet.toml'} --data {out / 'fleet'}",
+        file=sys.stderr if as_json else sys.stdout,
+    )
 
 
 def _fly(out: Path, small: bool | None, seed: int) -> Path:
@@ -62,9 +105,7 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     from overfly.workloads.workload import write_workload
 
     preset = SMALL if (_machine_is_small() if small is None else small) else KESTREL
-    fleet_path = EXAMPLES / preset.fleet_file
-    if not fleet_path.is_file():
-        raise InputError(f"{fleet_path} is missing; run `make demo` in a checkout of Overfly")
+    fleet_path = _write_fleet(preset, out)
     fleet = load_fleet(fleet_path)
     workload_path, faults_path, products = out / "workload.jsonl", out / "churn.jsonl", out / "products"
     anywhere = make_workload(
@@ -75,9 +116,9 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
         max_lat_deg=preset.max_lat_deg,
         deadline_s=preset.deadline_s,
     )
-    workload = in_daylight(anywhere, fleet, preset.jobs)
+    workload = in_daylight(anywhere, fleet, preset.jobs - len(SIGHTS))
     faults = make_churn(fleet, seed, preset.hours + CHURN_TAIL_HOURS)
-    write_workload(workload_path, workload)
+    write_workload(workload_path, sorted(workload + _sightseeing(preset), key=lambda line: line.at_s))
     write_faults(faults_path, faults)
     for earlier in (*products.glob("*.tif"), *products.glob("*.png")):
         earlier.unlink()
@@ -91,10 +132,39 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     )
     scenario = Scenario(fleet_path, workload_path, faults_path, out / "record", products)
     play(lambda on_status: run(scenario, preset.speed, on_status))
-    pictures = _draw_quicklooks(products)
-    print(f"{'Products':<10}{products}: GeoTIFFs, and {pictures} quick-look PNGs to open")
+    print(f"{'Products':<10}{products}")
+    if sheet := _draw_pictures(products):
+        print(f"{'Pictures':<10}{sheet} shows the named places, and each has a PNG of its own")
     print(f"{'Record':<10}{scenario.out}\n", flush=True)
     return scenario.out
+
+
+def _write_fleet(preset: Preset, out: Path) -> Path:
+    import tomli_w
+
+    fleet = tomllib.loads((FLEETS / preset.fleet_file).read_text())
+    fleet.setdefault("overfly", {})["byte_scale"] = preset.byte_scale
+    out.mkdir(parents=True, exist_ok=True)
+    (out / "fleet.toml").write_text(tomli_w.dumps(fleet))
+    return out / "fleet.toml"
+
+
+def _sightseeing(preset: Preset) -> list["Submission"]:
+    """Return the orders of `SIGHTS`, spread over the demo's hours."""
+    import shapely
+
+    from overfly.imaging.grid import KM_PER_DEG, lon_stretch
+    from overfly.model.job_format import job_to_json
+    from overfly.orders.recipes import Terms, write_job
+    from overfly.workloads.workload import Submission
+
+    orders, tall = [], preset.sight_km / KM_PER_DEG / 2
+    for number, (key, (lat, lon)) in enumerate(SIGHTS.items(), 1):
+        wide = tall * lon_stretch(lat)
+        area = shapely.box(lon - wide, lat - tall, lon + wide, lat + tall).__geo_interface__
+        job = write_job(key.rpartition("-")[2], area, Terms(key=key, deadline_s=preset.deadline_s))
+        orders.append(Submission(round(3600 * preset.hours * number / len(SIGHTS)), job_to_json(job)))
+    return orders
 
 
 def _machine_is_small() -> bool:
@@ -125,10 +195,14 @@ def _cgroup_limit(name: str) -> list[int]:
         return []
 
 
-def _draw_quicklooks(products: Path) -> int:
-    from overfly.imaging.quicklook import quicklook
+def _draw_pictures(products: Path) -> Path | None:
+    """Draw each of the `SIGHTS` that was delivered, and return a picture of them all."""
+    from overfly.imaging.quicklook import contact_sheet, quicklook
 
-    paths = sorted(products.glob("*.tif"))[:QUICKLOOKS]
-    for path in paths:
-        path.with_suffix(".png").write_bytes(quicklook(path.read_bytes()))
-    return len(paths)
+    paths = [path for key in SIGHTS if (path := products / f"{key}.tif").is_file()]
+    pictures = {path.stem: quicklook(path.read_bytes()) for path in paths}
+    if not pictures:
+        return None
+    for name, png in (pictures | {"all": contact_sheet(pictures)}).items():
+        (products / f"{name}.png").write_bytes(png)
+    return products / "all.png"

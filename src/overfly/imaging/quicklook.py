@@ -2,6 +2,7 @@
 
 import io
 import math
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -55,8 +56,26 @@ def quicklook(product: bytes) -> bytes:
         pen.rectangle((x, y + 1, x + _SWATCH, y + 1 + _SWATCH), colour or (0, 0, 0, 0), _INK)
         pen.text((x + _SWATCH + 5, y), meaning, _INK)
         x += round(pen.textlength(meaning)) + _SWATCH + 16
+    return _png(sheet)
+
+
+def contact_sheet(quicklooks: Mapping[str, bytes], columns: int = 4) -> bytes:
+    """Return one PNG that has all these quick looks, each under its name."""
+    heading = 40
+    wide, tall = SIDE + 2 * _MARGIN, heading + SIDE + LEGEND_HEIGHT
+    sheet = Image.new("RGB", (columns * wide, math.ceil(len(quicklooks) / columns) * tall), _PAPER)
+    pen, font = ImageDraw.Draw(sheet), ImageFont.load_default(20)
+    for number, (name, png) in enumerate(quicklooks.items()):
+        left, top = number % columns * wide + _MARGIN, number // columns * tall
+        pen.text((left + _MARGIN, top + 12), name, _INK, font)
+        picture = Image.open(io.BytesIO(png))
+        sheet.paste(picture, (left, top + heading), picture)
+    return _png(sheet)
+
+
+def _png(image: Image.Image) -> bytes:
     png = io.BytesIO()
-    sheet.save(png, "PNG")
+    image.save(png, "PNG")
     return png.getvalue()
 
 

@@ -1,5 +1,6 @@
 """Simulates the camera. Its footprint covers more than the tile, and is stretched in the direction of its tilt."""
 
+from functools import lru_cache
 from typing import Protocol
 
 from overfly.imaging.grid import Bounds, Grid, cos_deg, lon_stretch, wrap_lon
@@ -34,6 +35,7 @@ class Framed(Protocol):
     def outline(self) -> Outline: ...
 
 
+@lru_cache(maxsize=256)
 def tile_bounds(lat: float, lon: float) -> Bounds:
     half_lat = TILE_DEG / 2
     half_lon = half_lat * lon_stretch(lat)

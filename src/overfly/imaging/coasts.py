@@ -24,6 +24,7 @@ _ROWS, _COLUMNS = 8640, 17280
 _LAND = 1
 """The mask's value for land. Sea is 0, and a lake is 2."""
 _ROWS_AT_A_TIME = 40
+_NINE = 0b111_111_111
 _CHECKSUM = 0x355048EE
 """The CRC-32C of the unpacked mask. A damaged cache would give wrong products."""
 
@@ -73,12 +74,6 @@ def _cell(axis: Axis, column: int, row: int, cells: int) -> int:
 
 
 @njit(cache=True)
-def _is_land(land: NDArray[np.uint8], x: int, y: int) -> int:
-    x %= _COLUMNS
-    return int(land[clamp(y, 0, _ROWS - 1), x >> 3] >> (x & 7) & 1)
-
-
-@njit(cache=True)
 def _reach(axis: Axis, height: int, width: int, cells: int) -> tuple[int, int]:
     """Return the range of cells along an axis that an image depends on."""
     a, b = _cell(axis, 0, 0, cells), _cell(axis, width, 0, cells)
@@ -94,27 +89,50 @@ def _weights(place: int) -> tuple[int, int, int]:
 
 
 @njit(cache=True)
+def _spline(bits: int, place: int) -> int:
+    """Return the weight of those of three cells in a row whose `bits` are set."""
+    before, middle, after = _weights(place)
+    return int((before if bits & 1 else 0) + (middle if bits & 2 else 0) + (after if bits & 4 else 0))
+
+
+@njit(cache=True)
+def _around(land: NDArray[np.uint8], x: int, y: int) -> int:
+    """Return which of the nine cells around one are land, as bits, from the south-west."""
+    bits = 0
+    for across in range(3):
+        column = (x + across - 1) % _COLUMNS
+        for up in range(3):
+            bits |= (
+                land[clamp(y + up - 1, 0, _ROWS - 1), column >> 3] >> (column & 7) & 1
+            ) << 3 * up + across
+    return int(bits)
+
+
+@njit(cache=True)
 def _draw(out: Words, land: NDArray[np.uint8], lons: Axis, lats: Axis) -> None:
     height, width = out.shape
     (west, east), (south, north) = _reach(lons, height, width, _COLUMNS), _reach(lats, height, width, _ROWS)
-    cells = (east - west) * (north - south)
-    if cells < out.size:  # Most images lie far from any coast, and this finds that out quickly.
-        on_land = 0
-        for y in range(south, north):
-            for x in range(west, east):
-                on_land += _is_land(land, x, y)
-        if on_land in (0, cells):
-            out[:] = 256 * on_land // cells
+    if (east - west) * (
+        north - south
+    ) < out.size:  # Most images lie far from any coast, and this soon finds out.
+        some, every = 0, _NINE
+        for y in range(south + 1, north + 1, 3):
+            for x in range(west + 1, east + 1, 3):
+                near = _around(land, x, y)
+                some, every = some | near, every & near
+        if some == 0 or every == _NINE:
+            out[:] = 256 if some else 0
             return
-    last, near = (west - 1, 0), np.empty((3, 3), np.int64)
+    patterns, last_x, last_y, pattern = np.empty(width, np.int32), west - 1, 0, 0
     for row in range(height):
-        for column in range(width):
-            x, y = _cell(lons, column, row, _COLUMNS), _cell(lats, column, row, _ROWS)
-            if last != (x >> 8, y >> 8):
-                last = x >> 8, y >> 8
-                for i in range(9):
-                    near[i // 3, i % 3] = _is_land(land, last[0] + i % 3 - 1, last[1] + i // 3 - 1)
-            (a, b, c), up, total = _weights(x), _weights(y), 0
-            for i in range(3):
-                total += up[i] * (a * near[i, 0] + b * near[i, 1] + c * near[i, 2])
-            out[row, column] = total >> 26
+        # The look-ups have a loop of their own, so that the compiler vectorises the arithmetic.
+        for i in range(width):
+            x, y = _cell(lons, i, row, _COLUMNS) >> 8, _cell(lats, i, row, _ROWS) >> 8
+            if x != last_x or y != last_y:
+                last_x, last_y, pattern = x, y, _around(land, x, y)
+            patterns[i] = pattern
+        for i in range(width):
+            across, up, near = _cell(lons, i, row, _COLUMNS), _cell(lats, i, row, _ROWS), patterns[i]
+            rows = _spline(near, across), _spline(near >> 3, across), _spline(near >> 6, across)
+            before, middle, after = _weights(up)
+            out[row, i] = before * rows[0] + middle * rows[1] + after * rows[2] >> 26

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from datetime import datetime, timedelta
 from functools import lru_cache
 from html import escape
+from itertools import accumulate
 from typing import Any
 
 import msgspec
@@ -75,20 +76,20 @@ def cog_head(
     directories = [_image_fields(layers, *shape, side) for shape in shapes]
     directories[0] |= _main_fields(layers, lineage, epoch)
 
-    def head(start: int) -> bytes:
-        for fields, tiles in zip(reversed(directories), reversed(sizes), strict=True):
-            offsets = []
-            for size in tiles:
-                offsets.append(start if size else 0)
-                start += size
-            fields[324] = "Q" if big else "I", offsets  # TileOffsets
-            fields[325] = "I", tiles  # TileByteCounts
-        out = b"II" + (struct.pack("<HHHQ", 43, 8, 0, 16) if big else struct.pack("<HI", 42, 8))
-        for fields in directories:
-            out += _directory(fields, len(out), big=big, last=fields is directories[-1])
-        return out
-
-    return head(len(head(0)))
+    for fields, tiles in zip(directories, sizes, strict=True):
+        fields[325] = "I", tiles  # TileByteCounts
+        fields[324] = "Q" if big else "I", tiles  # TileOffsets, which are not known until all sizes are
+    out = b"II" + (struct.pack("<HHHQ", 43, 8, 0, 16) if big else struct.pack("<HI", 42, 8))
+    start = len(out) + sum(_directory_bytes(fields, big=big) for fields in directories)
+    for fields, tiles in zip(reversed(directories), reversed(sizes), strict=True):
+        *starts, start = accumulate(tiles, initial=start)
+        fields[324] = (
+            fields[324][0],
+            [first if size else 0 for first, size in zip(starts, tiles, strict=True)],
+        )
+    for fields in directories:
+        out += _directory(fields, len(out), big=big, last=fields is directories[-1])
+    return out
 
 
 def _pixel_bytes(layers: Layers) -> int:
@@ -157,6 +158,18 @@ def _gdal_metadata(bands: tuple[Band, ...]) -> bytes:
         for role, value in (("description", band.name), ("scale", band.scale), ("offset", band.offset))
     )
     return f"<GDALMetadata>{items}</GDALMetadata>\0".encode()
+
+
+def _directory_bytes(fields: dict[int, _Field], *, big: bool) -> int:
+    """Return the length of what `_directory` encodes."""
+    count, offset = (8, 8) if big else (2, 4)
+    sizes = (len(values) * struct.calcsize(letter) for letter, values in fields.values())
+    return (
+        count
+        + len(fields) * (4 + 2 * offset)
+        + offset
+        + sum(size + size % 2 for size in sizes if size > offset)
+    )
 
 
 def _directory(fields: dict[int, _Field], start: int, *, big: bool, last: bool) -> bytes:

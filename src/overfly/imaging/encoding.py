@@ -46,6 +46,7 @@ class _DetectionsHeader(_Header, tag=2):
 _LINEAGE_BYTES = 16
 _ALIGNMENT = 8
 """Kernels read whole pixels, so they start at a multiple of this many bytes."""
+_NO_RUNS = np.zeros(0, np.int64)
 _write_header = msgspec.msgpack.Encoder().encode
 _read_header = msgspec.msgpack.Decoder(_RasterHeader | _LayersHeader | _DetectionsHeader).decode
 
@@ -53,7 +54,7 @@ _read_header = msgspec.msgpack.Decoder(_RasterHeader | _LayersHeader | _Detectio
 def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
     if isinstance(result, Detections):
         return _joined(_DetectionsHeader(lineage, result.shots, 0), msgspec.json.encode(result.features))
-    values, runs = result.pixels if isinstance(result, Raster) else result.values, np.zeros(0, np.int64)
+    values, runs = result.pixels if isinstance(result, Raster) else result.values, _NO_RUNS
     if sparse:
         has_data = result.has_data
         edges = np.flatnonzero(np.diff(has_data.ravel(), prepend=False))

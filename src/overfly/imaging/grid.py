@@ -7,8 +7,11 @@ are used, and sines and cosines, whose last bit is up to the C library, are roun
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 
 from msgspec import Struct
+
+from overfly.imaging.packed import VECTOR
 
 KM_PER_DEG = 111.2
 """The length of a degree of latitude."""
@@ -28,6 +31,7 @@ def wrap_lon(lon: float) -> float:
     return (lon + 180) % 360 - 180
 
 
+@lru_cache(maxsize=256)
 def lon_stretch(lat: float) -> float:
     """Return how many degrees of longitude are as long as one of latitude. It is capped beyond 87 degrees."""
     return 1 / max(cos_deg(lat), 0.05)
@@ -101,7 +105,9 @@ class Grid(Struct, frozen=True, array_like=True):
         """Return a grid with the same footprint and about this many pixels, `aspect` times as many across as down."""
         pixels, aspect = max(pixels, MIN_PIXELS), aspect or self.width / self.height
         width = min(max(round(math.sqrt(pixels * aspect)), 1), pixels)
-        height = round(pixels / width)
+        if width >= 3.5 * VECTOR:
+            width = VECTOR * round(width / VECTOR)
+        height = max(round(pixels / width), 1)
         across, down = self.width / width, self.height / height
         return Grid(
             width,

@@ -7,6 +7,14 @@ by a weight of up to 256, so one multiplication serves all four bands.
 from numba import njit
 
 LOW_BYTES = 0x00FF00FF00FF00FF
+VECTOR = 16
+"""How many pixels of a row the compiled kernels work on at a time, at most."""
+
+
+@njit(cache=True)
+def in_vectors(pixels: int) -> int:
+    """Round a row's length up to whole vectors, since a few pixels left over would take as long as all the others."""
+    return pixels + VECTOR - 1 & -VECTOR
 
 
 @njit(cache=True)

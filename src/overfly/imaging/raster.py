@@ -100,10 +100,11 @@ class Raster(Struct, frozen=True):
     @property
     def fits_its_area(self) -> bool:
         """Whether the grid is north-up, and its edges lie within half a pixel of the area's."""
+        if not self.grid.is_north_up:
+            return False
         grid, area, edges = self.grid, self.area, self.grid.bounds
         return (
-            grid.is_north_up
-            and 2 * max(abs(edges.west - area.west), abs(edges.east - area.east)) <= grid.lon_per_column
+            2 * max(abs(edges.west - area.west), abs(edges.east - area.east)) <= grid.lon_per_column
             and 2 * max(abs(edges.south - area.south), abs(edges.north - area.north)) <= -grid.lat_per_row
         )
 

@@ -17,7 +17,7 @@ from numba import njit
 from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
-from overfly.imaging.packed import clamp, gather, mix, spread
+from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
 from overfly.imaging.raster import Words, blank
 
 CROP_LOG2_S = 23
@@ -120,31 +120,37 @@ _PALETTE = _palette()
 @njit(cache=True)
 def _draw(out: Words, xs: Axis, ys: Axis, time_s: int, cloudy: bool, is_fine: bool) -> None:
     """Render the terrain into `out`, which holds what `draw_land` put there."""
+    width = in_vectors(out.shape[1])
+    line, cover = np.zeros(width, np.uint32), np.empty(width, np.int32)
     for row in range(out.shape[0]):
+        for i in range(out.shape[1]):
+            line[i] = out[row, i]
         # Each loop is compiled for its own level of detail.
         if is_fine:
-            for column in range(out.shape[1]):
-                out[row, column] = _pixel(out[row, column], xs, ys, column, row, time_s, cloudy, True)
+            for i in range(width):
+                line[i], cover[i] = _ground(line[i], _place(xs, ys, i, row), time_s, True)
         else:
-            for column in range(out.shape[1]):
-                out[row, column] = _pixel(out[row, column], xs, ys, column, row, time_s, cloudy, False)
+            for i in range(width):
+                line[i], cover[i] = _ground(line[i], _place(xs, ys, i, row), time_s, False)
+        if cloudy:
+            for i in range(width):
+                x, y = _place(xs, ys, i, row)
+                line[i] = gather(_under_clouds(spread(line[i]), cover[i], x - WIND * time_s, y + 97 * time_s))
+        for i in range(out.shape[1]):
+            out[row, i] = line[i]
 
 
 @njit(cache=True, inline="always")
-def _pixel(
-    land: int, xs: Axis, ys: Axis, column: int, row: int, time_s: int, cloudy: bool, is_fine: bool
-) -> int:
+def _place(xs: Axis, ys: Axis, column: int, row: int) -> tuple[int, int]:
     x = xs[0] + column * xs[1] + row * xs[2] >> 16
-    y = (ys[0] + column * ys[1] + row * ys[2]) * 5 >> 18  # true to shape at 37 degrees
-    region = sample(3 * x + y >> 12, x - 3 * y >> 12)
-    cover = (level(region, BILLOW) >> 1) - (52 if cloudy else 1000)
-    ground = _ground(land, region, x, y, time_s, is_fine)
-    word: int = gather(_under_clouds(ground, cover, x - WIND * time_s, y + 97 * time_s))
-    return word
+    return x, (ys[0] + column * ys[1] + row * ys[2]) * 5 >> 18  # true to shape at 37 degrees
 
 
 @njit(cache=True, inline="always")
-def _ground(land: int, region: int, x: int, y: int, time_s: int, is_fine: bool) -> int:
+def _ground(land: int, place: tuple[int, int], time_s: int, is_fine: bool) -> tuple[int, int]:
+    """Return the colour of the ground, and how cloudy its region is."""
+    x, y = place
+    region = sample(3 * x + y >> 12, x - 3 * y >> 12)
     local = sample(x >> 7, -y >> 7)
     close = sample(x + y >> 4, x - y >> 4) if is_fine else _FLAT
     hills = level(local, HEIGHT) + (level(close, HEIGHT) >> 3)
@@ -168,8 +174,8 @@ def _ground(land: int, region: int, x: int, y: int, time_s: int, is_fine: bool) 
         shade = clamp(
             shade + (_furrows(along, across, field) + (grain >> 4) if farmed else 8 - relief), 0, 150
         )
-    colour: int = mix(mix(spread(wild), spread(crop), 208 * farmed), spread(_DARK), shade)
-    return colour
+    colour = mix(mix(spread(wild), spread(crop), 208 * farmed), spread(_DARK), shade)
+    return gather(colour), (level(region, BILLOW) >> 1) - 52
 
 
 @njit(cache=True, inline="always")

@@ -7,7 +7,7 @@ import numpy as np
 from numba import njit
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.packed import clamp, gather, mix, spread
+from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
 from overfly.imaging.raster import Raster, Words, blank
 
 _ONE = 1 << 24
@@ -87,11 +87,12 @@ def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _S
     """Resample `source` bilinearly into the rectangle `window` of `canvas`.
 
     `first` is where the canvas's first pixel lies in the source, and `across` and `down` are the steps per column and
-    row. Each row takes three loops, because the compiler vectorises the arithmetic only if the look-ups are separate.
+    row. Each row takes several loops, because the compiler vectorises the arithmetic only if the look-ups are separate.
     """
     top, bottom, left, right = window
     height, width = source.shape
-    flat, count = source.ravel(), right - left
+    flat, count = source.ravel(), in_vectors(right - left)
+    words = np.empty(count, np.uint32)
     places, corners = np.empty((4, count), np.uint32), np.empty((4, count), np.uint32)
     for row in range(top, bottom):
         start_x, start_y = (
@@ -106,7 +107,6 @@ def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _S
         for corner in range(4):
             for i in range(count):
                 corners[corner, i] = flat[places[corner, i]]
-        line = canvas[row, left:right]
         for i in range(count):
             x, y = start_x + i * across[0] >> 16, start_y + i * across[1] >> 16
             a, b, c, d = corners[0, i], corners[1, i], corners[2, i], corners[3, i]
@@ -114,4 +114,7 @@ def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _S
             nearest = (a if x & 128 else b) if y & 128 else (c if x & 128 else d)
             word = gather(mix(upper, lower, y - 128 & 255)) if min(a, b, c, d) else nearest
             inside = (x >= 0) & (x >> 8 < width) & (y >= 0) & (y >> 8 < height)
-            line[i] = word if inside & (word != 0) else line[i]
+            words[i] = word * inside
+        line = canvas[row, left:right]
+        for i in range(right - left):
+            line[i] = words[i] if words[i] else line[i]

@@ -37,6 +37,11 @@ steps. Built-in operations stay in process, so fleets without plug-ins pay nothi
 - **The result is checked in the child,** its geometry too. A grid with a NaN in it would otherwise pass, and raise in the
   next built-in step, inside a satellite.
 - **The simulator waits at the step's end,** not at its start, so that steps on different satellites use several cores.
+- **A plug-in declares what it `yields`.** A built-in step that met detections could only raise, and the check excuses no failure of a built-in.
+  With the kind in the fleet file, such a job is invalid when it is submitted.
+- **A result is kept at its own size, up to 1.25 times what was declared.** It used to be resampled if it was the product, and four times
+  and a million pixels more were let through. What was declared is the larger of the size asked for and `output_ratio` times the real inputs, since in a
+  world that varies an honest plug-in may be asked for less than it makes.
 
 ## What it showed
 

@@ -26,10 +26,12 @@ CANDIDATES = 20
 """So many jobs are drawn for each that is played, since most are for places where it is night."""
 CHURN_TAIL_HOURS = 1.5
 """How long churn continues after the last order, so that the last jobs also meet faults."""
+SEASON_S = 90 * 86_400
+"""How far back the pictures of change look."""
 SIGHTS = {
     "auckland-mosaic": (-36.84, 174.77),
     "sydney-mosaic": (-33.87, 151.2),
-    "melbourne-change": (-37.95, 144.85),
+    "melbourne-mosaic": (-37.95, 144.85),
     "oahu-mosaic": (21.45, -157.95),
     "hobart-mosaic": (-42.95, 147.45),
     "tokyo-change": (35.55, 139.85),
@@ -88,12 +90,14 @@ def demo(
     """Run a fleet for a few mission hours on real processes, check the promises, and save products to look at."""
     with redirect_stdout(sys.stderr if as_json else sys.stdout):
         record = _fly(out, small, seed)
+        sheet = _draw_pictures(out / "products")
     check(record, as_json)
-    print(
-        "\nTo watch a fleet on the console's globe, and order pictures of your own, start one. It prints the address:\n"
-        f"  overfly up --fleet {out / 'fleet.toml'} --data {out / 'fleet'}",
-        file=sys.stderr if as_json else sys.stdout,
-    )
+    with redirect_stdout(sys.stderr if as_json else sys.stdout):
+        print(f"\nOpen {sheet} for the pictures. Each is beside it too, with its GeoTIFF." if sheet else "")
+        print(
+            "To watch a fleet in the console, and order your own, start one. It prints the console's address:"
+        )
+        print(f"  overfly up --fleet {out / 'fleet.toml'} --data {out / 'fleet'}")
 
 
 def _fly(out: Path, small: bool | None, seed: int) -> Path:
@@ -133,8 +137,6 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     scenario = Scenario(fleet_path, workload_path, faults_path, out / "record", products)
     play(lambda on_status: run(scenario, preset.speed, on_status))
     print(f"{'Products':<10}{products}")
-    if sheet := _draw_pictures(products):
-        print(f"{'Pictures':<10}{sheet} shows the named places, and each has a PNG of its own")
     print(f"{'Record':<10}{scenario.out}\n", flush=True)
     return scenario.out
 
@@ -152,6 +154,7 @@ def _write_fleet(preset: Preset, out: Path) -> Path:
 def _sightseeing(preset: Preset) -> list["Submission"]:
     """Return the orders of `SIGHTS`, spread over the demo's hours."""
     import shapely
+    from msgspec.structs import replace
 
     from overfly.imaging.grid import KM_PER_DEG, lon_stretch
     from overfly.model.job_format import job_to_json
@@ -162,7 +165,10 @@ def _sightseeing(preset: Preset) -> list["Submission"]:
     for number, (key, (lat, lon)) in enumerate(SIGHTS.items(), 1):
         wide = tall * lon_stretch(lat)
         area = shapely.box(lon - wide, lat - tall, lon + wide, lat + tall).__geo_interface__
-        job = write_job(key.rpartition("-")[2], area, Terms(key=key, deadline_s=preset.deadline_s))
+        recipe, terms = key.rpartition("-")[2], Terms(key=key, deadline_s=preset.deadline_s)
+        if recipe == "change":  # It keeps a twentieth of the pixels, so it is given more to begin with.
+            terms = replace(terms, tile_mb=3 * terms.tile_mb, baseline_s=-SEASON_S)
+        job = write_job(recipe, area, terms)
         orders.append(Submission(round(3600 * preset.hours * number / len(SIGHTS)), job_to_json(job)))
     return orders
 

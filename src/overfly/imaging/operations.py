@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from numba import njit
 
 from overfly.imaging.camera import Earth, window_of
-from overfly.imaging.clouds import without_clouds
+from overfly.imaging.clouds import WATER_INFRARED, without_clouds
 from overfly.imaging.grid import Bounds, Grid, grid_over, union
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import BANDS, Raster, Shot, Words, as_pixels, blank
@@ -77,7 +77,7 @@ def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
 
 
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
-    """Show where vegetation has grown (green) or gone (red), over the ground in grey.
+    """Show where vegetation has grown (green) or gone (red), over the land in grey and water in blue.
 
     At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
     it is compared with past imagery: see `_baseline`. The fourth band is the change of the vegetation index, NDVI.
@@ -132,8 +132,11 @@ def _compare(before: Words, after: Words) -> Words:
             gain = now - _vegetation(before[row, column])
             if abs(gain) >= CHANGE_THRESHOLD and _only_an_edge(before, after, row, column, gain):
                 gain = 0
-            grey = 40 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3)
-            colour = spread(pixel(grey, grey, grey + 4, 0))
+            grey = 72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3)
+            is_water = band(word, 3) <= WATER_INFRARED
+            colour = spread(
+                pixel(grey - 40, grey, grey + 48, 0) if is_water else pixel(grey, grey, grey - 8, 0)
+            )
             if abs(gain) >= CHANGE_THRESHOLD:
                 mark = pixel(*GAINED, 0) if gain > 0 else pixel(*LOST, 0)
                 colour = mix(colour, spread(mark), min(120 + 2 * abs(gain), 256))

@@ -22,7 +22,7 @@ SIDE, LEGEND_HEIGHT = 512, 52
 """The picture's longer side, and the height of the legend beneath it, in pixels."""
 
 _Colour = tuple[int, int, int]
-_PAPER, _INK, _GREY, _FOUND = (250, 250, 248), (30, 34, 40), (140, 140, 144), (220, 40, 120)
+_PAPER, _INK, _GREY, _FOUND = (250, 250, 248), (30, 34, 40), (170, 170, 162), (220, 40, 120)
 _RAMP = [(68, 1, 84), (59, 82, 139), (33, 145, 140), (94, 201, 98), (253, 231, 37)]
 """The colours of a measurement, from low to high: viridis."""
 _BRIGHT, _MOST_GAIN = 140, 3

@@ -132,7 +132,7 @@ def _compare(before: Words, after: Words) -> Words:
             gain = now - _vegetation(before[row, column])
             if abs(gain) >= CHANGE_THRESHOLD and _only_an_edge(before, after, row, column, gain):
                 gain = 0
-            grey = 72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3)
+            grey = min(72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3), 207)
             is_water = band(word, 3) <= WATER_INFRARED
             colour = spread(
                 pixel(grey - 40, grey, grey + 48, 0) if is_water else pixel(grey, grey, grey - 8, 0)

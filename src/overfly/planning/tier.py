@@ -1,6 +1,5 @@
 """The limits and state of one round, or tier, of the planner's search. Each tier searches harder than the last."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -77,23 +76,12 @@ class Tier:
         effort = (self._number + 1) * self.breadth if self.is_thorough else min(max(rate**0.5, 0.5), 2)
         self.effort = effort * self.breadth
         """A multiplier on how many options are tried. A job whose latency matters more gets more."""
-        least, most = self.problem.policy.margins.caution
-        self.caution = min(max(self.weight**0.5, least), most)
-        """A multiplier on the margins for variation. A quick job can afford wider ones than a slow job."""
-        expected = self.problem.graph.expectations
         self.net = self.net._replace(
-            stretch=self.caution * expected.stretch,
-            close_guard_s=math.ceil(self.problem.fleet.settings.close_guard_s)
-            + round(self.caution * expected.closing_s),
             booking_cost_s=int(self.problem.policy.costs.booking / rate),
             hop_cost_s=int(objective.hop / rate),
             airtime_cost=objective.link / rate,
             weight=self.weight,
         )
-
-    def buffer_s(self, *steps: str) -> int:
-        """Return how long after their expected end the outputs of `steps` are booked to leave."""
-        return round(self.caution * max(self.problem.graph.buffer_s[step] for step in steps))
 
     def blame_descent(self, sources: Ints, ready_s: Ints, batches_mb: NDArray[np.float64]) -> None:
         """Count a shortage for data that cannot reach a station in time. It is of lines if the data could land."""

@@ -61,7 +61,7 @@ class Estimates:
         if not group.typical or not group.captures:
             return
         tier, problem = self._tier, self._tier.problem
-        buffer_s = tier.buffer_s(*group.typical.exports)
+        buffer_s = problem.graph.buffer_after_s(group.typical.exports)
         rows = ((o.option.node, o.ready_s + buffer_s, o.option.cut == ON_BOARD) for o in group.captures)
         nodes, ready_s, on_board = map(np.array, zip(*rows, strict=True))
         slack_s = (
@@ -84,7 +84,7 @@ class Estimates:
             for pieces, holders in self._work.available.get(step, made).by_holders(made.pieces):
                 part_s = np.full_like(time_s, NEVER)
                 if senders := {node: t for node, t in holders.items() if node != problem.ground}:
-                    sources = problem.sources(senders, tier.buffer_s(step))
+                    sources = problem.sources(senders, problem.graph.buffer_s[step])
                     spread(
                         self._net, tier.timelines, tier.objective, *sources, self._goal,
                         problem.batches(step, pieces)[1], tier.is_thorough, tier.limit_s, part_s, cost,

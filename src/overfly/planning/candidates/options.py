@@ -216,7 +216,7 @@ class _Offload:
         problem, graph = tier.problem, tier.problem.graph
         self._tier, self._batches_mb = tier, problem.batches_mb(graph.reads(steps))
         self.load = Load(graph.slots_s(steps), graph.size_mb([*graph.reads(steps), *steps]))
-        self._buffer_s = tier.buffer_s(*graph.reads(steps))
+        self._buffer_s = graph.buffer_after_s(graph.reads(steps))
         self._work_s = int(self.load.steps_s.sum())
         self._net = tier.net._replace(max_nodes=_OFFLOAD_NODES)
         self._timelines = tier.timelines._replace(headroom=max(tier.timelines.headroom, _OFFLOAD_HEADROOM))

@@ -74,7 +74,7 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
         problem.batches_mb([graph.job.product]),
         NEVER if tier.is_thorough else policy.slack_s,
     )
-    ready_s = done_s + tier.buffer_s(graph.job.product)
+    ready_s = done_s + graph.buffer_s[graph.job.product]
     down = estimate_downlinks(tier.net, tier.timelines, nodes, ready_s, batches_mb, tier.limit_s, slack_s)
     candidates, second_copy = [], least_line_cost(problem.stations, batches_mb.sum())
     for node, down_s, air_s, paid in zip(nodes.tolist(), *down.tolist(), strict=True):

@@ -95,6 +95,10 @@ class JobGraph:
     def slots_s(self, steps: Sequence[str]) -> Ints:
         return np.array([self.slot_s[step] for step in steps], np.int64)
 
+    def buffer_after_s(self, steps: Iterable[str]) -> int:
+        """Return the longest buffer of `steps`."""
+        return max(self.buffer_s[step] for step in steps)
+
     def reads(self, steps: Sequence[str]) -> list[str]:
         """Return the outputs that `steps` read from other steps."""
         inputs = (name for step in steps for name in self.job.step[step].inputs)

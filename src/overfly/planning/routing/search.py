@@ -96,7 +96,7 @@ class Network(NamedTuple):
 
 
 def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
-    """Return the network of the contacts from `start_s` to `end_s`, in which links have no cost or margin yet."""
+    """Return the network of the contacts from `start_s` to `end_s`, in which links cost nothing yet."""
     settings, policy, expected = problem.fleet.settings, problem.policy, problem.graph.expectations
     product_s = 8 * expected.sizes_mb[problem.graph.job.product] / problem.fleet.ground_link.down_mbps
     overrun_s = expected.closing_s + round(expected.stretch * min(product_s, _LONGEST_BOOKING_S))
@@ -108,8 +108,8 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         resources=problem.ledger.resources.first,
         parts_per_mb=problem.ledger.resources.parts_per_mb,
         open_guard_s=math.ceil(settings.open_guard_s),
-        close_guard_s=math.ceil(settings.close_guard_s),
-        stretch=0.0,
+        close_guard_s=math.ceil(settings.close_guard_s) + expected.closing_s,
+        stretch=expected.stretch,
         hop_guard_s=problem.hop_guard_s,
         stall_s=policy.transfers.stall_s,
         hold_until_s=problem.hold_until_s,

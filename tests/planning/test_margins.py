@@ -3,12 +3,12 @@
 import pytest
 
 from overfly.model.performance import Factor, Performance
-from overfly.model.plan import Plan, PlanRequest
+from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning.headroom import Admission
 from overfly.planning.planner import Planner
 from overfly.resources.ledger import Ledger
 from tests.fleets import small, small_contacts
-from tests.planning.bench import HOUR_S, tiled
+from tests.planning.bench import HOUR_S, Bench, small_with, tiled
 
 JOB = tiled("a", 6, hours=6)
 
@@ -94,3 +94,13 @@ def test_admission_leaves_a_wider_margin_for_a_wider_spread() -> None:
 
     assert margin_s(0) == small().policy.admission.max_margin_s
     assert margin_s(0) + 60 < margin_s(0.1) < margin_s(0.2) < margin_s(10) < HOUR_S
+
+
+def test_a_job_is_repaired_even_if_outputs_of_the_size_that_is_now_expected_would_fit_no_store() -> None:
+    bench, job, larger = Bench(small_with(storage_mb=8000)), tiled("a", 1), seen(size=Factor(2, 0.5, 50))
+    assert isinstance(bench.ask(PlanRequest(job, 0, 0, 3 * HOUR_S, performance=larger)), Refusal)
+    plan = bench.admit(job)
+    lost = {plan.tasks[0].node}
+    progress = bench.after_loss(plan, lost, 1)
+    repair = PlanRequest(job, 1, 0, 12 * HOUR_S, frozenset(lost), progress, performance=larger)
+    assert isinstance(bench.ask(repair), Plan)

@@ -73,6 +73,17 @@ class Performance(Struct, frozen=True, dict=True):
     link_rate: dict[LinkKind, Factor] = {}
     """By kind of link: the rate that a contact carries, over its rate in the contact plan."""
 
+    def without_margins(self) -> "Performance":
+        """Return the mean times and rates with no spread, and sizes as near the declared ones as they ever come."""
+        return Performance(
+            step_time={op: Factor(time.booked) for op, time in self.step_time.items()},
+            output_size={
+                op: Factor(max(size.mean - _NEARLY_ALWAYS * size.deviation, 1))
+                for op, size in self.output_size.items()
+            },
+            link_rate={kind: Factor(rate.mean) for kind, rate in self.link_rate.items()},
+        )
+
     @cached_property
     def spread(self) -> float:
         """The largest standard deviation of any factor, as a share of its mean. It is 0 in an exact world."""

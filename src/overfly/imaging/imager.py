@@ -19,6 +19,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from overfly.imaging import conditions
+from overfly.imaging.clouds import cloud_percent
 from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import ordered
 from overfly.imaging.cog import write_cog
@@ -146,6 +148,11 @@ class Imager:
         )
 
 
+def cloud_in(capture: bytes) -> float:
+    """Return the share of a capture that the mask finds to be cloud, to a tenth of a per cent."""
+    return round(cloud_percent(decode(capture)), 1)
+
+
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
     """Raise InputError if an operation or the imagery that `fleet` names cannot be loaded.
 
@@ -175,6 +182,8 @@ def warm_up() -> None:
     raster = photograph(context.earth, Shot("", 0.0, 0.0, 0.0, 0.0, 0.0), context.pixels)
     for operation in BUILT_IN.values():
         operation([raster], context)
+    cloud_percent(raster)
+    conditions.warm_up(raster.words, raster.grid)
 
 
 def _in_floats(shot: Shot) -> Shot:
@@ -190,6 +199,10 @@ def _in_floats(shot: Shot) -> Shot:
 
 
 def _earth_of(fleet: Fleet) -> Earth:
+    return conditions.Conditions(_surface_of(fleet), fleet) if fleet.weather else _surface_of(fleet)
+
+
+def _surface_of(fleet: Fleet) -> Earth:
     if not fleet.scenes:
         return Terrain()
     from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without

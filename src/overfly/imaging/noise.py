@@ -56,6 +56,11 @@ def _texture() -> NDArray[np.uint32]:
 _TEXTURE = _texture()
 
 
+def levels_of(band: int) -> NDArray[np.int64]:
+    """Return one `band` of the whole texture, from -128 to 127."""
+    return (_TEXTURE >> 8 * band & 255).astype(np.int64) - 128
+
+
 @njit(cache=True, inline="always")
 def texel(x: int, y: int) -> int:
     """Return the noise texture's four bands at (x, y), packed in one integer, without interpolation.

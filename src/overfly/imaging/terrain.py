@@ -80,13 +80,18 @@ class Terrain:
         return self.cloudless(grid, time_s - ARCHIVE_AGE_S)
 
 
-def _render(grid: Grid, time_s: float, *, cloudy: bool) -> Words:
+def axes_of(grid: Grid) -> tuple[Axis, Axis]:
+    """Return the longitudes and the latitudes of the grid's pixels, in the form that the kernels take."""
     unit = 2**48 / 360
     lon = grid.lon + (grid.lon_per_column + grid.lon_per_row) / 2
     lat = grid.lat + (grid.lat_per_column + grid.lat_per_row) / 2
     xs = int(lon * unit), int(grid.lon_per_column * unit), int(grid.lon_per_row * unit)
     ys = int(lat * unit), int(grid.lat_per_column * unit), int(grid.lat_per_row * unit)
-    out = blank(grid)
+    return xs, ys
+
+
+def _render(grid: Grid, time_s: float, *, cloudy: bool) -> Words:
+    out, (xs, ys) = blank(grid), axes_of(grid)
     draw_land(out, xs, ys)
     is_fine = abs(grid.lat_per_row) + abs(grid.lat_per_column) < FINE_PIXEL_DEG
     _draw(out, xs, ys, int(time_s), cloudy, is_fine)
@@ -135,7 +140,7 @@ def _draw(out: Words, xs: Axis, ys: Axis, time_s: int, cloudy: bool, is_fine: bo
         if cloudy:
             for i in range(width):
                 x, y = _place(xs, ys, i, row)
-                line[i] = gather(_under_clouds(spread(line[i]), cover[i], x - WIND * time_s, y + 97 * time_s))
+                line[i] = gather(under_clouds(spread(line[i]), cover[i], x - WIND * time_s, y + 97 * time_s))
         for i in range(out.shape[1]):
             out[row, i] = line[i]
 
@@ -189,7 +194,8 @@ def _furrows(along: int, across: int, field: int) -> int:
 
 
 @njit(cache=True, inline="always")
-def _under_clouds(ground: int, cover: int, x: int, y: int) -> int:
+def under_clouds(ground: int, cover: int, x: int, y: int) -> int:
+    """Draw cloud and its shadow over a pixel. There is cloud where `cover` lifts the texture above 0."""
     u, v = 2 * x + y >> 8, x - 2 * y >> 8
     thickness = level(sample(u, v), BILLOW) + cover
     sunward = level(texel(u - 256, v - 512), BILLOW) + cover

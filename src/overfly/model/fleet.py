@@ -197,10 +197,6 @@ class Weather(Table, frozen=True):
         if self.seed is not None and self.grib is not None:
             raise ValueError("the cloud comes from `seed` or from `grib`; remove one of them")
 
-    @property
-    def has_cloud(self) -> bool:
-        return self.seed is not None or self.grib is not None
-
 
 Yield = Literal["raster", "layers", "detections"]
 """The kinds of output, which `imaging/raster.py` defines."""

@@ -122,7 +122,7 @@ def parse_fleet(text: str, folder: Path) -> Fleet:
 
 
 def copy_fleet(path: Path, folder: Path) -> Path:
-    """Copy the fleet file at `path`, with its element file and imagery, into `folder`. Return the copy's path."""
+    """Copy the fleet file at `path`, with the files that it names, into `folder`. Return the copy's path."""
     text = read_text(path)
     fleet = _parse(text, path.parent, str(path))
     folder.mkdir(parents=True, exist_ok=True)
@@ -140,6 +140,9 @@ def copy_fleet(path: Path, folder: Path) -> Path:
         for scene in scenes:
             (folder / name / f"{scene.stem}.tif").write_bytes(scene.read_bytes())
         text = re.sub(r"""(\bimagery["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", rf'\1"{name}"', text)
+    if fleet.weather and fleet.weather.grib:
+        (folder / "weather.grib").write_bytes(Path(fleet.weather.grib).read_bytes())
+        text = re.sub(r"""(\bgrib["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", r'\1"weather.grib"', text)
     copy = folder / "fleet.toml"
     copy.write_text(text, encoding="utf-8")
     return copy
@@ -168,6 +171,10 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
     for op in BUILT_IN_OPS:
         if op in fleet.ops and fleet.ops[op].yields != "raster":
             raise InputError(f"{place}, [op], [{op}]: a built-in operation has no `yields`; remove it")
+    if fleet.weather and fleet.weather.grib:
+        if not os.path.isfile(path := folder / fleet.weather.grib):  # noqa: PTH113 (`is_file` raises on a long name)
+            raise InputError(f"{place}, [weather]: `grib` names {path}, which is not a file; check the path")
+        fleet = replace(fleet, weather=replace(fleet.weather, grib=str(path.resolve())))
     if "piece_mb" not in chosen:
         settings = replace(settings, piece_mb=_fitting_piece_mb(fleet))
         if settings.piece_mb < SMALLEST_PIECE_MB:

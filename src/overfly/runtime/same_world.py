@@ -41,6 +41,9 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS_OF_PLUG_INS)}
     if fleet.scenes:
         world["overfly.imagery"] = _CHECKSUM + " ".join(_scene_checksums(fleet))
+    if fleet.weather and fleet.weather.grib:
+        with Path(fleet.weather.grib).open("rb") as file:
+            world["weather.grib"] = _CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
     return world
 
 

@@ -204,8 +204,8 @@ class _Source:
     def _gather_files(self, document: Table) -> dict[str, bytes]:
         """Return the contents of a run's input files by file name, with `document` as the fleet file.
 
-        The paths of the orbital elements and imagery in `document` are changed in place to those names, so that the
-        files work together in any folder.
+        The paths of the orbital elements, imagery and weather in `document` are changed in place to those names, so
+        that the files work together in any folder.
         """
         paths = {WORKLOAD: self._study.workload, FAULTS: self._study.faults}
         if "elements" in document:
@@ -216,6 +216,8 @@ class _Source:
             scenes = scenes_at(self._folder / settings["imagery"], "[overfly]")
             paths |= {f"imagery/{scene.stem}.tif": str(scene) for scene in scenes}
             settings["imagery"] = "imagery"
+        if "grib" in (weather := document.get("weather", {})):
+            paths["weather.grib"], weather["grib"] = str(self._folder / weather["grib"]), "weather.grib"
         files = {name: self._read(Path(path)) for name, path in paths.items() if path}
         return files | {FLEET: tomli_w.dumps(document).encode()}
 

@@ -1,0 +1,57 @@
+"""The cloud forecast, as a weather service would supply it. It is the only view of the weather that a planner has.
+
+A forecast is the truth mixed with an error that drifts and changes as the weather does. So a forecast that is wrong is
+wrong over a whole region for hours, and asking again does not help. Its *skill* is its correlation with the true cover.
+That is the fleet's `forecast_skill` one day ahead, and falls further ahead: 0.7 there means 0.84 for the present, 0.49
+for three days ahead and 0.24 for a week.
+"""
+
+from functools import cached_property
+
+import numpy as np
+
+from overfly.model.fleet import Fleet
+from overfly.orbits.kernel import Floats
+from overfly.weather.patterns import pattern
+from overfly.weather.truth import CloudCover, cloud_cover
+
+_ERROR_SEED = 2**32
+_LEVELS = np.linspace(0, 1, 21)
+
+
+class Forecast:
+    """Gives the chance of a clear look. For a fleet without a forecast, that is the same everywhere and always."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet, self._weather = fleet, fleet.weather
+
+    def chance_clear(self, lat: float, lon: float, time_s: Floats, most: float, issued_s: float) -> Floats:
+        """Return, for each time, the chance that cloud covers at most the share `most` of a place.
+
+        The chances are those of the forecast of `issued_s`, and are calibrated: of the looks that it gives 40%, about
+        40% are clear. Without a forecast they are all 1.
+        """
+        if not (self._weather and self._weather.forecast_skill and self._truth):
+            return np.ones(len(time_s))
+        climate, mean, deviation = self._climate
+        skill = self._weather.forecast_skill ** (0.5 + np.maximum(time_s - issued_s, 0) / (2 * 86_400))
+        place = np.full(len(time_s), lat), np.full(len(time_s), lon), time_s
+        error, error_size = pattern(_ERROR_SEED + (self._weather.seed or 0), *place), np.sqrt(1 - skill**2)
+        signal = skill * (self._truth.at(*place) - mean) / deviation + error_size * error
+        # By Bayes' rule, from the climate and from what the signal would be at each level of cover.
+        misfit = ((signal - np.outer((_LEVELS - mean) / deviation, skill)) / error_size) ** 2
+        odds = climate[:, np.newaxis] * np.exp((misfit.min(axis=0) - misfit) / 2)
+        is_clear = np.clip((most - _LEVELS) / _LEVELS[1] + 0.5, 0, 1)
+        return np.asarray(is_clear @ odds / odds.sum(axis=0))
+
+    @cached_property
+    def _truth(self) -> CloudCover | None:
+        return cloud_cover(self._fleet)
+
+    @cached_property
+    def _climate(self) -> tuple[Floats, float, float]:
+        """How often each of `_LEVELS` of cover occurs, and the mean and the standard deviation of the cover."""
+        assert self._truth is not None
+        cover = self._truth.sample()
+        counts = np.bincount(np.rint(cover / _LEVELS[1]).astype(np.int64), minlength=len(_LEVELS))
+        return counts.astype(np.float64) + 1, float(cover.mean()), max(float(cover.std()), 0.01)

@@ -1,0 +1,105 @@
+"""The weather is like the Earth's, the forecast has the skill that it states, and captures show night and cloud."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from overfly.imaging.encoding import decode
+from overfly.imaging.imager import Imager, check_ops, cloud_in
+from overfly.imaging.raster import Shot
+from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet, Weather
+from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.weather.forecast import Forecast
+from overfly.weather.truth import SeededCover, cloud_cover
+from tests.fleets import KESTREL, small
+from tests.weather.files import TEMPERATURE, write_grib
+
+HOUR_S, DAY_S = 3600, 86_400
+_NORTH, _EAST, _WHEN = np.random.default_rng(1).uniform(-1, 1, (3, 8000))
+LAT, LON, TIME_S = np.degrees(np.arcsin(_NORTH)), 180 * _EAST, 3e7 * (1 + _WHEN)
+
+
+def with_weather(**weather: object) -> Fleet:
+    return replace(small(), weather=Weather(**weather))
+
+
+def capture(fleet: Fleet, lat: float, lon: float, time_s: float) -> bytes:
+    return Imager(fleet).capture(Shot("", lat, lon, time_s, 20, 30), 3000, product=False)
+
+
+def test_seeded_weather_has_the_earths_share_of_cloud() -> None:
+    cover = SeededCover(5).at(LAT, LON, TIME_S)
+    assert 0.52 < cover.mean() < 0.67
+    assert (cover < 0.2).mean() == pytest.approx(0.28, abs=0.03)
+    assert cover[abs(abs(LAT) - 23) < 5].mean() + 0.3 < cover[abs(abs(LAT) - 58) < 5].mean()
+
+
+def test_seeded_weather_persists_for_hours_drifts_east_and_joins_up_round_the_earth() -> None:
+    weather = SeededCover(5)
+
+    def likeness(hours: float, east_deg: float = 0) -> float:
+        later = weather.at(LAT, LON + east_deg, TIME_S + hours * HOUR_S)
+        return float(np.corrcoef(weather.at(LAT, LON, TIME_S), later)[0, 1])
+
+    assert likeness(1) > 0.9 and likeness(48) < 0.3
+    assert likeness(12, east_deg=4) > likeness(12) + 0.1
+    assert likeness(0, east_deg=360) > 0.9999
+
+
+@pytest.mark.parametrize(
+    ("lead_s", "least", "most"), [(0, 0.75, 0.88), (DAY_S, 0.6, 0.72), (7 * DAY_S, 0.1, 0.35)]
+)
+def test_a_forecast_is_calibrated_and_knows_less_of_later_times(
+    lead_s: float, least: float, most: float
+) -> None:
+    forecast, points = Forecast(with_weather(seed=5)), slice(1500)
+    places = zip(LAT[points], LON[points], TIME_S[points], strict=True)
+    chance = np.concatenate([forecast.chance_clear(*at, np.array([t]), 0.2, t - lead_s) for *at, t in places])
+    cover = SeededCover(5).at(LAT, LON, TIME_S)[points]
+    assert least < -np.corrcoef(chance, cover)[0, 1] < most
+    for half in (chance > np.median(chance), chance <= np.median(chance)):
+        assert (cover[half] <= 0.2).mean() == pytest.approx(chance[half].mean(), abs=0.05)
+
+
+def test_the_mask_finds_the_weathers_cloud_in_a_capture() -> None:
+    fleet, points = with_weather(seed=5), slice(150)
+    found = [
+        cloud_in(capture(fleet, *at)) for at in zip(LAT[points], LON[points], TIME_S[points], strict=True)
+    ]
+    assert np.abs(found - 100 * SeededCover(5).at(LAT, LON, TIME_S)[points]).mean() < 6
+
+
+def test_a_capture_at_night_is_dark_only_if_the_fleet_says_so() -> None:
+    usual, dark = with_weather(), with_weather(dark=True)
+    assert capture(dark, 38, 23, 10 * HOUR_S) == capture(usual, 38, 23, 10 * HOUR_S)
+    by_night, by_dawn, lit = (
+        decode(capture(f, 38, 23, h * HOUR_S)).pixels for f, h in ((dark, 0), (dark, 5.9), (usual, 0))
+    )
+    assert 1 <= by_night.min() <= by_night.max() <= 2 < by_dawn.mean() < lit.mean() * 0.8
+
+
+def test_a_grib_file_is_interpolated_repeats_and_is_clear_outside_its_area(tmp_path: Path) -> None:
+    path = write_grib(tmp_path / "w.grib2", {0: [0, 0, 0, 0, 80, 80, 80, 80], 6: 40}, (0, 40, 16, 48))
+    cover = cloud_cover(with_weather(grib=str(path)))
+    lon, hours = np.array([(2, 0), (8, 0), (14, 0), (14, 3), (14, 6), (14, 12), (20, 6), (-2, 6)], float).T
+    assert cover.at(np.full(8, 44.0), lon, hours * HOUR_S) == pytest.approx(
+        [0, 0.4, 0.8, 0.6, 0.4, 0.8, 0, 0]
+    )
+
+
+def test_a_grib_file_goes_with_a_copy_of_its_fleet_and_a_wrong_one_is_explained(tmp_path: Path) -> None:
+    path = tmp_path / "fleet.toml"
+    path.write_text(KESTREL.read_text() + '\n[weather]\ngrib = "w.grib2"\n')
+    with pytest.raises(InputError, match=r"`grib` names .* not a file"):
+        load_fleet(path)
+    write_grib(tmp_path / "w.grib2", {0: 280, 6: 285}, field=TEMPERATURE)
+    with pytest.raises(InputError, match="total cloud cover for 0 times"):
+        check_ops(load_fleet(path))
+    (tmp_path / "w.grib2").write_text("not found")
+    with pytest.raises(InputError, match="cannot be read as GRIB"):
+        check_ops(load_fleet(path))
+    write_grib(tmp_path / "w.grib2", {0: 100, 6: 100})
+    assert cloud_in(capture(load_fleet(copy_fleet(path, tmp_path / "copy")), 10, 179.95, 0)) > 99

@@ -57,6 +57,7 @@ class Stage(Trial):
         gap_s: float = 0,
         policy: str = "",
         variation: Variation = EXACT,
+        weather: str = "",
     ) -> None:
         super().__init__(
             folder,
@@ -64,6 +65,7 @@ class Stage(Trial):
             [Submission(SUBMITTED_S + i * gap_s, job) for i, job in enumerate(jobs)],
             policy=policy,
             variation=variation,
+            weather=weather,
         )
 
     def all(self, event: str, **fields: object) -> list[Event]:

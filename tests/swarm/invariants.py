@@ -165,11 +165,12 @@ def excess_repairs(events: Iterable[Mapping[str, Any]], faults_s: Sequence[float
 
     `faults_s` has the time at which each fault began.
     One fault may take several: to get round it, as word of it comes in, and to gain from the node's return.
-    A move for an urgent job is no repair, and is not counted.
+    A move for an urgent job is no repair, and is not counted. Nor is a new capture of a cloudy tile.
     """
     plans: Counter[str] = Counter()
     flagged = set()
-    for event in (event for event in events if event["event"] == "replanned" and event["cause"] != "moved"):
+    replans = (event for event in events if event["event"] == "replanned")
+    for event in (event for event in replans if event["cause"] not in ("moved", "cloudy")):
         job, begun = event["job"], sum(at_s <= event["t"] for at_s in faults_s)
         plans[job] += 1
         if plans[job] > PLANS_PER_FAULT * (begun + 1) and job not in flagged:

@@ -1,6 +1,7 @@
 """Generates small random workloads, with any DAG, repeated keys, invalid jobs and cancellations."""
 
 from collections.abc import Sequence
+from datetime import datetime, timedelta
 from random import Random
 from typing import Any
 
@@ -9,6 +10,7 @@ from overfly.workloads.workload import Submission
 Json = dict[str, Any]
 Place = tuple[float, float]
 OPS = ("cloud_mask", "orthorectify", "mosaic", "change")
+LONGEST_DEADLINE_S = 10 * 3600
 
 
 def random_workload(rng: Random, span_s: float, loads: Sequence[int]) -> list[Submission]:
@@ -45,6 +47,42 @@ def random_surge(rng: Random, span_s: float) -> list[Submission]:
             job, at_s = job | {"priority": "urgent"}, at_s + span_s / 6
         lines.append(Submission(at_s, job, at_s + rng.choice((5, 300, 1500)) if rng.random() < 0.1 else None))
     return sorted(lines, key=lambda line: line.at_s)
+
+
+def with_terms(rng: Random, workload: list[Submission], epoch: datetime) -> list[Submission]:
+    """Return the workload with most of its jobs asking for daylight, a window, a view, little cloud or a late start."""
+    changed: dict[int, Json] = {}
+    for job in (line.job for line in workload):
+        if isinstance(job, dict) and job["deadline_s"] > 0 and id(job) not in changed and rng.random() < 0.85:
+            changed[id(job)] = _with_terms(rng, job, epoch)
+    return [Submission(line.at_s, changed.get(id(line.job), line.job), line.cancel_at_s) for line in workload]
+
+
+def _with_terms(rng: Random, job: Json, epoch: datetime) -> Json:
+    terms: Json = {"max_off_nadir_deg": rng.choice((35, 48))} if rng.random() < 0.2 else {}
+    has_limit = rng.random() < 0.6
+    if has_limit or rng.random() < 0.3:
+        terms["min_sun_elevation_deg"] = 10
+    if rng.random() < 0.2:
+        opens = epoch + timedelta(hours=rng.uniform(0, 6))
+        terms["window"] = [opens.isoformat(), (opens + timedelta(hours=rng.choice((1, 4, 12)))).isoformat()]
+    steps = []
+    for step in job["steps"]:
+        if step["op"] != "capture":
+            steps.append(step)
+        elif has_limit and rng.random() < 0.85:
+            # The mask takes the capture's place in the graph.
+            limit = {"id": f"raw-{step['id']}", "max_cloud_percent": rng.choice((5, 20, 60))}
+            steps += [step | terms | limit, {"id": step["id"], "op": "cloud_mask", "inputs": [limit["id"]]}]
+        else:
+            steps.append(step | terms)
+    return job | {
+        "steps": steps,
+        "start": rng.choice(("now", "when_possible", "when_possible", "when_possible")),
+        "if_cloudy": rng.choice(("fail", "deliver_best")),
+        "not_before_s": rng.choice((0, 0, 3 * 3600, 5 * 3600)),
+        "deadline_s": rng.choice((job["deadline_s"], 21_600, LONGEST_DEADLINE_S)),
+    }
 
 
 def _place(rng: Random) -> Place:

@@ -16,7 +16,7 @@ from overfly.model.ports import PRODUCTS
 from overfly.workloads.faults import STRIKES, Fault, Kind
 from overfly.workloads.generate import make_churn
 from tests.swarm.invariants import has_intact_segments
-from tests.swarm.trial import Event, Trial, is_move
+from tests.swarm.trial import Event, Trial, is_cloudy, is_move
 
 KINDS: tuple[Kind, ...] = ("reboot", "dropout", "rollback", "pause", "blackout", "miss", "corrupt", "damage")
 DURATIONS_S = (1, 20, 100, 300, 300, 900, 900, 2400, 7200)
@@ -191,6 +191,19 @@ class Nemesis:
             self._world.timeline.after(
                 self._rng.choice((0, 0.1, 5)), lambda: self._strike_one([event["node"], *carriers])
             )
+
+    def strike_at_cloud(self, event: Event) -> None:
+        """Strike now and then as a capture is found cloudy, or just before commands that were held back are due."""
+        if is_cloudy(event) and self._rng.random() < 0.2:
+            nodes = [event["node"], event["node"], self._trial.leader()]
+            self._world.timeline.after(self._rng.choice((0, 2.1, 60, 1800)), partial(self._strike_one, nodes))
+        elif (
+            event["event"] == "booked"
+            and event.get("uplink_s", 0) > event["t"] + 600
+            and self._rng.random() < 0.15
+        ):
+            at_s = round(event["uplink_s"] - self._rng.choice((600, 5, 0, -5)), 1)
+            self._world.timeline.at(at_s, partial(self._strike_one, [event["node"], *event["nodes"]]))
 
     # Faults
 

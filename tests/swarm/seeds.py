@@ -10,8 +10,9 @@ from typing import NamedTuple
 from overfly.model.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
-from tests.swarm.fleets import BOOKING_SHAPES, FLIGHT_SHAPES, GROUND_SHAPES, SHAPES
-from tests.swarm.jobs import random_surge, random_workload
+from overfly.workloads.workload import MAX_TAIL_S, run_limit_s
+from tests.swarm.fleets import ALL_SHAPES, BOOKING_SHAPES, FLIGHT_SHAPES, GROUND_SHAPES, SHAPES, fleet_of
+from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, with_terms
 from tests.swarm.nemesis import Nemesis
 from tests.swarm.trial import Trial
 
@@ -35,6 +36,12 @@ in worlds that vary.
 """
 FLIGHT_SEEDS = range(50_000_000, 60_000_000)
 """These play the fleets with flight limits or mixed hardware, and are divided in the same way."""
+WEATHER_SEEDS = range(60_000_000, 70_000_000)
+"""These have night and cloud, captures with terms of their own, and jobs that start hours after they are ordered.
+
+They play every fleet, one in four in a world that varies, and their faults are spread over those hours.
+"""
+WEATHER_SPAN_S = 8 * 3600
 STEP_TIMES = ((1, 1), (0.9, 1.3), (0.9, 1.3), (0.5, 1), (0.95, 1.05), (0.5, 3))
 OUTPUT_SIZES = ((1, 1), (0.8, 1.2), (0.8, 1.2), (0.5, 1), (0.95, 1.05), (0.5, 2))
 LINK_RATES = ((1, 1), (1, 1), (0.8, 1), (0.8, 1), (0.97, 1), (0.3, 1))
@@ -61,18 +68,21 @@ def play(seed: int, folder: Path | None = None) -> Result:
     family = GROUND_SHAPES if seed in GROUND_SEEDS else FLIGHT_SHAPES if seed in FLIGHT_SEEDS else None
     half, place = divmod(seed % len(GROUND_SEEDS), len(GROUND_SEEDS) // 2)
     variation = _variation(number) if is_varied or (family and half) else EXACT
+    has_weather = seed in WEATHER_SEEDS
+    variation = _variation(number) if has_weather and seed % 4 == 3 else variation
     seed -= FIRST_VARIED * is_varied
     kind = seed if seed < FIRST_ORDINARY_AGAIN else place if family else 0
     rng = Random(seed)
     is_surge = kind >= FIRST_SURGE
     shapes = list(BOOKING_SHAPES if kind >= FIRST_BOOKING_SEED else SHAPES) + list(SHAPES if is_surge else ())
     shapes = list(family or shapes)
-    shape = shapes[seed % len(shapes)]
+    shape = rng.choice(list(ALL_SHAPES)) if has_weather else shapes[seed % len(shapes)]
     conditions = rng.choices(("calm", "faults", "faults and noise", "noise"), (12, 60, 24, 4))[0]
     noise = _noise(rng) if "noise" in conditions else None
     is_overloaded = kind // FIRST_OVERLOADED % 2 == 1 and not is_surge
     loads = OVERLOADS if is_overloaded else LOADS
     workload = random_surge(rng, JOBS_SPAN_S) if is_surge else random_workload(rng, JOBS_SPAN_S, loads)
+    workload = with_terms(rng, workload, fleet_of(shape).epoch) if has_weather else workload
     trial = Trial(
         folder,
         shape,
@@ -81,14 +91,23 @@ def play(seed: int, folder: Path | None = None) -> Result:
         noise,
         policy="moves.quick_s = 0" if is_surge else "",
         variation=variation,
+        weather=f"dark = true\nseed = {seed}\nforecast_skill = {rng.choice((0, 0.7, 0.7))}"
+        if has_weather
+        else "",
     )
+    if has_weather:
+        trial.busy_until_s = (
+            run_limit_s(workload, trial.world.fleet) - MAX_TAIL_S + LONGEST_DEADLINE_S - 6 * 3600
+        )
     if "faults" in conditions:
-        nemesis = Nemesis(trial, rng, FAULTS_SPAN_S)
+        nemesis = Nemesis(trial, rng, WEATHER_SPAN_S if has_weather else FAULTS_SPAN_S)
+        if has_weather:
+            trial.listeners.append(nemesis.strike_at_cloud)
         if is_overloaded:
             nemesis.churn(rng.choice(CHURN_RATES))
         if is_surge:
             trial.listeners.append(nemesis.strike_at_moves)
-    conditions += ", overloaded" * is_overloaded + ", surge" * is_surge
+    conditions += ", overloaded" * is_overloaded + ", surge" * is_surge + ", weather" * has_weather
     conditions += f", {variation}" * (variation != EXACT)
     try:
         with infrequent_gc():

@@ -15,6 +15,7 @@ from tests.swarm.seeds import (
     FIRST_VARIED,
     FLIGHT_SEEDS,
     GROUND_SEEDS,
+    WEATHER_SEEDS,
     play,
 )
 
@@ -61,6 +62,12 @@ def test_every_promise_and_flight_limit_holds(first: int) -> None:
 
 def test_every_promise_holds_with_processors_on_the_ground() -> None:
     assert problems(GROUND_SEEDS[:14]) == {}
+
+
+def test_every_promise_holds_under_night_and_cloud() -> None:
+    results = [play(seed) for seed in WEATHER_SEEDS[:6]]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    assert sum(result.figures["cloudy"] for result in results) > 0
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

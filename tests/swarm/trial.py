@@ -5,7 +5,7 @@ any job, and it fails if that never happens.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -36,6 +36,19 @@ def is_move(event: Event) -> bool:
     return event["event"] == "replanned" and event["cause"] == "moved" and not event["about"]
 
 
+def is_cloudy(event: Event) -> bool:
+    return event["event"] == "failure" and event["kind"] == "cloudy"
+
+
+def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
+    """Yield the events that are not only about jobs which have had a cloudy capture by then."""
+    clouded: set[str] = set()
+    for event in events:
+        clouded.update(event["jobs"] if is_cloudy(event) else ())
+        if not ((jobs := event.get("jobs", [event.get("job")])) and clouded.issuperset(jobs)):
+            yield event
+
+
 @dataclass
 class Outcome:
     problems: list[str]
@@ -52,14 +65,16 @@ class Trial:
         noise: Noise | None = None,
         policy: str = "",
         variation: Variation = EXACT,
+        weather: str = "",
     ) -> None:
-        """Start a run on one of the swarm's fleets. `policy` has lines for the fleet file's `[policy]` table."""
+        """Start a run on one of the swarm's fleets. `policy` and `weather` have lines for those tables of its file."""
         folder.mkdir(parents=True, exist_ok=True)
         scenario = Scenario(
             folder / "fleet.toml", folder / "workload.jsonl", folder / FAULTS, folder / "record"
         )
         write_faults(folder / FAULTS, (), variation)
-        scenario.fleet_path.write_text(ALL_SHAPES[shape].text() + (policy and f"\n[policy]\n{policy}\n"))
+        tables = (policy and f"\n[policy]\n{policy}\n") + (weather and f"\n[weather]\n{weather}\n")
+        scenario.fleet_path.write_text(ALL_SHAPES[shape].text() + tables)
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, contacts_of(shape))
         self._noise = noise
@@ -122,8 +137,14 @@ class Trial:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, begun_s)]
         if not begun_s and not self._noise:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
-            problems += [f"calm: with no fault, {event}" for event in failures if not is_move(event)]
-        return Outcome(problems, verdict.figures | {"moved": sum(map(is_move, self.events))})
+            problems += [
+                f"calm: with no fault, {event}" for event in without_cloud(failures) if not is_move(event)
+            ]
+        return Outcome(
+            problems,
+            verdict.figures
+            | {"moved": sum(map(is_move, self.events)), "cloudy": sum(map(is_cloudy, self.events))},
+        )
 
     # What the records say just now
 

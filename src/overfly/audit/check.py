@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from overfly.audit.answers import check_answers
+from overfly.audit.cloud import check_cloud
 from overfly.audit.commands import check_added_contacts, check_commands
 from overfly.audit.contacts import check_contacts
 from overfly.audit.context import Audit
@@ -128,6 +129,7 @@ def _check_products(audit: Audit, logs: Sequence[JobLog]) -> Figures:
     for log, job, sizes_mb, traces in _traced(audit, logs):
         products.add(log, job, sizes_mb, traces)
     products.finish()
+    check_cloud(audit, logs)
     return {
         "product_copies_remade": len(products.remakes_s),
         **percentiles("product_copy_p{}_s", products.remakes_s, (50, 100)),

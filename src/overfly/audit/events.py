@@ -47,6 +47,9 @@ class Failure(Logged):
     detail: object = None
     lag_s: float = 0.0
     """For an overrun, how far the node had fallen behind the clock."""
+    attempt: int = 0
+    cloud_percent: float = 0.0
+    """With `step`, these name a capture that was too cloudy, and say how cloudy."""
     job: str | None = None
     peer: str | None = None
     start: float | None = None

@@ -11,16 +11,19 @@ An event excuses a job if all of this holds for one node that it names:
 An overrun of a host may delay a job but must not break it, so it excuses a late job that it affected, but never a
 failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
 
+Cloud over a capture that asked for a limit excuses both: see `cloud.py`.
+
 A step, output or contact that is worse than its figure is a fault too, but only for the jobs that an event which names
 it says it has held up: see `variation.py`.
 
-In a run without faults, no failure event may name a job, unless an overrun, variation or the job's own plug-in is
-behind it.
+In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
+plug-in is behind it.
 """
 
 import math
 from collections.abc import Iterator
 
+from overfly.audit.cloud import cloudy_looks, is_excused_by_cloud
 from overfly.audit.context import Audit
 from overfly.audit.dependencies import Dependencies
 from overfly.audit.events import Booked, Failure, Ordered, Stored
@@ -45,7 +48,12 @@ _TOO_LATE = "was logged only once the job was late"
 def check_feasibility(audit: Audit, log: JobLog) -> None:
     if log.ending == "failed" or log.late(by_s=SKEW_S):
         _check_excuse(audit, log)
-    elif not (audit.outages.all or plug_in_failed(audit, log) or _was_held_up_by_variation(audit, log)):
+    elif not (
+        audit.outages.all
+        or plug_in_failed(audit, log)
+        or cloudy_looks(audit, log)
+        or _was_held_up_by_variation(audit, log)
+    ):
         _check_never_set_back(audit, log)
 
 
@@ -75,7 +83,11 @@ def _named(failure: Failure) -> str:
 
 def _check_excuse(audit: Audit, log: JobLog) -> None:
     failed = log.ending == "failed"
-    if explained(audit, log) or (plug_in_failed(audit, log) if failed else overran(audit, log)):
+    if (
+        explained(audit, log)
+        or is_excused_by_cloud(audit, log)
+        or (plug_in_failed(audit, log) if failed else overran(audit, log))
+    ):
         return
     dependencies = Dependencies(audit, log)
     named = [f"{_named(f)} {_objection(audit, log, dependencies, f)}" for f in audit.setbacks[log.key]]

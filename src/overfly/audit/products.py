@@ -19,7 +19,7 @@ from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
-from overfly.model.job import Job
+from overfly.model.job import Job, Step
 from overfly.processes.parallel import side_by_side
 
 _BATCH = 100
@@ -63,19 +63,9 @@ class Products:
             audit.flag(Rule.LINEAGE, f"job {log.key}: the product of {accepted.t:.1f} s {wrong}")
             return
         shots = {
-            event.step: Shot(
-                event.node,
-                step.lat,
-                step.lon,
-                event.start,
-                event.off_nadir_deg,
-                event.azimuth_deg,
-                step.outline,
-                step.baseline_s,
-            )
+            event.step: shot_of(event, job.step[event.step])
             for event in log.all(Captured)
             if accepted.attempts[event.step] == event.attempt
-            for step in [job.step[event.step]]
         }
         self._recipes.append(_Recipe(job, sizes_mb, shots, accepted.sha256))
 
@@ -131,6 +121,20 @@ class Products:
                         remade_s[node, time_s] = max(remade_s.get((node, time_s), 0), gap.until_s - time_s)
         self.remakes_s += remade_s.values()
         return None
+
+
+def shot_of(event: Captured, step: Step) -> Shot:
+    """Return all that determines the bytes of the capture that `event` reports."""
+    return Shot(
+        event.node,
+        step.lat,
+        step.lon,
+        event.start,
+        event.off_nadir_deg,
+        event.azimuth_deg,
+        step.outline,
+        step.baseline_s,
+    )
 
 
 def _wrong_lineage(log: JobLog, job: Job, accepted: Delivered) -> str | None:

@@ -45,6 +45,7 @@ class Rule(StrEnum):
     FAILED = "promise-5.failed"
     SET_BACK = "promise-5.set-back"
     VARIATION = "promise-5.variation"
+    CLOUD = "promise-5.cloud"
     EVENTS = "record.events"
     CLIENTS = "record.clients"
     FAULTS = "record.faults"

@@ -14,6 +14,7 @@ const CAUSES = {
   improved: "A faster plan was found",
   outage: "Moved before a planned outage",
   moved: "Made way for an urgent job",
+  cloudy: "A tile was too cloudy",
 };
 const BESIDE_PX = 412;
 /** A larger graph would push the timeline off the screen, so it goes below. */

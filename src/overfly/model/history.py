@@ -10,11 +10,11 @@ from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
 from overfly.model.plan import FlightNote, Plan
 
-Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage", "moved"]
+Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage", "moved", "cloudy"]
 """Why a plan was made. It is `improved` when a change, such as a satellite's return, allowed an earlier delivery.
 
 It is `outage` when the old plan needed a node during its planned outage, and `moved` when the job made way for an
-urgent one.
+urgent one. It is `cloudy` when a tile was too cloudy, and is captured again or delivered as it was at its clearest.
 """
 
 

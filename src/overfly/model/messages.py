@@ -28,6 +28,14 @@ BELIEVE_S = 4500
 """A satellite sends a spare copy of a piece once it has had no word of another holder for this long."""
 
 
+class CloudLimit(Struct, frozen=True, array_like=True):
+    """What a cloud mask does with a capture that has more cloud than `most_percent`: it yields no output for it."""
+
+    most_percent: float
+    keep_below_percent: float
+    """Such a capture is deleted unless it has less cloud than this, in which case its job may yet settle for it."""
+
+
 class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
     job: str
     revision: int
@@ -48,6 +56,8 @@ class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
     """For each step in `tasks`, when ground control booked its slot. Of two bookings that overlap, the later stands."""
     allowance_s: float = 0
     """How far the job's steps may move from their slots, either way. It is 0 until variation has been seen."""
+    cloud_limits: dict[str, CloudLimit] = {}
+    """The limit of each step in `tasks` that masks a capture which has one."""
 
 
 class Holding(Struct, frozen=True, array_like=True):
@@ -159,6 +169,8 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     Each has its real or expected end. That is infinite for a step that has no time left for it.
     """
     sending: tuple[Sending, ...] = ()
+    cloudy: tuple[tuple[Output, float], ...] = ()
+    """The captures that the mask has found too cloudy here, each with its cloud in per cent."""
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

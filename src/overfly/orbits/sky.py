@@ -89,7 +89,9 @@ class Sky:
             ]
             found_windows = parts[0] if len(parts) == 1 else _merged(parts)
             if target.min_sun_elevation_deg is not None or target.window:
-                found_windows = cut(found_windows, allowed_spans(target, self._fleet.epoch, start_s, end_s))
+                found_windows = cut_to(
+                    found_windows, allowed_spans(target, self._fleet.epoch, start_s, end_s)
+                )
             found.append(found_windows)
         return found
 
@@ -126,7 +128,7 @@ def _merged(parts: list[AccessWindows]) -> AccessWindows:
     return AccessWindows(satellite[order], start_s[order], end_s[order])
 
 
-def cut(found_windows: AccessWindows, spans_s: Floats) -> AccessWindows:
+def cut_to(found_windows: AccessWindows, spans_s: Floats) -> AccessWindows:
     """Return the parts of the access windows that lie in `spans_s`, which has rows of (start_s, end_s)."""
     start_s = np.maximum(found_windows.start_s, spans_s[:, :1])
     end_s = np.minimum(found_windows.end_s, spans_s[:, 1:])

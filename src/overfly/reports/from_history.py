@@ -14,6 +14,7 @@ _CAUSES: dict[Cause, str] = {
     "improved": "a faster plan became possible",
     "outage": "a node that it needed had a planned outage",
     "moved": "it made way for an urgent job",
+    "cloudy": "a tile was too cloudy",
 }
 
 

@@ -37,6 +37,7 @@ _FAILURES = {
     "step_suspended": "{node} was paused while it should have run a step",
     "admission_held_up": "{node} admitted it after trouble on the ground, which may have cost it time ({about})",
     "delivery_held_up": "{node} saw that its product was kept waiting on the ground ({about})",
+    "cloudy": "{node} found a tile too cloudy",
     "corrupt": "{node} found a piece corrupt",
 }
 
@@ -134,7 +135,9 @@ def _setbacks(log: JobLog, record: Record) -> Iterator[Setback]:
         yield Setback(failure.t, _noticed(failure) + (", and planned it again" if answer else ""))
     for change in changes:
         about = f", after telemetry about {', '.join(change.about)}" if change.about else ""
-        why = ", to make way for an urgent job" if change.cause == "moved" else about
+        why = {"moved": ", to make way for an urgent job", "cloudy": ", because of cloud"}.get(
+            change.cause or "", about
+        )
         yield Setback(change.t, f"{change.node} planned it again{why}")
 
 

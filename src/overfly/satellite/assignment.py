@@ -31,6 +31,8 @@ class Assignment:
     errors: list[StepError] = field(default_factory=list)
     set_back: bool = False
     """Whether any of the job's work on this satellite has ever deviated from the plan."""
+    cloudy: dict[Output, float] = field(default_factory=dict)
+    """The captures that the mask has found too cloudy here, and their cloud in per cent."""
 
     @property
     def tasks(self) -> tuple[Task, ...]:

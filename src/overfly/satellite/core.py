@@ -20,7 +20,7 @@ from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held, cut
-from overfly.imaging.imager import Imager
+from overfly.imaging.imager import Imager, cloud_in
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
@@ -45,7 +45,7 @@ from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery, Supply
 from overfly.satellite.copies import CopyKeeper
-from overfly.satellite.eviction import evictable
+from overfly.satellite.eviction import evictable, has_never_left
 from overfly.satellite.payload import Camera, Processor, TaskOutput
 from overfly.satellite.processors import Processors
 from overfly.satellite.spool import Spool, clear_spools
@@ -281,6 +281,22 @@ class Worker(Agent):
         self._assignments[task.output.job].errors.append(StepError(task.output, why[:ERROR_CHARACTERS]))
         self.drop(task, "operation_failed", why)
 
+    def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
+        limit = self._command_of(task).cloud_limits.get(task.output.step)
+        if limit is None or (percent := cloud_in(capture)) <= limit.most_percent:
+            return True
+        [source], job = task.inputs, task.output.job
+        assignment, found = self._assignments[job], {"step": source.step, "attempt": source.attempt}
+        self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)
+        assignment.cloudy[source] = percent
+        assignment.dropped.add(task.output)
+        if percent >= limit.keep_below_percent and has_never_left(
+            source, assignment, self.store, self.custody
+        ):
+            self._free([source])
+        self.report_setback(job)
+        return False
+
     def _command_of(self, task: Task) -> Command:
         command = self._assignments[task.output.job].command
         assert command is not None
@@ -470,6 +486,7 @@ class Worker(Agent):
             dropped=tuple(sorted(assignment.dropped)),
             detours=tuple(assignment.detours.values()),
             errors=tuple(assignment.errors),
+            cloudy=tuple(assignment.cloudy.items()),
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
                 Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)

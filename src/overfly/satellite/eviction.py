@@ -32,11 +32,20 @@ def evictable(
         (assignment, output)
         for assignment in assignments.values()
         for output in assignment.made
-        if not custody.has_copied(output) and all(s.output != output for s in assignment.launched)
-        if not any(held.source_routes for held in store.pieces(output).values())
+        if has_never_left(output, assignment, store, custody)
     ]
     for assignment in assignments.values():
         yield from assignment.unneeded_inputs()
     yield from (output for assignment, output in only_here if assignment.is_used_up(output, ending))
     if job not in assignments or not assignments[job].is_off_plan:
         yield from (output for assignment, output in only_here if assignment.is_off_plan)
+
+
+def has_never_left(output: Output, assignment: Assignment, store: Store, custody: Custody) -> bool:
+    """Return whether `output` was made here and has never been sent, so that it has had no second holder."""
+    return (
+        output in assignment.made
+        and not custody.has_copied(output)
+        and all(transfer.output != output for transfer in assignment.launched)
+        and not any(held.source_routes for held in store.pieces(output).values())
+    )

@@ -56,6 +56,8 @@ class Owner(Protocol):
         """Record that the task's plug-in raised, crashed, broke a limit, or returned an invalid raster."""
 
     def measured(self, step: StepMeasurement) -> None: ...
+    def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
+        """Return whether a step that has ended may yield its output. If its input is too cloudy, that is reported."""
 
     def report_setback(self, job: str) -> None: ...
 
@@ -243,6 +245,8 @@ class Processor:
             self._owner.measured(
                 StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
             )
+            if not self._owner.passes_cloud_limit(task, inputs[0]):
+                return
             attempts = {source.step: source.attempt for source in task.inputs}
             self._owner.made(
                 task, data, size_mb, lineage, "computed", start=execution.start_s, inputs=attempts

@@ -53,6 +53,8 @@ class JobTelemetry:
     """The same, but without the contacts that pieces have missed only by being late."""
     errors: dict[Output, str] = field(default_factory=dict)
     """The error message of each step attempt whose plug-in failed."""
+    cloudy: dict[Output, float] = field(default_factory=dict)
+    """The captures that a mask has found too cloudy, and their cloud in per cent."""
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
     """The nodes that carried each command, by plan revision and satellite.
 
@@ -86,6 +88,7 @@ class JobTelemetry:
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
         self.saved.update(report.saved)
         self.dropped.update(report.dropped)
+        self.cloudy.update(report.cloudy)
         self.errors.update((error.output, error.why) for error in report.errors)
         for detour in report.detours:
             self.missed.update(detour.about)

@@ -60,6 +60,8 @@ class RequestPlan(Struct):
     """The latest acceptable delivery time. A plan that delivers later is rejected."""
     otherwise: "RequestPlan | None" = None
     """The request to try next if this one yields no plan."""
+    settle: frozenset[str] = frozenset()
+    """The tiles that are to be made from their clearest capture, whatever their limits on cloud."""
 
 
 class ExtendStorage(Struct):

@@ -30,14 +30,17 @@ class Attempts:
     def supersede(self, plan: Plan) -> list[Log]:
         """Mark a replaced attempt as superseded once the step's new attempt is saved, and return the events to log.
 
-        Until then, the replaced attempt may be the step's only saved result. One that may yet be revived is kept too.
+        Until then, the replaced attempt may be the step's only saved result. One that may yet be revived is kept too,
+        and so is a cloudy capture, for which the job may yet settle.
         """
         if not self.replaced:
             return []
         chosen = {task.output for task in plan.tasks}
         saved = {output.step for output in chosen if output in self._telemetry.saved}
         outputs = sorted(
-            o for o in self.replaced - chosen if o.step in saved and not self.revival.is_awaited(o)
+            o
+            for o in self.replaced - chosen - self._telemetry.cloudy.keys()
+            if o.step in saved and not self.revival.is_awaited(o)
         )
         self.replaced.difference_update(outputs)
         self.superseded.update(outputs)

@@ -43,7 +43,8 @@ class Commands:
             if (
                 old
                 and node not in plan.command_routes
-                and (old.tasks, old.transfers) == (new.tasks, new.transfers)
+                and (old.tasks, old.transfers, old.cloud_limits)
+                == (new.tasks, new.transfers, new.cloud_limits)
             ):
                 continue
             self.latest[node], way = new, plan.command_routes.get(node)
@@ -122,6 +123,7 @@ def _command(
         output.step: job.readers[output.step] for task in tasks for output in (*task.inputs, task.output)
     }
     booked_s = {task.output.step: live.booked_s(task.output.step) for task in tasks}
+    limits = ((task.output.step, live.cloud_limit(task.inputs[0].step)) for task in tasks if task.inputs)
     return Command(
         job.key,
         plan.revision,
@@ -134,4 +136,5 @@ def _command(
         plan.is_repaired,
         booked_s,
         allowance_s,
+        cloud_limits={step: limit for step, limit in limits if limit},
     )

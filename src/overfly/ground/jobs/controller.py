@@ -280,7 +280,8 @@ class JobController:
                 if blamed
                 else self._setbacks.latest or "the cause is unknown"
             )
-            self._end(replace(self.record, status="failed", reason=f"{decision.reason}; {cause}"))
+            reason = decision.reason if decision.names_its_cause else f"{decision.reason}; {cause}"
+            self._end(replace(self.record, status="failed", reason=reason))
         elif decision is None:
             self._follow()
         else:
@@ -296,10 +297,12 @@ class JobController:
                 self._actions.append(act.Log("parked", {"reason": plan.reason, "for_s": plan.retry_after_s}))
             return self._decide(decision)
         if asked:
-            self._replanner.planned(asked, live)
-        self._save_plan(plan, asked.cause if asked else "plan_broken")
+            self._replanner.planned(asked, live, plan)
+            self._save_plan(plan, asked.cause, asked.settle)
+        else:
+            self._save_plan(plan, "plan_broken")
 
-    def _save_plan(self, plan: Plan, cause: Cause) -> None:
+    def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
         live, chosen = self.live, {task.output for task in plan.tasks}
         self._copies.replan(live.plan, plan)
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
@@ -315,7 +318,9 @@ class JobController:
             live,
             plan=plan,
             relied_on=live.relied_on | plan.nodes(),
-            reruns=live.reruns + is_rerun,
+            reruns=live.reruns + (is_rerun and cause != "cloudy"),
+            looks=self._replanner.retakes.looks(live),
+            settled=live.settled | settle,
             revisions=(*live.revisions, revision),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,

@@ -5,6 +5,7 @@ announced, and when its product is overdue. A review estimates the job's state a
 
 | cause | applies when | the new plan is taken if |
 |---|---|---|
+| `cloudy` | the mask has found a capture too cloudy: see `retakes.py` | it keeps the job on time |
 | `plan_broken` | the product would come late, or never | there is one |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
@@ -19,7 +20,7 @@ Most such searches gain nothing, so they are spaced out, and are put off while t
 
 Repairs that break one after another show that ground control does not yet know who is down. So each doubles the wait
 for the next. A job is *stalled* while it has no repair, and *parked* if that is because the fleet is overcommitted: see
-`planning/headroom.py`. Only a job whose plan a fault has broken is ever parked or given up.
+`planning/headroom.py`. Only a job that a fault or cloud has set back is ever parked or given up.
 """
 
 import math
@@ -37,16 +38,19 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import Reported
 from overfly.ground.jobs.precautions import Precautions
+from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
 from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import Output, Plan, PlanRequest, Progress, Refusal
+from overfly.planning.planner import HORIZON_S
 
 
 class GiveUp(NamedTuple):
     reason: str
+    names_its_cause: bool = False
 
 
 Decision = RequestPlan | ExtendStorage | GiveUp | None
@@ -73,7 +77,7 @@ class Replanner:
         planners_are_behind: Callable[[], bool],
     ) -> None:
         self._state, self._telemetry, self._attempts, self._setbacks = state, telemetry, attempts, setbacks
-        self._copies = copies
+        self._copies, self.retakes = copies, Retakes(state, telemetry, attempts.revival)
         self._policy, self._planners_are_behind = state.fleet.policy.repair, planners_are_behind
         self._first_delivery_s, self._uplink_s = first.delivery_s, first.uplink_s
         self._not_before_s = 0.0
@@ -150,7 +154,9 @@ class Replanner:
             is_lost = self._state.now_s >= self._lost_s(live.plan)
             return self._if_broken(record, live) if is_lost else self._if_outage_ahead(record, live)
         self.needs_review = False
-        return self._first_decision(record, live, self._if_broken, self._if_outage_ahead, self._if_good_news)
+        return self._first_decision(
+            record, live, self._if_cloudy, self._if_broken, self._if_outage_ahead, self._if_good_news
+        )
 
     def _first_decision(
         self, record: JobRecord, live: LiveJob, *rules: Callable[[JobRecord, LiveJob], Decision]
@@ -161,6 +167,17 @@ class Replanner:
         if self._state.now_s >= live.plan.delivery_s + self._policy.overdue_s:
             self._wait(self._policy.min_gap_s)
         return None
+
+    def _if_cloudy(self, record: JobRecord, live: LiveJob) -> Decision:
+        """Request a plan that captures again the tiles that were too cloudy. It mends any other damage as well."""
+        if not self.retakes.too_cloudy(live):
+            return None
+        self._outage_review_s, self._may_improve = math.inf, False
+        blamed = JobEstimate(self._state, live.plan, self._telemetry).blamed
+        self.blamed = sorted(blamed & self._state.detector.down.keys())
+        if self.blamed:
+            self._setbacks.log("plan_broken", self.blamed, live)
+        return RequestPlan("cloudy", live.plan, self.blamed, self.retakes.by_s(record, live))
 
     def _if_broken(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a repair if the plan would deliver late or never, or if an output has lost its second copy.
@@ -242,8 +259,9 @@ class Replanner:
 
         It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
         """
-        leaving = self._state.outages.crossing(asked.basis, self._state.now_s)
-        estimate = JobEstimate(self._state, asked.basis, self._telemetry, leaving)
+        basis = self.retakes.basis(asked.basis, live, asked.settle)
+        leaving = self._state.outages.crossing(basis, self._state.now_s)
+        estimate = JobEstimate(self._state, basis, self._telemetry, leaving)
         is_broken = asked.cause == "plan_broken" and estimate.is_delayed
         self._planned_around = (
             self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
@@ -251,7 +269,7 @@ class Replanner:
         progress = self._progress(live, estimate)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
-        in_use |= {task.node for task in asked.basis.tasks if task.output.step in progress.waiting}
+        in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}
         if not self._precautions.trusts_trail(live.plan, progress):
             progress = replace(progress, trail=())
         avoid = (self._state.to_avoid() - in_use).union(
@@ -259,7 +277,8 @@ class Replanner:
         )
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
-        due_s = record.due_s + self._policy.grace_s
+        due_s = min(record.due_s + self._policy.grace_s, asked.by_s if asked.cause == "cloudy" else math.inf)
+        cloudy_s = {look.capture.output.step: look.capture.start_s for look in self.retakes.looks(live)}
         return PlanRequest(
             live.job,
             from_s,
@@ -269,6 +288,7 @@ class Replanner:
             progress,
             afresh=asked.cause == "improved",
             broken=broken,
+            cloudy_s=cloudy_s,
         )
 
     def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
@@ -292,8 +312,10 @@ class Replanner:
         """Note that the job has made way for an urgent one. Nobody is to blame, and no time is to be won back."""
         self.blamed, self._first_delivery_s = [], plan.delivery_s
 
-    def planned(self, asked: RequestPlan, live: LiveJob) -> None:
+    def planned(self, asked: RequestPlan, live: LiveJob, plan: Plan) -> None:
         """Note that the request `asked` has produced a new plan, and set the earliest time for the next review."""
+        if asked.cause == "cloudy":
+            self._first_delivery_s = plan.delivery_s  # The wait for a clear look is no time to be won back.
         self.blamed = sorted(self._planned_around.union(asked.about))
         if len(self.blamed) > len(asked.about):  # Once the plan is repaired, no review could find these.
             self._setbacks.log(asked.cause, self.blamed, live)
@@ -316,7 +338,9 @@ class Replanner:
             return self._first_decision(record, live, self._if_good_news)
         if asked.cause == "improved":
             return asked.otherwise
-        now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause == "plan_broken"
+        if not asked.settle and (decision := self._out_of_looks(asked, record, live)):
+            return decision
+        now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause in ("plan_broken", "cloudy")
         stall.since_s = now_s if stall.since_s is None else stall.since_s
         if is_broken and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
             return GiveUp(f"no new plan could be found ({refusal.reason})")
@@ -326,6 +350,19 @@ class Replanner:
                 return GiveUp(f"{refusal.reason}, and it would be {late_s / 3600:.0f} hours late")
         self._wait(max(self._policy.retry_s, refusal.retry_after_s or 0), then_review=True)
         return self._extend_storage(record, live) if is_broken else None
+
+    def _out_of_looks(self, asked: RequestPlan, record: JobRecord, live: LiveJob) -> Decision:
+        """Settle for the best, or give up, if tiles have been too cloudy and no plan can capture them again in time.
+
+        A deadline beyond the planner's horizon leaves the job stalled instead, so it tries again.
+        """
+        if asked.cause == "copy_lost" or record.due_s > self._state.now_s + HORIZON_S:
+            return None
+        if live.job.if_cloudy == "deliver_best" and (tiles := self.retakes.unmet(live)):
+            return replace(asked, by_s=math.inf, settle=tiles)
+        return (
+            GiveUp(self.retakes.reason(live), names_its_cause=True) if self.retakes.too_cloudy(live) else None
+        )
 
     def _extend_storage(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:
         """Return an action that extends the storage reservations for the job's data while it waits for a repair.

@@ -6,7 +6,7 @@ whole output. It comes back together with the attempts that it was made from, an
 again, so that a product never mixes two attempts of one step.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -53,13 +53,16 @@ class Revival:
 
         It is only a basis for the planner. Every other step keeps its attempt, unless one of its inputs has changed.
         """
-        if not (revived := self._choose(plan)):
-            return None
+        revived = self._choose(plan)
+        return self.with_attempts(plan, revived) if revived else None
+
+    def with_attempts(self, plan: Plan, attempts: Mapping[str, Task | None]) -> Plan:
+        """Return `plan` with these steps put back to earlier attempts, or left for the planner where that is None."""
         tasks: dict[str, Task] = {}
         for task in plan.tasks:
             step, inputs = task.output.step, tuple(tasks[source.step].output for source in task.inputs)
             unplanned = replace(task, output=Output(plan.job, step, _NO_ATTEMPT), inputs=inputs)
-            tasks[step] = revived.get(step, task if inputs == task.inputs else unplanned)
+            tasks[step] = attempts.get(step, task if inputs == task.inputs else None) or unplanned
         outputs = {task.output for task in tasks.values()}
         # No satellite has a command for the tasks that are put back. They count only by the outputs that exist.
         self._telemetry.dropped |= outputs.difference(task.output for task in plan.tasks)
@@ -96,7 +99,9 @@ class Revival:
         return {
             output
             for output, pieces in report.held.items()
-            if output in self._tasks and len(pieces) == artifact(self._tasks[output].size_mb).piece_count
+            if output in self._tasks
+            and output not in self._telemetry.cloudy
+            and len(pieces) == artifact(self._tasks[output].size_mb).piece_count
         }
 
 

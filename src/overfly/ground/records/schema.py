@@ -13,6 +13,7 @@
 The leader changes them only through `writer.py`.
 """
 
+import math
 import zlib
 from collections.abc import AsyncIterator
 
@@ -21,8 +22,8 @@ from msgspec import Struct, msgpack
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
-from overfly.model.messages import Run
-from overfly.model.plan import Plan, Refusal
+from overfly.model.messages import CloudLimit, Run
+from overfly.model.plan import Plan, Refusal, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
 
 LEADER = "leader"
@@ -50,6 +51,13 @@ MAX_MOVED_BYTES = 1_500_000
 """The most that the jobs that make way for an urgent one may add to its write."""
 
 
+class Look(Struct, frozen=True):
+    """A capture that turned out too cloudy."""
+
+    capture: Task
+    cloud_percent: float
+
+
 class LiveJob(Struct, frozen=True):
     """Everything that a new leader needs to take over a job."""
 
@@ -70,9 +78,22 @@ class LiveJob(Struct, frozen=True):
     """The site that led when this plan was made, and sent its commands."""
     rebooked_s: dict[str, float] = {}
     """For each step whose task has changed since the first plan, when its present slot was booked."""
+    looks: tuple[Look, ...] = ()
+    """The captures that had turned out too cloudy when this plan was made: see `jobs/retakes.py`."""
+    settled: frozenset[str] = frozenset()
+    """The captures whose limit on cloud has been lifted, so that the job delivers its best."""
 
     def booked_s(self, step: str) -> float:
         return self.rebooked_s.get(step, self.revisions[0].at_s)
+
+    def cloud_limit(self, capture: str) -> CloudLimit | None:
+        """Return what the mask is to hold the step `capture` to, if anything."""
+        if (most_percent := self.job.step[capture].max_cloud_percent) is None or capture in self.settled:
+            return None
+        earlier = (look.cloud_percent for look in self.looks if look.capture.output.step == capture)
+        return CloudLimit(
+            most_percent, min(earlier, default=math.inf) if self.job.if_cloudy == "deliver_best" else 0
+        )
 
     def last_uses_s(self) -> dict[str, float]:
         """Return, for each node in any revision of the plan, the time after which no more of the job's data is due."""

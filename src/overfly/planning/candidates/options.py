@@ -161,7 +161,10 @@ def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[
         return []
     done_s = np.cumsum(graph.slots_s(steps)) - graph.slots_s(steps)
     halfway = int(np.abs(done_s - graph.slots_s(steps).sum() / 2).argmin())
-    cuts = {cut: (graph.slots_s(steps[:cut]), _Offload(tier, steps[cut:])) for cut in (0, halfway)}
+    # A tile with a limit on cloud leaves only once it has passed the mask.
+    first = int(tile.capture.max_cloud_percent is not None)
+    places = (cut for cut in (first, max(first, halfway)) if cut < len(steps))
+    cuts = {cut: (graph.slots_s(steps[:cut]), _Offload(tier, steps[cut:])) for cut in places}
     firsts_s = group.flights.start_s.min(axis=1)
     for option, busy_until_s in {o.option: o.ready_s for o in group.captures}.items():
         node, limit_s = option.node, min(busy_until_s + 100, by_s)

@@ -5,13 +5,14 @@ access window for each of the scene's captures, or for some of them.
 """
 
 import math
-from collections.abc import Set
+from collections.abc import Callable, Set
 from typing import NamedTuple
 
 import numpy as np
 
 from overfly.model.job import Step
-from overfly.orbits.sky import Sky
+from overfly.orbits.kernel import Floats
+from overfly.orbits.sky import Sky, cut_to
 from overfly.planning.problem.job_graph import TilePipeline
 from overfly.planning.problem.problem import Problem
 from overfly.resources.timelines import NEVER, Ints
@@ -35,10 +36,15 @@ class Overflights(NamedTuple):
 class Scene:
     """A group of a job's tiles that lie close together, and their access windows, which are computed on demand."""
 
-    def __init__(self, sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> None:
+    def __init__(
+        self, sky: Sky, problem: Problem, pipelines: list[TilePipeline], spans_s: Floats | None = None
+    ) -> None:
+        """If `spans_s` is given, only the access windows within its rows of (start_s, end_s) count."""
         self.pipelines = pipelines
-        self._sky, self._problem = sky, problem
-        self._from_s = max(problem.now_s, math.ceil(problem.request.start_s))
+        self._sky, self._problem, self._spans_s = sky, problem, spans_s
+        self._from_s = max(
+            problem.now_s, math.ceil(problem.request.start_s if spans_s is None else spans_s[0, 0])
+        )
         self._known_s = self._from_s
         self._windows = np.empty((4, 0), np.int64)
         """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""
@@ -87,6 +93,8 @@ class Scene:
         found = self._sky.access_windows_of(
             [pipeline.capture for pipeline in self.pipelines], from_s, until_s
         )
+        if self._spans_s is not None:
+            found = [cut_to(windows, self._spans_s) for windows in found]
         satellite = np.concatenate([windows.satellite for windows in found]).astype(np.int64)
         start_s = np.ceil(np.concatenate([windows.start_s for windows in found]))
         end_s = np.floor(np.concatenate([windows.end_s for windows in found]) - fleet.settings.access_guard_s)
@@ -101,8 +109,16 @@ class Scene:
         self._windows, self._known_s = np.concatenate((self._windows[:, ~cut], fresh), axis=1), until_s
 
 
-def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list[Scene]:
-    """Group a job's tile pipelines into scenes: tiles that lie close together and are ordered on the same terms."""
+def scenes_of(
+    sky: Sky,
+    problem: Problem,
+    pipelines: list[TilePipeline],
+    prefer: Callable[[list[Step]], Floats | None] = lambda _: None,
+) -> list[Scene]:
+    """Group a job's tile pipelines into scenes: tiles that lie close together and are ordered on the same terms.
+
+    `prefer` may confine a scene, given its captures, to some spans of time.
+    """
     groups: list[list[TilePipeline]] = []
     within_deg = problem.policy.search.scene_deg
     for pipeline in pipelines:
@@ -113,7 +129,7 @@ def scenes_of(sky: Sky, problem: Problem, pipelines: list[TilePipeline]) -> list
             groups.append([pipeline])
         else:
             near.append(pipeline)
-    return [Scene(sky, problem, group) for group in groups]
+    return [Scene(sky, problem, group, prefer([pipeline.capture for pipeline in group])) for group in groups]
 
 
 def apart_deg(a: Step, b: Step) -> float:

@@ -187,7 +187,9 @@ class Work:
             must_capture = root in self.steps
             # A tile that is late because one of its steps runs long would be no quicker for a new capture.
             is_running = not self.running.isdisjoint(steps)
-            pipeline = pipeline if must_capture or (may_capture and not is_running) else None
+            # Nor is data given up for a capture that may turn out cloudy.
+            is_kept = is_running or graph.job.step[root].max_cloud_percent is not None
+            pipeline = pipeline if must_capture or (may_capture and not is_kept) else None
             branches.append(Branch(tuple(names), pipeline, None if must_capture else left))
         return branches
 

@@ -38,8 +38,8 @@ _TOLD_BY_INCIDENTS = (
     "copy_lost",
 )
 """The failures of which one fault causes dozens. The leader's `incident` events tell of them all."""
-_ROUTINE = ("slow_step", "slow_contact", "large_output")
-"""The failures that nearly every job has in a world that varies. They are in the job's events, and not in this log."""
+_ROUTINE = ("slow_step", "slow_contact", "large_output", "cloudy")
+"""The failures that are part of every day, with variation or weather. They are in the job's events, and not here."""
 
 
 class OperatorLog:

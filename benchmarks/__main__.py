@@ -14,6 +14,7 @@ NAMES = (
     "main_job",
     "overload",
     "paper_day",
+    "cloud",
     "alternatives",
     "scale",
     "weeks",

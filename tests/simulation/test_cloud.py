@@ -1,12 +1,14 @@
 """Captures with a limit on cloud, under weather that each story scripts. All end with the record being checked."""
 
 import re
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
+from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
 from tests.simulation.stage import SUBMITTED_S, Stage, chain, job
 from tests.simulation.test_capture_terms import asking
@@ -79,6 +81,7 @@ def test_a_job_that_never_gets_a_clear_look_fails_with_that_reason(tmp_path: Pat
         rf"too cloudy: 'cap' had 100% cloud at best, in {len(looks(stage))} captures", record.reason
     )
     assert record.due_s - 2 * HOUR_S < record.ended_s <= record.due_s
+    assert min(b["start"] - a["start"] for a, b in pairwise(stage.all("captured"))) >= 1800
 
     # The check takes neither the job's word for its limit nor the satellite's for the cloud.
     write_workload(
@@ -120,4 +123,14 @@ def test_a_satellite_that_forgets_its_verdict_does_not_let_the_tile_through(tmp_
     stage = under(tmp_path, CLEARS_UP, order(if_cloudy="deliver_best"))
     stage.strike("reboot", stage.until("failure", kind="cloudy")["node"], for_s=60)
     stage.keeps_every_promise()
+    assert stage.all("delivered")[0]["attempts"]["cap"] not in looks(stage)
+
+
+def test_a_cloudy_tile_that_a_restart_brings_back_is_not_used(tmp_path: Path) -> None:
+    stage = under(tmp_path, CLEARS_UP, order())
+    stage.until("booked")
+    mask = stage.plan("a").tasks[1]
+    stage.inject(Fault(mask.end_s + 60, "rollback", mask.node, for_s=60, age_s=100))
+    stage.keeps_every_promise()
+    assert stage.all("kept", step="cap", attempt=1) and 1 in looks(stage)
     assert stage.all("delivered")[0]["attempts"]["cap"] not in looks(stage)

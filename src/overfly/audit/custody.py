@@ -231,10 +231,19 @@ def _steps_needed_s(log: JobLog, job: Job, saved_s: dict[Output, float]) -> dict
 def _taken_later(trace: Trace, part: Part, holding: Holding) -> Stored | None:
     """Return a `stored` event that shows a receiver storing `part` only after its sender had released it, or None.
 
-    `holding` is the sender's copy.
+    `holding` is the sender's copy. If the sender has the part again later, as when a restart undoes a deletion, what it
+    sends from then on comes from that copy, which is checked in its own turn.
     """
+    again = (
+        other.from_s
+        for other in part.holdings
+        if other.node == holding.node and other.from_s > holding.until_s
+    )
+    again_s = min(again, default=math.inf)
     for event in trace.events:
-        passed_on = type(event) is Stored and event.source == holding.node and event.t > holding.until_s
+        passed_on = (
+            type(event) is Stored and event.source == holding.node and holding.until_s < event.t <= again_s
+        )
         if passed_on and part in trace.parts_of(event) and holding.node not in part.holders(event.t):
             return cast(Stored, event)
     return None

@@ -42,9 +42,9 @@ class Scene:
         """If `spans_s` is given, only the access windows within its rows of (start_s, end_s) count."""
         self.pipelines = pipelines
         self._sky, self._problem, self._spans_s = sky, problem, spans_s
-        self._from_s = max(
-            problem.now_s, math.ceil(problem.request.start_s if spans_s is None else spans_s[0, 0])
-        )
+        cloudy_s = max(problem.request.cloudy_s.get(pipeline.capture.id, -math.inf) for pipeline in pipelines)
+        from_s = problem.request.start_s if spans_s is None else spans_s[0, 0]
+        self._from_s = math.ceil(max(problem.now_s, from_s, cloudy_s + problem.policy.cloud.min_gap_s))
         self._known_s = self._from_s
         self._windows = np.empty((4, 0), np.int64)
         """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""

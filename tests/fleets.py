@@ -4,6 +4,8 @@ import json
 from functools import cache
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, parse_fleet
@@ -23,7 +25,8 @@ def kestrel() -> Fleet:
 
 @cache
 def small() -> Fleet:
-    return load_fleet(SMALL)
+    """The small example fleet, with captures that are as bright by night as by day."""
+    return replace(load_fleet(SMALL), weather=None)
 
 
 def small_ground_text(backhaul_mbps: float = 1000) -> str:

@@ -23,6 +23,16 @@ def test_a_release_before_the_next_holder_has_it(draft: Draft) -> None:
     draft.breaks(Rule.CUSTODY, "e-000 stored it only at 205.0 s")
 
 
+def test_a_lone_copy_that_a_restart_brings_back_is_held_to_custody_from_then_on(draft: Draft) -> None:
+    draft.piece(161, CAMERA, "released", "cap")
+    draft.fault(162, "reboot", CAMERA, 1)
+    draft.piece(164, CAMERA, "kept", "cap")
+    draft.piece(195, CAMERA, "released", "cap", offset_mb=500, size_mb=500)
+    draft.drop("saved")
+    violations = [v.message for v in draft.verdict().violations if v.rule == Rule.CUSTODY]
+    assert len(violations) == 1 and "released it at 195.0 s" in violations[0]
+
+
 def make_a_third_copy(draft: Draft) -> None:
     draft.stored(250, SPARE, "cap", WORKER)
     draft.piece(340, SPARE, "released", "cap")

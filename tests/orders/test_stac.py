@@ -4,6 +4,7 @@ from importlib.resources import files
 
 import jsonschema
 import pytest
+from msgspec.structs import replace
 from pystac.validation import JsonSchemaSTACValidator
 from shapely.geometry import Point, shape
 
@@ -11,13 +12,15 @@ from overfly.imaging.imager import Imager
 from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
+from overfly.model.fleet import Weather
 from overfly.model.job import Delivery, JobRecord
 from overfly.orders.stac import EXTENSIONS, stac_item
 from tests.fleets import small
+from tests.weather.files import write_grib
 
 
-def item_of(*shots):
-    imager = Imager(small())
+def item_of(*shots, weather=None):
+    imager = Imager(replace(small(), weather=weather))
     tiles = [imager.capture(shot, 3000, product=False) for shot in shots]
     product = imager.compute("mosaic", tiles, 2700, product=True)
     delivery = Delivery("mosaic", {"cap0": 1, "mosaic": 2}, hashlib.sha256(product).hexdigest(), 2700)
@@ -28,7 +31,9 @@ def item_of(*shots):
 @pytest.mark.parametrize("lon", [23.6, 179.9])
 def test_an_item_is_valid_and_says_who_captured_when_and_from_where(lon):
     east = (lon + 0.2 + 180) % 360 - 180
-    item, product = item_of(Shot("b-007", 38, east, 700, 41.5, -20), Shot("a-001", 38, lon, 60, 12, 80))
+    item, product = item_of(
+        Shot("b-007", 38, east, 700, 41.5, -20), Shot("a-001", 38, lon, 60, 12, 80), weather=Weather()
+    )
 
     # pystac carries the schemas, so nothing is fetched.
     JsonSchemaSTACValidator().validate_core(item, "Feature", item["stac_version"])
@@ -47,6 +52,20 @@ def test_an_item_is_valid_and_says_who_captured_when_and_from_where(lon):
     assert item["assets"]["product"]["file:checksum"] == "1220" + hashlib.sha256(product).hexdigest()
     assert all(shape(item["geometry"]).contains(Point(x, 38)) for x in (lon, east))
     assert shape(item["geometry"]).area < 0.1
+
+
+def test_an_item_has_the_cloud_of_its_captures_unless_they_were_too_dark_to_tell(tmp_path):
+    west_is_overcast = write_grib(
+        tmp_path / "w.grib2", dict.fromkeys((0, 24), [100] * 4 + [0] * 4), (20, 30, 28, 46)
+    )
+    weather = Weather(dark=True, grib=str(west_is_overcast))
+    (noon, _), (night, _) = (
+        item_of(*(Shot("a-001", 38, lon, time_s, 12, 80) for lon in (23, 25)), weather=weather)
+        for time_s in (36_000, 0)
+    )
+    assert noon["properties"]["eo:cloud_cover"] == pytest.approx(50, abs=2)
+    assert [round(c["cloud_cover"], -1) for c in noon["properties"]["overfly:captures"]] == [100, 0]
+    assert "eo:cloud_cover" not in night["properties"] and "/eo/" not in str(night["stac_extensions"])
 
 
 def test_the_head_of_a_large_product_tells_as_much_as_the_whole():

@@ -27,7 +27,7 @@ def with_weather(**weather: object) -> Fleet:
 
 
 def capture(fleet: Fleet, lat: float, lon: float, time_s: float) -> bytes:
-    return Imager(fleet).capture(Shot("", lat, lon, time_s, 20, 30), 3000, product=False)
+    return Imager(fleet).capture(Shot("", float(lat), float(lon), float(time_s), 20, 30), 3000, product=False)
 
 
 def test_seeded_weather_has_the_earths_share_of_cloud() -> None:

@@ -37,20 +37,22 @@ class Conditions:
     def __init__(self, ground: Earth, fleet: Fleet) -> None:
         self._ground, self._cover, self._epoch = ground, cloud_cover(fleet), fleet.epoch
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
+        # The weather's cloud replaces that of the synthetic Earth, and comes on top of any in the user's scenes.
+        self._under_the_weather = ground.cloudless if self._cover and not fleet.scenes else ground.seen
         self.cloudless, self.earlier = ground.cloudless, ground.earlier
 
     def seen(self, grid: Grid, time_s: float) -> Words:
-        if self._cover is None:
-            words = np.array(self._ground.seen(grid, time_s))
-        else:
-            words = np.array(self._ground.cloudless(grid, time_s))
+        words = np.array(self._under_the_weather(grid, time_s))
+        if self._cover is not None:
             _cloud_over(words, grid, self._cover, time_s)
-        if self._is_dark_at_night and (darkness := self._darkness(grid, time_s)):
+        if darkness := self.darkness(grid, time_s):
             _darken(words, darkness)
         return words
 
-    def _darkness(self, grid: Grid, time_s: float) -> int:
+    def darkness(self, grid: Grid, time_s: float) -> int:
         """Return how dark it is in the middle of `grid`, from 0 by day to 256 by night."""
+        if not self._is_dark_at_night:
+            return 0
         lon = grid.lon + (grid.width * grid.lon_per_column + grid.height * grid.lon_per_row) / 2
         lat = grid.lat + (grid.width * grid.lat_per_column + grid.height * grid.lat_per_row) / 2
         days = np.array([days_since_j2000(self._epoch) + time_s / 86_400])

@@ -20,9 +20,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from overfly.imaging import conditions
-from overfly.imaging.clouds import cloud_percent
 from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import ordered
+from overfly.imaging.clouds import cloud_percent
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
 from overfly.imaging.feature_collection import write_collection
@@ -87,12 +87,12 @@ class Imager:
     def capture(self, shot: Shot, size_mb: float, *, product: bool) -> bytes:
         if self._settings.is_large(size_mb):
             return b"".join(self.stream(shot, size_mb, product=product).chunks)
-        return self._output(photograph(self._earth, _in_floats(shot), self._pixels(size_mb)), b"", product)
+        return self._output(self._photograph(shot, self._pixels(size_mb)), b"", product)
 
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
         """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
-        pixels = self._pixels(size_mb)
-        return stream_capture(self._earth, _in_floats(shot), pixels, self._epoch, product=product)
+        [shot] = self._photograph(shot, 0).shots  # Its cloud is judged from a thumbnail.
+        return stream_capture(self._earth, shot, self._pixels(size_mb), self._epoch, product=product)
 
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
         """Run operation `op` and return its output.
@@ -130,6 +130,16 @@ class Imager:
         result = replace(work(results, Context(self._pixels(size_mb), self._earth, ground)), shots=shots)
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
 
+    def _photograph(self, shot: Shot, pixels: int) -> Raster:
+        raster = photograph(self._earth, _in_floats(shot), pixels)
+        if not isinstance(self._earth, conditions.Conditions) or self._earth.darkness(
+            raster.grid, shot.time_s
+        ):
+            return raster
+        return replace(
+            raster, shots=(replace(raster.shots[0], cloud_percent=round(cloud_percent(raster), 1)),)
+        )
+
     def _pixels(self, size_mb: float) -> int:
         return round(size_mb * self._pixels_per_mb)
 
@@ -150,7 +160,9 @@ class Imager:
 
 def cloud_in(capture: bytes) -> float:
     """Return the share of a capture that the mask finds to be cloud, to a tenth of a per cent."""
-    return round(cloud_percent(decode(capture)), 1)
+    raster = decode(capture)
+    assert isinstance(raster, Raster), "`parse_job` lets only a capture have a limit on cloud"
+    return round(cloud_percent(raster), 1)
 
 
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:

@@ -35,6 +35,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     outline: Outline = ()
     baseline_s: float | None = None
     """This and `outline` are those of the capture's `Step`."""
+    cloud_percent: float | None = None
+    """What the mask finds in the capture. It is noted on board if the fleet has `[weather]`, and there is daylight."""
 
 
 class Band(Struct, frozen=True, array_like=True):

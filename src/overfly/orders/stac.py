@@ -6,7 +6,9 @@ view furthest off nadir, and `overfly:captures` lists every tile's.
 """
 
 from datetime import timedelta
+from statistics import fmean
 
+from overfly.imaging.camera import window_of
 from overfly.imaging.footprints import footprint
 from overfly.imaging.product import describe
 from overfly.imaging.provenance import Provenance
@@ -15,7 +17,7 @@ from overfly.model.job import JobRecord
 from overfly.model.job_format import GEOJSON
 
 COG_TYPE = "image/tiff; application=geotiff; profile=cloud-optimized"
-EXTENSIONS = {"file": "2.1.0", "projection": "2.0.0", "raster": "1.1.0", "view": "1.0.0"}
+EXTENSIONS = {"eo": "1.1.0", "file": "2.1.0", "projection": "2.0.0", "raster": "1.1.0", "view": "1.0.0"}
 
 _SHA256_MULTIHASH = "1220"
 
@@ -27,13 +29,15 @@ def stac_item(
     assert record.delivery is not None and record.ended_s is not None, "only for a delivered job"
 
     shown = describe(head)
+    unused = {"projection", "raster"} if shown.is_detections else set()
+    unused |= set() if _cloud_cover(shown) else {"eo"}
     return {
         "type": "Feature",
         "stac_version": "1.1.0",
         "stac_extensions": [
             f"https://stac-extensions.github.io/{name}/v{version}/schema.json"
             for name, version in EXTENSIONS.items()
-            if not (shown.is_detections and name in ("projection", "raster"))
+            if name not in unused
         ],
         "id": record.key,
         "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
@@ -74,6 +78,16 @@ def _grid_properties(shown: Provenance) -> dict[str, object]:
     }
 
 
+def _cloud_cover(shown: Provenance) -> dict[str, object]:
+    """Return the property for the cloud that the mask found in the product's captures, or none if any is unknown."""
+    known = [
+        (shot.cloud_percent, window_of(shot).ground) for shot in shown.shots if shot.cloud_percent is not None
+    ]
+    if len(known) < len(shown.shots):
+        return {}
+    return {"eo:cloud_cover": round(fmean(*zip(*known, strict=True)), 1)}
+
+
 def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, object]:
     def when(time_s: float) -> str:
         return f"{(fleet.epoch + timedelta(seconds=time_s)).replace(tzinfo=None).isoformat('T', 'seconds')}Z"
@@ -92,6 +106,7 @@ def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, 
         "view:off_nadir": round(steepest.off_nadir_deg, 2),
         "view:azimuth": round(steepest.azimuth_deg % 360, 2),
         **({} if shown.is_detections else _grid_properties(shown)),
+        **_cloud_cover(shown),
         "overfly:satellites": satellites,
         "overfly:captures": [
             {
@@ -101,6 +116,7 @@ def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, 
                 "lon": shot.lon,
                 "off_nadir": round(shot.off_nadir_deg, 2),
                 "azimuth": round(shot.azimuth_deg % 360, 2),
+                **({} if shot.cloud_percent is None else {"cloud_cover": shot.cloud_percent}),
             }
             for shot in shots
         ],

@@ -72,19 +72,20 @@ def test_an_output_is_booked_to_leave_well_after_a_step_whose_time_varies() -> N
 
 
 def test_a_slot_fits_its_contact_even_if_that_is_as_slow_as_contacts_often_are() -> None:
-    plan, fleet, hops = planned(seen(rate=Factor(0.7, 0.15, 50))), small(), 0
-    sizes_mb = {task.output: fleet.artifact(task.size_mb).size_of(1) for task in plan.tasks}
-    for transfer in plan.transfers:
-        for sender, hop in zip(
-            (transfer.source, *(h.to for h in transfer.route)), transfer.route, strict=False
-        ):
-            contacts = small_contacts().of(sender, hop.opens_s, hop.opens_s + 1)
-            contact = next(contact for contact in contacts if contact.peer == hop.to)
-            airtime_s = 8 * len(transfer.pieces) * sizes_mb[transfer.output] / contact.out_mbps
-            assert hop.end_s - hop.start_s >= airtime_s / 0.7
-            assert hop.start_s + airtime_s / 0.55 <= contact.end_s
-            hops += 1
-    assert hops > 10
+    fleet, slow = small(), seen(rate=Factor(0.7, 0.15, 50))
+    planner = Planner(fleet, small_contacts())
+    for key in "abcdefgh":
+        plan = planner.plan(PlanRequest(tiled(key, 6), 0, 0, JOB.deadline_s, performance=slow))
+        planner.ledger.apply([plan.reservations])
+        piece_mb = {task.output: fleet.artifact(task.size_mb).size_of(1) for task in plan.tasks}
+        for transfer in plan.transfers:
+            sender = transfer.source
+            for hop in transfer.route:
+                contacts = small_contacts().of(sender, hop.opens_s, hop.opens_s + 1)
+                contact, sender = next(contact for contact in contacts if contact.peer == hop.to), hop.to
+                airtime_s = 8 * len(transfer.pieces) * piece_mb[transfer.output] / contact.out_mbps
+                assert hop.end_s - hop.start_s >= airtime_s / 0.7
+                assert hop.start_s + airtime_s / 0.55 + 5 <= contact.end_s
 
 
 def test_admission_leaves_a_wider_margin_for_a_wider_spread() -> None:

@@ -43,7 +43,7 @@ class Expectations:
         self._size_spreads = self._spreads_of_sizes()
         link_spread = max((factor.spread for factor in performance.link_rate.values()), default=0.0)
         size_spread = max((factor.spread for factor in performance.output_size.values()), default=0.0)
-        spread = math.hypot(link_spread, size_spread)
+        spread = max(math.hypot(link_spread, size_spread), performance.spread)
         self.stretch = min(self._policy.closing_deviations * spread, _MOST_STRETCH)
         """A slot leaves this share of its piece's wait free before its contact closes."""
         self.closing_s = round(self.stretch * self._policy.closing_s)

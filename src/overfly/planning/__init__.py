@@ -10,7 +10,6 @@ aggregator together, by one objective: the cost of the job's latency, plus that 
 - `assembly` turns the schedule into a plan, with its commands and reservations, for ground control to commit.
 - `uplink` chooses when those commands leave the ground, which for a job of tomorrow is not until tomorrow.
 
-A new limit has one place in the schedule and one in the estimates. The time to turn before a capture belongs in
-`Draft.capture` and `find_on_board`. A battery, or a buffer after a step, belongs in `Draft.compute` and `finish`. A
-station with processors is one more node that can be the aggregator.
+A new limit has one place in the schedule and one in the estimates. The time to turn, for example, is in `Draft.capture`
+and in `candidates/turning.py`. Batteries are only in the schedule, in `Draft`, since they seldom decide a choice.
 """

@@ -14,6 +14,7 @@ triple    27,000 jobs with 5% churn
 stormy    9,000 jobs with 20% churn
 recovery  27,000 jobs with 5% churn, and admission control off until 13:00
 halved    18,000 jobs with 5% churn, and half of the satellites lost for good at 12:00
+flight    `main` on examples/kestrel-flight.toml, with jobs that wait for daylight and then have six hours
 
 In these, steps, outputs and links also vary. `--seed` chooses their factors too.
 
@@ -43,7 +44,7 @@ from matplotlib import rc_context
 from matplotlib.figure import Figure
 from msgspec.structs import replace
 
-from benchmarks.harness import ROOT, add_fleet, add_hours, minutes, print_table
+from benchmarks.harness import EXAMPLES, ROOT, add_fleet, add_hours, minutes, print_table
 from benchmarks.main_job import HOUR_S, MIN_SPEED_SHARE, overfly
 from overfly.audit.check import check
 from overfly.audit.events import Replanned
@@ -57,7 +58,9 @@ from overfly.studies.variants import make_variants
 from overfly.workloads.faults import Fault, read_faults, read_variation, write_faults
 from overfly.workloads.generate import make_churn
 from overfly.workloads.scenario import Scenario
+from overfly.workloads.workload import Submission, read_workload, write_workload
 
+KESTREL, FLIGHT = EXAMPLES / "kestrel.toml", EXAMPLES / "kestrel-flight.toml"
 CHURN_TAIL_H = 3
 """Churn goes on for this long after the last submission."""
 NORMAL_SHARE = 0.98
@@ -72,6 +75,8 @@ class Day(NamedTuple):
     turn_h: float = 0
     """The hour at which admission control begins, or at which half of the fleet is lost."""
     is_halved: bool = False
+    is_flown: bool = False
+    """Whether the fleet has flight limits, and the jobs need daylight."""
     variation: Variation = EXACT
 
 
@@ -84,6 +89,7 @@ DAYS = {
     "stormy": Day(9000, 0.2),
     "recovery": Day(27000, 0.05, turn_h=13),
     "halved": Day(18000, 0.05, turn_h=12, is_halved=True),
+    "flight": Day(9000, 0.05, is_flown=True),
     "varied": Day(9000, 0.05, variation=VARIED),
     "varied-calm": Day(9000, 0, variation=VARIED),
     "varied-double": Day(18000, 0.05, variation=VARIED),
@@ -139,6 +145,15 @@ def as_slow_as(variation: Variation) -> list[str]:
     ]
 
 
+def in_daylight(submission: Submission) -> Submission:
+    """Return the submission of the same job with the Sun 10° high, from the first such time, within six hours."""
+    job = submission.job
+    steps = [
+        step | {"min_sun_elevation_deg": 10} if step["op"] == "capture" else step for step in job["steps"]
+    ]
+    return replace(submission, job=job | {"steps": steps, "start": "when_possible", "deadline_s": 6 * HOUR_S})
+
+
 def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
     changes, variation = list(args.set), read_variation(args.faults)
     if variation == EXACT != day.variation:
@@ -148,7 +163,7 @@ def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
     if day.turn_h and not day.is_halved:
         changes.insert(0, f"policy.admission.starts_s = {day.turn_h * HOUR_S}")
     study = Study(
-        str(args.fleet),
+        str(FLIGHT if day.is_flown and args.fleet == KESTREL else args.fleet),
         workload=args.workload and str(args.workload),
         jobs_per_day=args.jobs or (None if args.workload else day.jobs_per_day),
         hours=args.hours,
@@ -156,10 +171,16 @@ def write_inputs(args: argparse.Namespace, day: Day, folder: Path) -> Scenario:
     )
     scenario = replace(make_variants(study)[0].inputs, seed=args.map).write(folder)
     fleet, rate = load_fleet(scenario.fleet_path), day.churn if args.churn is None else args.churn
+    if day.is_flown and not args.workload:
+        write_workload(scenario.workload_path, list(map(in_daylight, read_workload(scenario.workload_path))))
     if args.faults:
         faults = read_faults(args.faults, fleet)
     else:
-        faults = make_churn(fleet, args.seed, args.hours + CHURN_TAIL_H, rate) if rate else []
+        faults = (
+            make_churn(fleet, args.seed, args.hours + (24 if day.is_flown else CHURN_TAIL_H), rate)
+            if rate
+            else []
+        )
     if day.is_halved:
         faults = halve(fleet, faults, day.turn_h * HOUR_S, args.seed)
     write_faults(folder / "faults.jsonl", faults, variation)

@@ -54,6 +54,15 @@ def test_the_backlog_is_the_reserved_crosslink_time_of_a_working_terminal() -> N
     assert backlog_s(bench) == 0
 
 
+def test_a_job_that_is_booked_hours_ahead_counts_only_in_part() -> None:
+    bench, fleet = Bench(kestrel(), kestrel_contacts()), kestrel()
+    plan = bench.admit(replace(LARGE, not_before_s=2.5 * HOUR_S), avoid=DOWN)
+    terminals = len(fleet.satellites) * fleet.crosslink.terminals * 0.95**2
+    assert 0.25 <= backlog_s(bench, from_s=2.5 * HOUR_S) * terminals / crosslink_s(plan) < 0.33
+    bench.release(plan)
+    assert backlog_s(bench, from_s=2.5 * HOUR_S) == 0
+
+
 def test_plans_take_less_crosslink_time_as_the_backlog_grows() -> None:
     jobs = [tiled(f"new{i}", 12, lat=-20, lon=40 * i - 160) for i in range(8)]
     idle, busy = loaded(), loaded(Policy(costs=CostPolicy(backlogs_s=(0, 1))))

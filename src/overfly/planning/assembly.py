@@ -81,7 +81,8 @@ def _demand(draft: Draft, delivery_s: int) -> Demand:
     queued_s = max(draft.placed[step].start_s for step in graph.pipelines) - draft.tier.covered_s
     is_queued = graph.job.priority == "urgent" and queued_s > problem.policy.admission.urgent_queue_s
     latency_s = int(delivery_s - problem.request.start_s)
-    return Demand(problem.now_s, capture.lat, capture.lon, work_s, latency_s, is_queued)
+    is_ahead = problem.request.start_s > problem.now_s + problem.policy.transfers.far_ahead_s
+    return Demand(problem.now_s, capture.lat, capture.lon, work_s, latency_s, is_queued, is_ahead)
 
 
 def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[str, Task]:

@@ -6,6 +6,9 @@ that breaks the loop: see `journal/overload.md`.
 
 The backlog is the crosslink time that is reserved in the next hours, in seconds for each terminal that works. It counts
 in full only while satellites are failing. A fleet without faults has no repairs to keep room for.
+
+A job that was booked hours before its start counts only in part. Such jobs are all known in advance, so they would make
+the same traffic look several times as heavy as when jobs start at once.
 """
 
 import numpy as np

@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 
+from overfly.imaging.clouds import cloud_percent, is_cloud
 from overfly.imaging.encoding import decode
-from overfly.imaging.grid import Bounds, union
+from overfly.imaging.grid import Bounds, grid_over, union
 from overfly.imaging.raster import Raster, as_pixels
 from overfly.imaging.terrain import Terrain
 from tests.imaging.scenes import FARMLAND, capture, step
+
+Counts = tuple[int, int, int, int]
 
 
 def error_from_truth(raster: Raster, time_s: float = 0) -> float:
@@ -50,6 +53,21 @@ def test_cloud_mask_removes_clouds_and_keeps_the_ground() -> None:
     assert np.mean(cloudy) > 0.05
     assert np.array(kept)[np.array(cloudy)].mean() < 0.02
     assert np.array(kept)[np.array(clear)].mean() > 0.9
+
+
+@pytest.mark.parametrize(
+    ("ground", "thin_cloud"),
+    [((30, 52, 66, 200), (70, 86, 100, 205)), ((150, 104, 86, 170), (158, 122, 110, 176))],
+    ids=["hazy forest", "desert"],
+)
+def test_cloud_is_judged_against_the_clear_ground_of_its_own_scene(
+    ground: Counts, thin_cloud: Counts
+) -> None:
+    """No fixed threshold serves both: this forest's haze index is higher than that of the cloud over this desert."""
+    pixels = np.full((100, 100, 4), ground) + np.random.default_rng(1).integers(-1, 2, (100, 100, 4))
+    pixels[:20, :20] = thin_cloud
+    scene = Raster(pixels.astype(np.uint8), grid_over(area := Bounds(0, 0, 1, 1), 10_000), area)
+    assert is_cloud(scene)[:20, :20].all() and cloud_percent(scene) == 4
 
 
 def test_a_second_look_fills_the_holes_of_the_first() -> None:

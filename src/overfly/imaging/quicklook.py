@@ -133,7 +133,9 @@ def _detections(product: bytes, about: Provenance, size: tuple[int, int]) -> _Dr
                 pen.ellipse((x - 2, y - 2, x + 2, y + 2), _FOUND)
     is_whole = product.endswith(b"]}\n")
     return _Drawing(
-        picture, f"{'' if is_whole else 'the first '}{len(features):,} detections", [(_FOUND, "found")]
+        picture,
+        f"detections: {len(features):,}{'' if is_whole else ', and more that are not shown'}",
+        [(_FOUND, "found")],
     )
 
 

@@ -71,8 +71,8 @@ its time and angles, so no later step needs anything but its inputs, wherever it
 since it unpacks to a gigabyte. Ours takes 0.57 s to unpack, so it is cached, and mapped by all processes. A tile far from any coast costs 1 µs more, and one on a
 coast 25 µs. Four in five of the reference day's jobs are inland, and one in six on a coast.
 
-**What it cost.** With the old and new code in one process, step by step in turn, the reference day's imaging takes 13.1 s where it took 11.0 s. At first it
-was 30% more. Rows of whole vectors won half of that back: the last few pixels of a row took as long as all the others. Three guesses gained nothing, and were
+**What it cost.** With the old and new code in one process, step by step in turn, the reference day's imaging takes 13.7 s where it took 11.5 s, out of over
+2,000 s of CPU in a run on real processes. At first it was 30 to 40% more. Rows of whole vectors, and encoding a product's directories once, won some of that back. Three guesses gained nothing, and were
 taken out: a loop of its own for the open sea or for inland, reading the texture two pixels at a time, and blending with one multiplication.
 
 **Limits.** The synthetic Earth has no real climate and no towns, and its features narrow toward the poles. Rectification undoes the view's skew, but

@@ -80,7 +80,11 @@ def _demand(draft: Draft, delivery_s: int) -> Demand:
     work_s = sum(graph.slot_s[step.id] for step in in_orbit if step.inputs)
     queued_s = max(draft.placed[step].start_s for step in graph.pipelines) - draft.tier.covered_s
     is_queued = graph.job.priority == "urgent" and queued_s > problem.policy.admission.urgent_queue_s
-    latency_s = int(delivery_s - problem.request.start_s)
+    # A wait for a clear look says nothing of how quick the fleet is, and would make every other job seem quick.
+    chose_its_time = any(
+        pipeline.capture.max_cloud_percent is not None for pipeline in graph.pipelines.values()
+    )
+    latency_s = int(delivery_s - (draft.tier.covered_s if chose_its_time else problem.request.start_s))
     is_ahead = problem.request.start_s > problem.now_s + problem.policy.transfers.far_ahead_s
     return Demand(problem.now_s, capture.lat, capture.lon, work_s, latency_s, is_queued, is_ahead)
 

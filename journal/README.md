@@ -26,6 +26,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [overload](overload.md) | why load and churn jammed the fleet, the backlog that prevents it, and the way out |
 | [storage](storage.md) | booked against held; who waits where cameras are crowded |
 | [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
+| [light and cloud](light-and-cloud.md) | when a job starts, commands that wait on the ground, and what a forecast saves |
 | **In orbit** | |
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail |
 | [storage](storage.md) | keeping a stranded job's room reserved, and what that costs |

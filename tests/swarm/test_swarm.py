@@ -65,7 +65,7 @@ def test_every_promise_holds_with_processors_on_the_ground() -> None:
 
 
 def test_every_promise_holds_under_night_and_cloud() -> None:
-    results = [play(seed) for seed in WEATHER_SEEDS[:6]]
+    results = [play(seed) for seed in WEATHER_SEEDS[4:10]]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["cloudy"] for result in results) > 0
 

@@ -97,6 +97,8 @@ def test_a_job_whose_commands_ground_control_could_not_send_in_time_is_late_for_
 ) -> None:
     stage = waiting(tmp_path, 4, deadline_s=5400)
     stage.run(stage.plan("a").uplink_s - 600 - stage.now_s)
-    stage.strike("reboot", *stage.world.fleet.sites[1:4], for_s=2 * HOUR_S)
+    bystanders = [site for site in stage.world.fleet.sites if site not in stage.plan("a").nodes()]
+    assert len(bystanders) >= 3, "these are a majority, and the job needs them for nothing else"
+    stage.strike("reboot", *bystanders[:3], for_s=2 * HOUR_S)
     stage.keeps_every_promise()
     assert stage.record("a").ended_s > stage.record("a").due_s

@@ -21,24 +21,13 @@ from overfly.model.job import Job
 def cloudy_looks(audit: Audit, log: JobLog) -> list[tuple[Failure, Captured]]:
     """Return the job's `cloudy` events that report an earlier capture as over its limit, each with that capture."""
     looks = []
-    for failure in audit.setbacks[log.key]:
-        if (
-            log.job
-            and failure.kind == "cloudy"
-            and isinstance(failure.step, str)
-            and failure.step in log.job.step
-        ):
-            capture, most = (
-                log.made.get(Output(failure.step, failure.attempt)),
-                log.job.step[failure.step].max_cloud_percent,
-            )
-            if (
-                isinstance(capture, Captured)
-                and capture.t <= failure.t + SKEW_S
-                and most is not None
-                and failure.cloud_percent > most
-            ):
-                looks.append((failure, capture))
+    for failure in (failure for failure in audit.setbacks[log.key] if failure.kind == "cloudy"):
+        capture = log.made.get(Output(str(failure.step), failure.attempt))
+        if not (isinstance(capture, Captured) and log.job and capture.step in log.job.step):
+            continue
+        most = log.job.step[capture.step].max_cloud_percent
+        if most is not None and failure.cloud_percent > most and capture.t <= failure.t + SKEW_S:
+            looks.append((failure, capture))
     return looks
 
 

@@ -1,0 +1,77 @@
+# Light and cloud
+
+The README's sunny port was captured with the Sun 65° below the horizon, and an order for tomorrow was at the mercy of every
+reboot until then. No capture was ever spoiled by weather.
+
+## When a job starts
+
+An order at dusk cannot be delivered in three hours, so its deadline has to count from the morning.
+
+- *The client works out `not_before_s`.* It needs no change on the ground. But the same order a minute later is then another job,
+  so a repeated key would be answered with 409, and a job file could not say it at all.
+- **The job says `"start": "when_possible"`, and the leader works out the time.** Its `booked` events give that time, and the check
+  holds it to its own model of the Sun. STAPI has absolute times, so it works out the start itself.
+
+A job with under two hours of daylight left waits for the next morning, since a small fleet may have no overflight in less.
+The first test showed that a job which did not wait was told "too few satellites pass over its targets". It is now told of the night.
+
+## Commands that wait on the ground
+
+A restart voids every command on a satellite ([why](orders-and-incarnations.md)), so a plan that was sent up eight hours ahead was
+broken by most of that night's reboots.
+
+- *Admit on an estimate, and plan late.* Then nothing is reserved, and "admitted means feasible" would be a guess.
+- *Send the commands again after a reboot.* A satellite cannot tell an attempt that it has never run from one that it has forgotten.
+- **Plan and reserve at once, and hold back the commands.** An attempt dates from the time at which they leave, so the rule for restarts
+  stands as it was. The search does not change either: the time is chosen afterwards, for the satellites that the plan has.
+
+Three seeds of 30 jobs on the swarm's `dense` fleet, each ordered eight hours ahead, under 5% churn:
+
+| the commands leave | jobs planned again, of 90 | new plans | latency p50 / p95, min |
+|---|---|---|---|
+| at admission | 29 | 50 | 21.6 / 63.4 |
+| 60 min before the first step | 11 | 12 | 21.4 / 63.4 |
+| **30 min before** | 10 | 11 | 21.4 / 63.4 |
+| 15 min before | 9 | 10 | 21.4 / 63.4 |
+
+Half an hour costs next to nothing against a quarter, and leaves time to replace a satellite that is still down. We had expected shorter
+latencies too. On so idle a fleet there were none, since a repair that comes hours ahead finds as good a plan.
+
+Only first plans are held back. A repair must call off old commands at once, so it would need two sets. That is why a job that waits a day
+for a clear look is still repaired several times.
+
+## The weather
+
+The cover is a sum of three drifting patterns, of 2,000, 550 and 130 km, on a climate that depends on latitude. Of 40,000 random points it
+covers 58%, and 29% have under 20%; the Earth has 52 to 67%, and about 28%. Its correlation with itself is 0.68 after six hours, 0.34 after a day
+and 0.14 after two. The mask's figure for a tile has a correlation of 0.99 with it.
+
+GRIB files are read with GDAL, which Overfly has anyway. ecCodes would have added 330 MB. GDAL read all five kinds of file that we wrote with
+ecCodes: GRIB 1, and GRIB 2 with CCSDS, JPEG and complex packing, and with ECMWF's own code for the field. None came from a weather service.
+
+The forecast is the truth plus an error of the same sizes and speeds. An error that was new at each asking would average out over a few
+re-plans. Its default skill, a correlation of 0.7 a day ahead, is our choice of a realistic figure, and was not measured on real forecasts. Of the looks
+that it gave a chance of 0 to 20%, 20 to 40% and so on, 8, 33, 48, 75 and 86% were clear.
+
+## A tile that is too cloudy
+
+- *The mask stores its output with a verdict.* A reboot forgets the verdict and keeps the output, which a repair would then use.
+- **The mask yields nothing.** An output that exists has passed. The best of the cloudy captures stays as a raw capture, and the mask runs
+  again without a limit if the job settles for it. A satellite keeps a cloudy capture only if it is the clearest so far.
+
+The swarm found two things. As dusk or the deadline came near, no time was left to prefer, and a tile was captured again in every overflight:
+one job reached its 53rd plan. Looks are now half an hour apart. And the check took a deleted capture, which a restart had brought back and
+which was then sent as a spare, for a breach of custody by the first deletion.
+
+## What the forecast saves
+
+`python -m benchmarks cloud`: three seeds of 150 jobs with one to four tiles on the small fleet, a limit of 20%, five days' deadline and 5% churn.
+Every promise held. Without a forecast the planner uses the same rule with an even chance, so it still waits some hours after a cloudy look.
+
+| forecast's skill | clear products, of 450 | latency p25 / p50 / p75, h | captures | for each product | for each tile |
+|---|---|---|---|---|---|
+| none | 401 | 0.5 / 24.4 / 72.6 | 5,262 | 13.1 | 5.0 |
+| **0.7** | 417 | 0.5 / 18.8 / 56.3 | 2,944 | **7.1** | 2.7 |
+
+That is 46% fewer captures for each product, and the products come sooner. The planner looks only 30 hours ahead, so under a week of cloud
+it still takes the best look of each day.

@@ -1,6 +1,7 @@
 """Plans for steps and links that have been seen to depart from their figures."""
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.model.performance import Factor, Performance
 from overfly.model.plan import Plan, PlanRequest, Refusal
@@ -105,3 +106,26 @@ def test_a_job_is_repaired_even_if_outputs_of_the_size_that_is_now_expected_woul
     progress = bench.after_loss(plan, lost, 1)
     repair = PlanRequest(job, 1, 0, 12 * HOUR_S, frozenset(lost), progress, performance=larger)
     assert isinstance(bench.ask(repair), Plan)
+
+
+def repair_with(oversize: float, storage_mb: int = 128_000) -> tuple[Plan, Plan | Refusal]:
+    """Lose a one-tile job's camera, once its mask is known to be `oversize` times as large as declared."""
+    bench, job = Bench(small_with(storage_mb=storage_mb)), tiled("a", 1)
+    plan = bench.admit(job)
+    lost, mask = {plan.tasks[0].node}, plan.tasks[1]
+    progress = replace(
+        bench.after_loss(plan, lost, 1), oversize_mb={mask.output.step: mask.size_mb * oversize}
+    )
+    return plan, bench.planner.plan(PlanRequest(job, 1, 0, 12 * HOUR_S, frozenset(lost), progress))
+
+
+def test_a_repair_books_the_real_size_of_an_output_that_has_turned_out_larger() -> None:
+    before, after = (plan.tasks[2] for plan in repair_with(2))
+    assert after.end_s - after.start_s == pytest.approx(2 * (before.end_s - before.start_s))
+
+
+@pytest.mark.parametrize(("oversize", "answer"), [(1.3, Plan), (3, Refusal)])
+def test_a_job_is_refused_a_repair_for_its_real_size_only_if_no_store_could_hold_it(
+    oversize: float, answer: type
+) -> None:
+    assert isinstance(repair_with(oversize, storage_mb=8000)[1], answer)

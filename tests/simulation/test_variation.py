@@ -52,3 +52,10 @@ def test_an_output_that_is_larger_than_booked_never_overfills_a_store(tmp_path: 
     assert stage.keeps_every_promise().figures["saved_outputs_lost"] == 0
     assert stage.all("failure", kind="store_full")
     assert stage.all("failure", kind="large_output")
+
+
+def test_steps_that_are_a_little_slow_cause_no_repair_and_no_blame(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, *map(chain, "abc"), shape="sparse", variation=Variation(1, step_time=(1.1, 1.1)))
+    assert stage.keeps_every_promise().figures["delivered"] == 3
+    assert {failure["kind"] for failure in stage.all("failure")} == {"slow_step"}
+    assert not stage.all("replanned")

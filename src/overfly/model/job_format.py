@@ -186,11 +186,15 @@ def limited_mb(size_mb: float) -> float:
 
 
 def output_sizes_mb(
-    job: Job, fleet: Fleet, factor: Callable[[str, str], float] | None = None
+    job: Job,
+    fleet: Fleet,
+    factor: Callable[[str, str], float] | None = None,
+    known_mb: Mapping[str, float] | None = None,
 ) -> dict[str, float]:
     """Return the modelled size of every step's output. The downlink has none.
 
     `factor` takes a job's key and a step, and says how many times its figure that processing step really yields.
+    `known_mb` has the sizes that need no model.
     """
     sizes_mb: dict[str, float] = {}
     for step in job.steps:
@@ -201,7 +205,7 @@ def output_sizes_mb(
             )
             if factor and not is_capture:
                 size_mb *= factor(job.key, step.id)
-            sizes_mb[step.id] = limited_mb(size_mb)
+            sizes_mb[step.id] = limited_mb(known_mb.get(step.id, size_mb) if known_mb else size_mb)
     return sizes_mb
 
 

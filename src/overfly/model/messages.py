@@ -171,6 +171,8 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     sending: tuple[Sending, ...] = ()
     cloudy: tuple[tuple[Output, float], ...] = ()
     """The captures that the mask has found too cloudy here, each with its cloud in per cent."""
+    oversize_mb: dict[str, float] = {}
+    """The size of each step's output that has turned out larger than declared here, even if it found no room."""
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

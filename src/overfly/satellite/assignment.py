@@ -18,6 +18,8 @@ class Assignment:
     """The first slot of any task or transfer in the command. Until then, the job is only waiting."""
     made: dict[Output, float] = field(default_factory=dict)
     """The outputs that were made here, and when."""
+    oversize_mb: dict[str, float] = field(default_factory=dict)
+    """As in `Report.oversize_mb`."""
     saved: set[Output] = field(default_factory=set)
     dropped: set[Output] = field(default_factory=set)
     """The attempts that this satellite will never run."""

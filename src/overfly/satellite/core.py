@@ -222,6 +222,8 @@ class Worker(Agent):
     ) -> None:
         output = task.output
         is_oversize = size_mb > task.size_mb * (1 + _ROUNDING)
+        if is_oversize:
+            self._assignments[output.job].oversize_mb[output.step] = size_mb
         if not self.make_room(output.job, size_mb, task):
             if is_oversize:
                 log_hold_up(self.host.log, "large_output", [self.host.name], [output.job], output)
@@ -487,6 +489,7 @@ class Worker(Agent):
             detours=tuple(assignment.detours.values()),
             errors=tuple(assignment.errors),
             cloudy=tuple(assignment.cloudy.items()),
+            oversize_mb=assignment.oversize_mb.copy(),
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
                 Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)

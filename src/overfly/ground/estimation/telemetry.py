@@ -41,6 +41,8 @@ class JobTelemetry:
     """The pieces that each satellite was told to delete, unless it has reported them or been sent them since."""
     _freeing_until_s: dict[str, float] = field(default_factory=dict)
     """Until this time, a satellite's reports may list pieces only because the order to delete them has not come yet."""
+    oversize_mb: dict[str, float] = field(default_factory=dict)
+    """The size of each step's output that has turned out larger than declared."""
     dropped: set[Output] = field(default_factory=set)
     """The attempts that will never run."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
@@ -88,6 +90,7 @@ class JobTelemetry:
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
         self.saved.update(report.saved)
         self.dropped.update(report.dropped)
+        self.oversize_mb.update(report.oversize_mb)
         self.cloudy.update(report.cloudy)
         self.errors.update((error.output, error.why) for error in report.errors)
         for detour in report.detours:

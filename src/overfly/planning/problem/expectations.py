@@ -11,6 +11,7 @@ Every margin is a multiple of an observed standard deviation. So a world that ke
 """
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -29,7 +30,9 @@ _MOST_STRETCH = 0.5
 class Expectations:
     """The times, sizes, rates and margins with which one job is planned."""
 
-    def __init__(self, job: Job, fleet: Fleet, performance: Performance) -> None:
+    def __init__(
+        self, job: Job, fleet: Fleet, performance: Performance, oversize_mb: Mapping[str, float]
+    ) -> None:
         self._job, self._fleet, self._performance, self._policy = (
             job,
             fleet,
@@ -37,7 +40,10 @@ class Expectations:
             fleet.policy.margins,
         )
         self.sizes_mb = output_sizes_mb(
-            job, fleet, lambda _, step: performance.output_size.get(job.step[step].op, AS_DECLARED).booked
+            job,
+            fleet,
+            lambda _, step: performance.output_size.get(job.step[step].op, AS_DECLARED).booked,
+            oversize_mb,
         )
         """The size of each step's output."""
         self._size_spreads = self._spreads_of_sizes()

@@ -6,7 +6,7 @@ which runs on one node, the *aggregator*. That is a satellite, or a station with
 """
 
 import math
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
@@ -45,12 +45,15 @@ class TilePipeline(NamedTuple):
 
 
 class JobGraph:
-    def __init__(self, job: Job, fleet: Fleet, performance: Performance) -> None:
+    def __init__(
+        self, job: Job, fleet: Fleet, performance: Performance, oversize_mb: Mapping[str, float]
+    ) -> None:
+        """`oversize_mb` has the real size of each output that is known to be larger than declared."""
         self.job = job
         self.steps = job.steps[:-1]
         """Every step but the downlink."""
         self.position = {step.id: i for i, step in enumerate(self.steps)}
-        self.expectations = expected = Expectations(job, fleet, performance)
+        self.expectations = expected = Expectations(job, fleet, performance, oversize_mb)
         self.declared_mb = output_sizes_mb(job, fleet)
         """The size of each output by the fleet file. Its number of pieces follows from that, whatever is expected."""
         self.artifacts = {

@@ -32,8 +32,8 @@ downlink_w = 50
 
 
 @cache
-def world(satellite: str = "", tables: str = "") -> tuple[Fleet, ContactPlan]:
-    text = SMALL.read_text().replace("capture_s = 15", f"capture_s = 15\n{satellite}")
+def world(satellite: str = "", tables: str = "", capture_s: float = 15) -> tuple[Fleet, ContactPlan]:
+    text = SMALL.read_text().replace("capture_s = 15", f"capture_s = {capture_s}\n{satellite}")
     fleet = parse_fleet(text + tables, EXAMPLES)
     return fleet, ContactPlan(fleet)
 
@@ -41,14 +41,16 @@ def world(satellite: str = "", tables: str = "") -> tuple[Fleet, ContactPlan]:
 class Ground:
     """Plans and commits as ground control does, at the time `now_s`."""
 
-    def __init__(self, satellite: str = "", tables: str = "") -> None:
-        self.fleet, self.contacts = world(satellite, tables)
+    def __init__(self, satellite: str = "", tables: str = "", capture_s: float = 15) -> None:
+        self.fleet, self.contacts = world(satellite, tables, capture_s)
         self.planner, self.now_s = Planner(self.fleet, self.contacts), 0.0
         self.log = FlightLog(self.fleet, self.contacts, self.planner.ledger, lambda: self.now_s)
 
     def propose(self, job: Job) -> Plan | Refusal:
-        due_s = self.now_s + job.deadline_s
-        return self.planner.plan(PlanRequest(job, self.now_s, self.now_s, due_s, flight=self.log.state()))
+        start_s = self.now_s + job.not_before_s
+        return self.planner.plan(
+            PlanRequest(job, self.now_s, start_s, start_s + job.deadline_s, flight=self.log.state())
+        )
 
     def submit(self, job: Job) -> Plan | Refusal:
         if isinstance(plan := self.propose(job), Plan):
@@ -133,6 +135,17 @@ def test_a_satellite_that_has_restarted_is_left_time_for_the_longest_turn() -> N
 
 def test_a_refusal_names_the_time_to_turn() -> None:
     assert "no time to turn" in Ground("settle_s = 600").refusal_when_full(snapshot("j", hours=1)).reason
+
+
+def test_a_crowded_morning_keeps_its_last_overflights_for_small_jobs() -> None:
+    ground = Ground(capture_s=60)
+
+    def tomorrow(key: str, tiles: int) -> Plan | Refusal:
+        return ground.submit(replace(tiled(key, tiles, size_mb=10), not_before_s=3 * HOUR_S))
+
+    refusal = next(a for i in range(99) if isinstance(a := tomorrow(f"large{i}", 8), Refusal))
+    assert "kept for urgent jobs, smaller jobs" in refusal.reason
+    assert all(isinstance(tomorrow(f"small{i}", 1), Plan) for i in range(10))
 
 
 def test_a_refusal_names_the_batteries() -> None:

@@ -85,8 +85,7 @@ def _demand(draft: Draft, delivery_s: int) -> Demand:
         pipeline.capture.max_cloud_percent is not None for pipeline in graph.pipelines.values()
     )
     latency_s = int(delivery_s - (draft.tier.covered_s if chose_its_time else problem.request.start_s))
-    is_ahead = problem.request.start_s > problem.now_s + problem.policy.transfers.far_ahead_s
-    return Demand(problem.now_s, capture.lat, capture.lon, work_s, latency_s, is_queued, is_ahead)
+    return Demand(problem.now_s, capture.lat, capture.lon, work_s, latency_s, is_queued, problem.is_ahead)
 
 
 def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[str, Task]:

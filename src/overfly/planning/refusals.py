@@ -114,12 +114,15 @@ def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
     return None
 
 
-def no_plan(shortages: Ints) -> str:
+def no_plan(shortages: Ints, *, is_queueing: bool = False) -> str:
     """Return the reason why no plan was found, given how often each kind of resource ran short in the search.
 
     Lines, passes and crosslinks take precedence: they are tried only after cameras and processors have been found,
-    so their counts are lower.
+    so their counts are lower. But where turns crowd the cameras and the job `is_queueing` for most of its time, any
+    link would be too late, and is not to blame.
     """
+    if is_queueing and shortages[TURNS]:
+        return _SHORTAGE[max((CAMERAS, TURNS, PROCESSORS, ENERGY), key=lambda kind: shortages[kind])]
     if shortages[ENERGY] > max(shortages[LINES], shortages[PASSES], shortages[LINKS]):
         return NO_ENERGY
     for late_stage in (LINES, PASSES, LINKS):

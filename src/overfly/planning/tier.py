@@ -58,6 +58,8 @@ class Tier:
         self.shortages = np.zeros(ENERGY + 1, np.int64)
         """How often each kind of resource has run short in this search. A refusal uses the counts to give its reason.
         """
+        self.gathered_s = times.covered_s
+        """A first guess of when the job's tiles can be ready, once the cameras and processors have been looked at."""
         self._number = number
         self.breadth = min(1, problem.policy.search.reference_satellites / problem.satellites) ** 0.35
         """It is under 1 in a dense fleet, where each route search costs more and good options are many."""
@@ -67,6 +69,11 @@ class Tier:
     def context(self) -> tuple[Network, Timelines, Prices, Objective]:
         """The first arguments of most of the compiled estimates."""
         return self.net, self.timelines, self.problem.prices, self.objective
+
+    @property
+    def is_mostly_queueing(self) -> bool:
+        """Whether the wait for cameras and processors leaves less time for all the rest than it takes itself."""
+        return self.gathered_s - self.covered_s > self.limit_s - self.gathered_s
 
     def expect(self, delivery_s: float) -> None:
         """Weigh costs against time, and choose how hard to search, for a delivery at about `delivery_s`."""

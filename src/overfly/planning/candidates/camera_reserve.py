@@ -4,11 +4,13 @@ One large job uses as many access windows as several small ones, so under first 
 would delay all the others. With these rules, when demand exceeds camera time, it is the largest jobs that wait or are
 refused.
 
-- Overflights are withheld only over a scene whose cameras are heavily reserved in the next hour.
+- Overflights are withheld only over a scene whose cameras are heavily reserved in the job's first hour.
 - A routine job leaves a few overflights to urgent jobs, and a large routine job leaves a few more to small jobs.
 - A job also leaves the share of camera time that smaller jobs have reserved in the next hour, as a forecast of their
   demand.
 - A withheld overflight is released as its time draws near, to small jobs first, so that it does not go unused.
+- Jobs that start hours from now all queue from the same moment, such as dawn, and more will come before then. So
+  there a large job leaves the last overflights before its deadline, each of which can still save several small jobs.
 - Urgent jobs and repairs may use every overflight.
 """
 
@@ -30,16 +32,21 @@ def open_overflights(problem: Problem, flights: Overflights) -> Overflights:
     policy = problem.policy.admission
     start_s, end_s = flights.start_s.min(axis=1), flights.end_s.max(axis=1)
     ahead_s, window_s = start_s - problem.now_s, float((end_s - start_s).mean())
-    captures, soon = flights.start_s.shape[1], ahead_s < _NEXT_HOUR_S
+    captures = flights.start_s.shape[1]
+    soon = start_s < (problem.request.start_s if problem.is_ahead else problem.now_s) + _NEXT_HOUR_S
     reserved_s, by_smaller_s = problem.ledger.camera_time_s(
         flights.satellite[soon], start_s[soon], end_s[soon], captures
     )
     offered_s = max((end_s - start_s)[soon].sum(), _MIN_WINDOWS * window_s)
     size = captures * problem.fleet.satellite.capture_s / window_s
+    crowding = np.interp(reserved_s / offered_s, policy.camera_loads, (0, 1))
+    if problem.is_ahead:
+        last_share = crowding * np.interp(size, policy.large_job_windows, (0, policy.last_camera_share))
+        last_s = problem.request.due_s - last_share * problem.request.job.deadline_s if last_share else np.inf
+        return Overflights(*(column[start_s < last_s] for column in flights))
     withheld = policy.urgent_camera_share + np.interp(
         size, policy.large_job_windows, (0, policy.small_camera_share)
     )
-    crowding = np.interp(reserved_s / offered_s, policy.camera_loads, (0, 1))
     share = min(1.0, float(crowding * (withheld + by_smaller_s / offered_s)))
     # Satellites with consecutive numbers cross a place one after another. Multiples of the golden ratio spread the
     # withheld overflights evenly among them, whatever the share.

@@ -89,7 +89,7 @@ def list_options(tier: Tier, work: Work, scenes: list[Scene]) -> list[Group]:
     no_flights = Overflights(np.empty(0, np.int64), *np.empty((2, 0, 1), np.int64))
     for branch in (branch for branch in work.branches if branch.pipeline is None):
         groups.append(Group(len(groups), [branch], no_flights))
-    gathered_s = _guess_gathering_s(tier, work, groups)
+    tier.gathered_s = gathered_s = _guess_gathering_s(tier, work, groups)
     tier.expect(gathered_s + work.merge_s + DOWNLINK_S)
     for group in groups:
         group.existing = list(_from_existing(tier, work, group))

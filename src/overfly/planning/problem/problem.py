@@ -47,6 +47,8 @@ class Problem:
         """The cost of one second of link time in this plan, in seconds of latency."""
         self.congestion = congestion(self.backlog.seconds, self.policy.costs)
         """How far `link_price` has risen, from 0 to 1. From one half on, no job gets a discount on it."""
+        self.is_ahead = request.start_s > self.now_s + self.policy.transfers.far_ahead_s
+        """Whether the job starts hours from now."""
         self.is_repair = request.progress is not None
         self.has_priority = request.job.priority == "urgent" or self.is_repair
         """Whether the job may use the capacity that is held back from routine jobs. Urgent jobs and repairs may."""

@@ -47,9 +47,11 @@ def test_the_saving_raises_the_charge_that_satellites_report(tmp_path: Path) -> 
 def test_an_end_that_has_forgotten_gets_its_peer_no_blame(tmp_path: Path) -> None:
     stage, cancelled = staged(tmp_path)
     stage.strike("reboot", cancelled["node"], for_s=1)
-    stage.run(cancelled["start_s"] + 600 - stage.now_s)
-    assert stage.all("failure", kind="missed_contact", about=[cancelled["peer"], cancelled["node"]])
-    assert not any(cancelled["peer"] in incident.about for incident in stage.incidents())
+    stage.run(cancelled["start_s"] - stage.now_s)
+    stage.until("failure", kind="missed_contact", about=[cancelled["peer"], cancelled["node"]])
+    for _ in range(600):
+        stage.run(1)
+        assert cancelled["peer"] not in stage.ground_control.state.detector.suspected
     stage.keeps_every_promise()
 
 

@@ -106,7 +106,7 @@ class Watts(NamedTuple):
 def warm_up() -> None:
     """Compile or load the functions that satellites call. Call it before forking, to share them."""
     add_load(drain_wh := np.zeros(1), 0, 0.0, 0.0, 0.0)
-    can_bear(drain_wh, depth_after(drain_wh, 0.0), 0, 0, 0.0)
+    can_bear(drain_wh, depth_after(drain_wh, 0.0), 0, 0, 0.0, 0)
 
 
 @kernel
@@ -127,9 +127,12 @@ def depth_after(drain_wh: Floats, depth_wh: float) -> float:
 
 
 @kernel
-def can_bear(drain_wh: Floats, depth_wh: float, first: int, last: int, limit_wh: float) -> bool:
-    """Return whether a battery at `depth_wh` can bear a load that `drain_wh` has from index `first` to `last`."""
-    full = first
+def can_bear(drain_wh: Floats, depth_wh: float, first: int, last: int, limit_wh: float, since: int) -> bool:
+    """Return whether a battery at `depth_wh` can bear a load that `drain_wh` has from index `first` to `last`.
+
+    Its wait for a refill counts from the index `since`, or from when it was last full if that is later.
+    """
+    full = since
     for i in range(len(drain_wh)):
         depth_wh = max(depth_wh + drain_wh[i], 0.0)
         if i >= first and (depth_wh > limit_wh or i - full >= REFILL_BINS):
@@ -137,7 +140,7 @@ def can_bear(drain_wh: Floats, depth_wh: float, first: int, last: int, limit_wh:
         if depth_wh == 0:
             if i >= last:
                 return True
-            full = max(i + 1, first)
+            full = max(i + 1, since)
     return False
 
 

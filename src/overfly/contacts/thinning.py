@@ -13,7 +13,16 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.contacts.energy import BIN_S, HOUR_S, REFILL_BINS, StandingDrain, Watts, add_load, limits_of
+from overfly.contacts.energy import (
+    BIN_S,
+    HOUR_S,
+    REFILL_BINS,
+    StandingDrain,
+    Watts,
+    add_load,
+    can_bear,
+    limits_of,
+)
 from overfly.contacts.table import ContactTable, join, senders, tabulate
 from overfly.model.fleet import Fleet
 from overfly.orbits.kernel import Floats, kernel
@@ -80,20 +89,9 @@ def _drop(
             add_load(drain_wh, first_bin, start_s, end_s, load_w)
             if load_w and from_s <= start_s <= until_s:
                 first, last = int(start_s // BIN_S) - first_bin, int(end_s // BIN_S) - first_bin
-                is_dropped[low + i] = not _is_paid_for(drain_wh, first, last, limits_wh[satellite])
+                # No discharge lasts longer than a refill, so the battery is full at some time from the bin `since` on.
+                since, limit_wh = max(first - REFILL_BINS, 0), limits_wh[satellite]
+                is_dropped[low + i] = not can_bear(
+                    drain_wh[since:], 0.0, first - since, last - since, limit_wh, 0
+                )
     return is_dropped
-
-
-@kernel
-def _is_paid_for(drain_wh: Floats, first: int, last: int, limit_wh: float) -> bool:
-    """Return whether every discharge that touches the bins from `first` to `last` is shallow and short enough."""
-    depth_wh, full = 0.0, max(first - REFILL_BINS, 0)
-    for i in range(full, len(drain_wh)):
-        depth_wh = max(depth_wh + drain_wh[i], 0.0)
-        if i >= first and (depth_wh > limit_wh or i - full >= REFILL_BINS):
-            return False
-        if depth_wh == 0:
-            if i >= last:
-                return True
-            full = i + 1
-    return False

@@ -90,7 +90,8 @@ class Battery:
         first, last = int(load.start_s // BIN_S), int(load.end_s // BIN_S)
         drain_wh = self._drain_wh(last + REFILL_BINS, (load, *(booked or ())))
         limit_wh = self._limits.on_plan_wh if booked is None else self._limits.off_plan_wh
-        return can_bear(drain_wh, self._depth_wh, first - self._bin, last - self._bin, float(limit_wh))
+        first, last = first - self._bin, last - self._bin
+        return can_bear(drain_wh, self._depth_wh, first, last, float(limit_wh), first)
 
     def take(self, load: Load) -> None:
         self._loads.append(load)

@@ -1,6 +1,7 @@
 """Jobs to plan, and a test bench that plans, validates and commits them as ground control would."""
 
 import numpy as np
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
@@ -34,6 +35,25 @@ def tiled(
         ]
     steps += [Step("change", "change", ("south", "north") if tiles >= 4 else orthos)]
     return Job(key, (*steps, Step("out", "downlink", ("change",))), deadline_s=hours * HOUR_S)
+
+
+@st.composite
+def dags(draw: st.DrawFn) -> Job:
+    spread = draw(st.sampled_from([0.005, 0.1, 1.0]))
+    places = st.tuples(st.floats(-60, 60), st.floats(-180, 180), st.floats(0.5, 1500))
+    steps = [
+        Step(f"c{i}", "capture", lat=spread * lat, lon=spread * lon, size_mb=size_mb)
+        for i, (lat, lon, size_mb) in enumerate(draw(st.lists(places, min_size=1, max_size=6)))
+    ]
+    for i in range(draw(st.integers(0, 10))):
+        inputs = draw(st.lists(st.sampled_from([s.id for s in steps]), min_size=1, max_size=2, unique=True))
+        steps.append(
+            Step(f"s{i}", draw(st.sampled_from(["cloud_mask", "orthorectify", "change"])), tuple(inputs))
+        )
+    loose = tuple(s.id for s in steps if not any(s.id in other.inputs for other in steps))
+    if len(loose) > 1:
+        steps.append(Step("all", "mosaic", loose))
+    return Job("dag", (*steps, Step("out", "downlink", (steps[-1].id,))), deadline_s=12 * HOUR_S)
 
 
 def small_with(storage_mb: float = 128_000, piece_mb: float = 250) -> Fleet:

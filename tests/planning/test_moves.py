@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Proposal
 from overfly.planning.headroom import Admission
@@ -16,11 +17,13 @@ URGENT = PlanRequest(replace(tiled("urgent", 3, hours=12), priority="urgent"), 0
 
 
 class Crowd(Bench):
-    def __init__(self) -> None:
-        super().__init__()
-        self.jobs = {job.key: job for job in (tiled(f"routine-{i}", 2, hours=12) for i in range(24))}
+    def __init__(self, fleet: Fleet, routine_jobs: int = 24) -> None:
+        super().__init__(fleet)
+        self.jobs = {
+            job.key: job for job in (tiled(f"routine-{i}", 2, hours=12) for i in range(routine_jobs))
+        }
         self.plans = {key: self.admit(job) for key, job in self.jobs.items()}
-        self.proposer = Proposer(small(), small_contacts())
+        self.proposer = Proposer(fleet, small_contacts())
         self.proposer.ledger.apply([plan.reservations for plan in self.plans.values()])
         self.survey = self.propose(replace(URGENT, slack_s=dict.fromkeys(self.plans, HOUR_S)))
 
@@ -41,22 +44,26 @@ class Crowd(Bench):
         others = tuple(self.request(key, slack_s) for key in self.survey.in_the_way)
         return self.propose(replace(URGENT, in_the_way=others, unaided_s=self.survey.delivery_s))
 
+    def check(self, proposal: Proposal, slack_s: float) -> None:
+        """Check that the moved jobs and the urgent one have valid plans that fit together."""
+        assert proposal.moved and proposal.delivery_s < self.survey.delivery_s - 120
+        assert not self.ledger.fits([proposal.plan.reservations])
+        assert self.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])
+        self.validator.add(URGENT, proposal.plan)
+        for plan in proposal.moved:
+            self.validator.add(self.request(plan.job, slack_s), plan)
+            assert plan.revision == 2 and not plan.is_repaired
+        self.validator.check_shares()
+
 
 @pytest.fixture(scope="module")
 def crowd() -> Crowd:
-    return Crowd()
+    return Crowd(small())
 
 
 def test_the_moved_jobs_and_the_urgent_one_have_valid_plans_that_fit_together(crowd: Crowd) -> None:
     proposal = crowd.move(slack_s=8 * HOUR_S)
-    assert proposal.moved and proposal.delivery_s < crowd.survey.delivery_s - 120
-    assert not crowd.ledger.fits([proposal.plan.reservations])
-    assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])
-    crowd.validator.add(URGENT, proposal.plan)
-    for plan in proposal.moved:
-        crowd.validator.add(crowd.request(plan.job, 8 * HOUR_S), plan)
-        assert plan.revision == 2 and not plan.is_repaired
-    crowd.validator.check_shares()
+    crowd.check(proposal, 8 * HOUR_S)
 
 
 def test_no_work_changes_before_a_lost_command_could_be_sent_again(crowd: Crowd) -> None:

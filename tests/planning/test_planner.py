@@ -14,7 +14,7 @@ from overfly.planning import planner, refusals
 from overfly.planning.placement.draft import Draft
 from overfly.resources.timelines import BIN_S, BINS
 from tests.fleets import small, small_contacts
-from tests.planning.bench import HOUR_S, Bench, small_with, tiled
+from tests.planning.bench import HOUR_S, Bench, dags, small_with, tiled
 
 
 def refusal(answer: Plan | Refusal) -> Refusal:
@@ -63,25 +63,6 @@ def test_a_strand_that_is_large_for_its_store_books_all_its_room_at_once() -> No
 
 def test_a_capture_that_no_store_can_hold_is_refused() -> None:
     assert "storage" in refusal(Bench(small_with(storage_mb=3000)).submit(tiled("big", 1))).reason
-
-
-@st.composite
-def dags(draw: st.DrawFn) -> Job:
-    spread = draw(st.sampled_from([0.005, 0.1, 1.0]))
-    places = st.tuples(st.floats(-60, 60), st.floats(-180, 180), st.floats(0.5, 1500))
-    steps = [
-        Step(f"c{i}", "capture", lat=spread * lat, lon=spread * lon, size_mb=size_mb)
-        for i, (lat, lon, size_mb) in enumerate(draw(st.lists(places, min_size=1, max_size=6)))
-    ]
-    for i in range(draw(st.integers(0, 10))):
-        inputs = draw(st.lists(st.sampled_from([s.id for s in steps]), min_size=1, max_size=2, unique=True))
-        steps.append(
-            Step(f"s{i}", draw(st.sampled_from(["cloud_mask", "orthorectify", "change"])), tuple(inputs))
-        )
-    loose = tuple(s.id for s in steps if not any(s.id in other.inputs for other in steps))
-    if len(loose) > 1:
-        steps.append(Step("all", "mosaic", loose))
-    return Job("dag", (*steps, Step("out", "downlink", (steps[-1].id,))), deadline_s=12 * HOUR_S)
 
 
 @settings(deadline=None, max_examples=60)

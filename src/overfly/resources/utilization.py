@@ -8,7 +8,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.overview import LinkLoad, Load, StoreLoad
 from overfly.resources.kinds import STORE, TRANSMITTER
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import BIN_S, BINS, FULL, Ints
+from overfly.resources.timelines import BIN_S, BINS, FULL
 
 AHEAD_S = 1800
 CARRYING_AHEAD_S = 300
@@ -24,7 +24,7 @@ def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -
     sender = np.searchsorted(table.first, rows, "right") - 1
     peer, start_s, end_s, mbps, lane = (column[rows] for column in table[1:6])
     transmitters = ledger.resources.first[TRANSMITTER, sender] + lane
-    reserved_s = _reserved_s(ledger, transmitters, start_s.astype(np.int64), end_s.astype(np.int64))
+    reserved_s = ledger.reserved_s(transmitters, start_s.astype(np.int64), end_s.astype(np.int64))
     guards_s = fleet.settings.open_guard_s + fleet.settings.close_guard_s
     share = np.minimum(reserved_s / np.maximum(end_s - start_s - guards_s, 1), 1)
 
@@ -48,23 +48,6 @@ def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -
     carrying = tuple(zip(*(c[soon].tolist() for c in (sender, peer, start_s, end_s)), strict=True))
     links, passes = fullest(peer < satellites), fullest(peer >= satellites)
     return Load(until_s, links, passes, stores, ledger.processor_load(now_s, until_s), carrying)
-
-
-def _reserved_s(ledger: Ledger, resources: Ints, start_s: Ints, end_s: Ints) -> Ints:
-    """Return, for each of `resources`, how many seconds are reserved between its `start_s` and `end_s`."""
-    if not len(resources):
-        return resources
-    first = int(start_s.min()) // BIN_S
-    words = ledger.timelines.busy[np.arange(first, int(end_s.max()) // BIN_S + 1) % BINS]
-    through = np.bitwise_count(words).cumsum(axis=0, dtype=np.int64)
-
-    def before(time_s: Ints) -> Ints:
-        word, bit = np.divmod(time_s - first * BIN_S, BIN_S)
-        return np.asarray(
-            through[word, resources] - np.bitwise_count(words[word, resources] >> bit.astype(np.uint64))
-        )
-
-    return before(end_s) - before(start_s)
 
 
 def _greatest(values: NDArray[np.float64]) -> list[int]:

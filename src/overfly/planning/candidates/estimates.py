@@ -238,7 +238,7 @@ def estimate_downlinks(
         source, ready_s = aggregators[i : i + 1], done_s[node : node + 1]
         hops = route_batches(net, timelines, -1, source, ready_s, len(net.usable), batches_mb, 0, limit_s)
         if len(hops):
-            _, down[0, i], down[1, i], paid = totals(hops, net.stations.prices)
+            _, down[0, i], down[1, i], paid = totals(hops, net.prices)
             down[2, i], limit_s = int(paid), min(limit_s, down[0, i] + slack_s)
             undo(timelines, mark)
     return down

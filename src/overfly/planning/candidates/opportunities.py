@@ -70,7 +70,7 @@ def finish(
         for step_s in steps_s:
             slot_s = int(step_s / speedup) + 1
             ready_s = first_gap_among(timelines.busy, first, count, ready_s, slot_s, limit_s)[1] + slot_s
-            priced += net.stations.prices[PROCESSING, node] * slot_s
+            priced += net.prices[PROCESSING, node] * slot_s
         return ready_s, priced
     for step_s in steps_s:
         slot_s = math.ceil(step_s / speedup)
@@ -160,6 +160,7 @@ def find_offloads(
     arrive_by_s: int,
     limit_s: int,
     wanted: int,
+    one: bool,
 ) -> Ints:
     """Return up to `wanted` opportunities for another node to run `load` by `limit_s`, on data from `sources`.
 
@@ -178,6 +179,12 @@ def find_offloads(
                 net, timelines, node, load.stored_mb, from_s, net.hold_until_s
             ):
                 promise[i] = done_s + weight * (cost + paid) + net.airtime_cost * air_s
+    # The ways to all stations begin with the same pass, so only the best is kept, besides the satellites.
+    is_station = nodes >= net.satellites
+    if one and is_station.any():
+        best = np.where(is_station, promise, np.inf).argmin()
+        if is_station[best] and promise[best] < np.inf:
+            promise[is_station], promise[best], wanted = np.inf, -np.inf, wanted + 1
     found, count, mark = np.empty((wanted, 3), np.int64), 0, timelines.log_length[0]
     for i in np.argsort(promise, kind="mergesort")[: wanted + 2]:
         if count == wanted or promise[i] == np.inf:
@@ -185,7 +192,7 @@ def find_offloads(
         hops = route_batches(net, timelines, -1, sources, ready_s, nodes[i], batches_mb, 0, arrive_by_s)
         undo(timelines, mark)
         if len(hops):
-            _, arrival_s, air_s, paid = totals(hops, net.stations.prices)
+            _, arrival_s, air_s, paid = totals(hops, net.prices)
             from_s = max(arrival_s + net.hop_guard_s, commanded_s[nodes[i]])
             done_s, cost = finish(net, timelines, prices, objective, nodes[i], from_s, load.steps_s, limit_s)
             cost += objective.link * air_s + paid

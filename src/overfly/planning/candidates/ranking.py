@@ -76,7 +76,7 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
     )
     ready_s = done_s + graph.buffer_s[graph.job.product]
     down = estimate_downlinks(tier.net, tier.timelines, nodes, ready_s, batches_mb, tier.limit_s, slack_s)
-    candidates, second_copy = [], least_line_cost(problem.stations, batches_mb.sum())
+    candidates, second_copy = [], least_line_cost(problem.stations, tier.net.prices, batches_mb.sum())
     for node, down_s, air_s, paid in zip(nodes.tolist(), *down.tolist(), strict=True):
         if down_s < NEVER:
             score = latency_cost(objective, down_s) + costs[node] + objective.link * air_s + paid

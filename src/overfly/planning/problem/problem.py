@@ -55,7 +55,7 @@ class Problem:
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
-        self.stations = stations_for(fleet, ledger, self.usable, max(request.now_s, request.start_s))
+        self.stations = stations_for(fleet, ledger, self.usable, self.has_priority)
         arrival_s = np.concatenate(
             (reach.arrival_s[: self.satellites], [request.uplink_s] * len(fleet.stations))
         )

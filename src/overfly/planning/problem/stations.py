@@ -2,7 +2,7 @@
 
 A job that is finished on the ground sends down all its tiles and not only its product, and most of them then cross a
 line. There is room for only some jobs to do that. So each of these resources has a price that rises with its *backlog*,
-the time that is reserved on it in the next hours. The jobs that gain most from them can pay it, and the others are
+the time that is reserved on it in the hour in which the job would use it. The jobs that gain most from them can pay it, and the others are
 merged in orbit. See `journal/finishing-on-the-ground.md`.
 
 Without `[ground]` in the fleet file, passes cost the same as crosslinks, and there is nothing else to price.
@@ -13,13 +13,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.resources.kinds import LINE_IN, LINE_OUT, PROCESSOR, TRANSMITTER
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import Ints
 
 PASSING, BOOKING, SENDING, RECEIVING, PROCESSING = range(5)
-"""The rows of `Stations.prices`: a second of a pass, the idle time around a booked pass, a second of a lane of the line
+"""The rows of `station_prices`: a second of a pass, the idle time around a booked pass, a second of a lane of the line
 out and of the line in, and a second of a processor.
 """
 
@@ -30,6 +31,8 @@ class Stations(NamedTuple):
     lanes: int
     """How many lanes each line has. It is 0 if the lines are not limited, and all stations then count as one node."""
     lane_mb_per_s: float
+    period_s: int
+    open_s: int
     can_process: bool
     """Whether any station that the plan may use has a processor."""
     speedup: NDArray[np.float64]
@@ -38,50 +41,84 @@ class Stations(NamedTuple):
     """How many processors the plan may use on each node."""
     is_site: NDArray[np.bool_]
     """Which stations a route may end at, if its goal is the ground."""
-    prices: NDArray[np.float64]
-    """The costs of using each station, in the units of the objective. A pass also pays the price of link time."""
 
 
-def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], from_s: float) -> Stations:
-    """Return the stations as a plan finds them that starts at `from_s`, and may use only the `usable` nodes."""
-    processors, is_site = ledger.resources.count[PROCESSOR] * usable, np.zeros_like(usable)
-    prices = np.zeros((PROCESSING + 1, len(usable)))
+def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], has_priority: bool) -> Stations:
+    """Return the stations as a plan finds them that may use only the `usable` nodes."""
+    resources, is_site = ledger.resources, np.zeros_like(usable)
+    processors = resources.count[PROCESSOR] * usable
     if fleet.ground is None:
-        return Stations(0, 0.0, False, ledger.resources.speedup, processors, is_site, prices)
+        return Stations(0, 0.0, 1, 1, False, resources.speedup, processors, is_site)
     is_site[[fleet.index[site] for site in fleet.product_sites]] = True
-    satellites, lanes = len(fleet.satellites), int(ledger.resources.count[LINE_IN, -1])
-    prices[:, satellites:] = _prices(fleet, ledger, from_s)
-    lane_mb_per_s, can_process = fleet.ground.backhaul_mbps / 8 / lanes, bool(processors[satellites:].any())
-    speedup = ledger.resources.speedup
-    return Stations(lanes, lane_mb_per_s, can_process, speedup, processors, is_site & usable, prices)
+    lanes, can_process = int(resources.count[LINE_IN, -1]), bool(processors[len(fleet.satellites) :].any())
+    lane_mb_per_s = fleet.ground.backhaul_mbps / 8 / lanes
+    piece_s = int(np.ceil(fleet.settings.piece_mb / lane_mb_per_s))
+    period_s = 20 * piece_s
+    open_s = period_s - (0 if has_priority else round(20 * fleet.policy.stations.kept_share) * piece_s)
+    return Stations(
+        lanes, lane_mb_per_s, period_s, open_s, can_process, resources.speedup, processors, is_site & usable
+    )
 
 
-def least_line_cost(stations: Stations, size_mb: float) -> float:
+def station_prices(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: int) -> NDArray[np.float64]:
+    """Return what it costs to use each station, for a job whose data begins to move at `from_s`.
+
+    The prices are in the units of the objective, and indexed by use and node. A pass also pays the price of link time.
+    """
+    prices = np.zeros((PROCESSING + 1, len(fleet.names)))
+    if fleet.ground is None:
+        return prices
+    policy, resources, satellites = fleet.policy.stations, ledger.resources, len(fleet.satellites)
+    count, until_s = resources.count[:, satellites:], from_s + policy.span_s
+
+    def rise(stations: Ints, reserved_s: Ints, units: Ints) -> NDArray[np.float64]:
+        """Return the factor on a price at each station, whose `units` of a resource have these reservations."""
+        backlog_s = np.bincount(stations - satellites, reserved_s, len(units)) / np.maximum(units, 1)
+        return np.asarray((backlog_s / policy.backlog_s) ** policy.power)
+
+    def own(kind: int) -> tuple[Ints, Ints]:
+        """Return the station of each resource of a kind on the ground, and the seconds that are reserved of it."""
+        first = resources.first[kind, satellites:]
+        numbers = np.arange(count[kind].sum()) + first[count[kind] > 0][:1].sum()
+        span_s = np.full_like(numbers, from_s), np.full_like(numbers, until_s)
+        return resources.node[numbers], ledger.reserved_s(numbers, *span_s)
+
+    bookable = np.array([contacts.bookable_antennas[station.name] for station in fleet.stations])
+    idle_s = fleet.policy.transfers.booking_slack_s + fleet.ground_link.repoint_s
+    standing = _standing_passes(fleet, contacts, ledger, from_s, until_s)
+    prices[PASSING, satellites:] = policy.pass_time * rise(*standing, count[TRANSMITTER] - bookable)
+    if not policy.local:
+        prices[PASSING, satellites:] = (
+            policy.pass_time
+            * ((standing[1].sum() + own(TRANSMITTER)[1].sum()) / 30 / policy.backlog_s) ** policy.power
+        )
+    prices[BOOKING, satellites:] = policy.antenna_time * idle_s * rise(*own(TRANSMITTER), bookable)
+    for use, kind in ((SENDING, LINE_OUT), (RECEIVING, LINE_IN)):
+        prices[use, satellites:] = policy.line_time / count[kind] * rise(*own(kind), count[kind])
+    prices[PROCESSING, satellites:] = policy.processor_time * rise(*own(PROCESSOR), count[PROCESSOR])
+    return prices
+
+
+def _standing_passes(
+    fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: int, until_s: int
+) -> tuple[Ints, Ints]:
+    """Return the station of each standing pass in this span, and how many of its seconds are reserved.
+
+    They are reserved on the satellite's ground radio, which is the last of its transmitters.
+    """
+    table, resources = contacts.table(from_s, until_s), ledger.resources
+    rows = np.arange(table.first[len(fleet.satellites)], table.first[len(fleet.names)])
+    rows = rows[(table.end_s[rows] > from_s) & (table.start_s[rows] < until_s)]
+    radios = (resources.first[TRANSMITTER] + resources.count[TRANSMITTER] - 1)[table.peer[rows]]
+    span_s = (
+        np.clip(times_s[rows], from_s, until_s).astype(np.int64) for times_s in (table.start_s, table.end_s)
+    )
+    return np.searchsorted(table.first, rows, "right") - 1, ledger.reserved_s(radios, *span_s)
+
+
+def least_line_cost(stations: Stations, prices: NDArray[np.float64], size_mb: float) -> float:
     """Return about what it costs to send `size_mb` from one site to another, at the least."""
     if not stations.is_site.any():
         return 0
-    per_s = stations.prices[[SENDING, RECEIVING]][:, stations.is_site].min(axis=1).sum()
+    per_s = prices[[SENDING, RECEIVING]][:, stations.is_site].min(axis=1).sum()
     return float(per_s * size_mb / stations.lane_mb_per_s)
-
-
-def _prices(fleet: Fleet, ledger: Ledger, from_s: float) -> NDArray[np.float64]:
-    """Return the rows of prices, with a column for each station."""
-    policy, resources, satellites = fleet.policy.stations, ledger.resources, len(fleet.satellites)
-    reserved_s = ledger.reserved_s(from_s, from_s + fleet.policy.backlog.span_s)
-    total_s = np.concatenate(([0], np.cumsum(reserved_s)))
-
-    def rise(backlog_s: NDArray[np.float64]) -> NDArray[np.float64]:
-        return np.asarray(np.minimum(backlog_s / policy.backlog_s, policy.most) ** policy.power)
-
-    def own_rise(kind: int) -> NDArray[np.float64]:
-        first, count = resources.first[kind, satellites:], resources.count[kind, satellites:]
-        return rise((total_s[first + count] - total_s[first]) / np.maximum(count, 1))
-
-    # Every pass reserves its satellite's ground radio, which is the last of its transmitters.
-    radios = (resources.first[TRANSMITTER] + resources.count[TRANSMITTER] - 1)[:satellites]
-    antennas = resources.count[TRANSMITTER, satellites:]
-    passing = policy.pass_time * rise(np.full(len(antennas), reserved_s[radios].sum() / antennas.sum()))
-    idle_s = fleet.policy.transfers.booking_slack_s + fleet.ground_link.repoint_s
-    lane = policy.line_time / resources.count[LINE_IN, satellites:]
-    lines = lane * own_rise(LINE_OUT), lane * own_rise(LINE_IN)
-    return np.array([passing, passing * idle_s, *lines, policy.processor_time * own_rise(PROCESSOR)])

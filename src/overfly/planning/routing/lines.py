@@ -37,7 +37,10 @@ def first_line_slot(
     while from_s != NEVER:
         in_s = first_gap_among(busy, line_in, lanes, from_s, length_s, limit_s)[1]
         from_s = first_gap_among(busy, line_out, lanes, in_s, length_s, limit_s)[1]
-        if from_s == in_s:
+        period_s, open_s = net.stations.period_s, net.stations.open_s
+        if from_s != NEVER and open_s < period_s and from_s % period_s + length_s > open_s:
+            from_s += period_s - from_s % period_s
+        elif from_s == in_s:
             break
     return from_s
 

@@ -24,7 +24,7 @@ from overfly.contacts.frontier import Frontier, new_frontier, offer, take
 from overfly.contacts.plan import ContactTable
 from overfly.contacts.table import first_row_from
 from overfly.planning.problem.problem import Problem
-from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING, Stations
+from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING, Stations, station_prices
 from overfly.planning.routing.booking import first_booking
 from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s
 from overfly.resources.kinds import STORE, TRANSMITTER, parts_of
@@ -63,6 +63,8 @@ class Network(NamedTuple):
     usable: NDArray[np.bool_]
     satellites: int
     stations: Stations
+    prices: NDArray[np.float64]
+    """What it costs to use each station, indexed by use and node: see `station_prices`."""
     resources: Ints
     """The number of each node's first resource of each kind, indexed by kind and node: see `Resources.first`."""
     parts_per_mb: NDArray[np.float64]
@@ -95,6 +97,18 @@ class Network(NamedTuple):
     frontier: Frontier
 
 
+class _Batch(NamedTuple):
+    """What one search is to route, as its hops to and between stations need to know it."""
+
+    size_mb: float
+    enough_s: int
+    limit_s: int
+    wanted: NDArray[np.bool_]
+    """For each node, and last for the ground, whether it is a station that the search looks for."""
+    has_goal: bool
+    """Whether a route ends at such a station. If not, the search goes on to all of them."""
+
+
 def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
     """Return the network of the contacts from `start_s` to `end_s`, in which links cost nothing yet."""
     settings, policy, expected = problem.fleet.settings, problem.policy, problem.graph.expectations
@@ -105,6 +119,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         usable=problem.usable,
         satellites=problem.satellites,
         stations=problem.stations,
+        prices=station_prices(problem.fleet, problem.contacts, problem.ledger, start_s),
         resources=problem.ledger.resources.first,
         parts_per_mb=problem.ledger.resources.parts_per_mb,
         open_guard_s=math.ceil(settings.open_guard_s),
@@ -182,7 +197,7 @@ def _enter(
 
 @njit(cache=True)
 def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
-    """Return, for each node, and last for the ground, whether it is a station that a search for `goal` looks for."""
+    """Return `_Batch.wanted` for a search for `goal`."""
     stations, ground = net.stations, len(net.usable)
     wanted = np.zeros(ground + 1, np.bool_)
     wanted[ground] = goal == ground
@@ -194,6 +209,91 @@ def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
         else:
             wanted[station] = goal in (station, ANY_NEIGHBOUR) and net.usable[station]
     return wanted
+
+
+@njit(cache=True, inline="always")
+def _is_source(tree: Ints, node: int) -> bool:
+    return bool(tree[node, KEY] != NEVER and tree[node, CONTACT] < 0)
+
+
+@njit(cache=True)
+def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
+    """Return the highest key of the `wanted` nodes from number `first` on. It is NEVER until all have been reached."""
+    worst = 0
+    for node in range(first, len(wanted)):
+        worst = max(worst, tree[node, KEY] * wanted[node])
+    return worst
+
+
+@njit(cache=True)
+def _cross_lines(
+    net: Network,
+    timelines: Timelines,
+    node: int,
+    batch: _Batch,
+    free_s: int,
+    paid_s: int,
+    bound: int,
+    size: int,
+) -> tuple[int, int]:
+    """Extend the route to station `node`, which has cost `paid_s`, over its line to each station that is wanted.
+
+    Return the new size of the frontier, and the best goal that was reached with a key under `bound`, or -1. Such a hop
+    has no cost of its own, since a station is no more likely to fail for passing data on.
+    """
+    tree, found, length_s = net.tree, -1, line_time_s(net, batch.size_mb)
+    for peer in range(net.satellites, len(net.usable)):
+        if not batch.wanted[peer] or _is_source(tree, peer):
+            continue
+        price = (net.prices[SENDING, node] + net.prices[RECEIVING, peer]) * length_s
+        cost_s, to_beat = paid_s + int(net.weight * price), min(tree[peer, KEY], bound)
+        last_s = min(batch.limit_s, to_beat - cost_s)
+        start_s = first_line_slot(net, timelines, node, peer, free_s, length_s, last_s)
+        key = lateness(start_s + length_s, batch.enough_s) + cost_s
+        if start_s != NEVER and key < to_beat:
+            size = _enter(tree, net.reached, net.frontier, size, peer, key, batch.has_goal)
+            _extend(tree, node, peer, LINE, start_s, start_s + length_s, start_s, key, price)
+            found, bound = (peer, key) if batch.has_goal else (found, bound)
+    return size, found
+
+
+@njit(cache=True)
+def _book_pass(
+    net: Network,
+    timelines: Timelines,
+    node: int,
+    batch: _Batch,
+    free_s: int,
+    paid_s: int,
+    bound: int,
+    size: int,
+) -> tuple[int, int]:
+    """Extend the route to satellite `node` over the first pass that it could book. Return as `_cross_lines` does.
+
+    If that pass is at a station that would have to send the batch on, also try the first at a station that is wanted.
+    """
+    table, tree, ground = net.contacts, net.tree, len(net.usable)
+    air_s = airtime_s(batch.size_mb, table.mbps[table.first[ground + node]], net.mb_per_mbit)
+    cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking_cost_s
+    word_s = net.booking.commanded_s[node] if _is_source(tree, node) else tree[node, ARRIVAL]
+    last_s = min(batch.limit_s, bound - cost_s)
+    for stations in (net.usable, batch.wanted):
+        opening, start_s = first_booking(net, timelines, node, stations, word_s, free_s, air_s, last_s)
+        if opening < 0:
+            break
+        station = table.peer[opening]
+        peer = station if net.stations.lanes else ground
+        price = net.prices[PASSING, station] * air_s + net.prices[BOOKING, station]
+        key = lateness(start_s + air_s, batch.enough_s) + cost_s + int(net.weight * price)
+        if key < min(tree[peer, KEY], bound) and not _is_source(tree, peer):
+            is_goal = batch.has_goal and batch.wanted[peer]
+            size = _enter(tree, net.reached, net.frontier, size, peer, key, is_goal)
+            _extend(tree, node, peer, opening, start_s, start_s + air_s, start_s, key, price)
+            if is_goal:
+                return size, peer
+        if batch.wanted[peer]:
+            break
+    return size, -1
 
 
 @njit(cache=True)
@@ -216,17 +316,13 @@ def search(
     Where lines are limited, the goal of the ground is any of `Stations.is_site`. The ground's row then repeats that of
     the site that was found.
     """
-    table, tree, usable, satellites, ground = (
-        net.contacts,
-        net.tree,
-        net.usable,
-        net.satellites,
-        len(net.usable),
-    )
+    table, tree, usable = net.contacts, net.tree, net.usable
+    satellites, ground = net.satellites, len(usable)
     first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
     lanes, busy, level, resources = table.lane, timelines.busy, timelines.level, net.resources
     reached, frontier, parts_per_mb, size = net.reached, net.frontier, net.parts_per_mb, 0
-    has_lines, prices, wanted = net.stations.lanes > 0, net.stations.prices, _ends_on_ground(net, goal)
+    has_lines, prices, wanted = net.stations.lanes > 0, net.prices, _ends_on_ground(net, goal)
+    batch = _Batch(size_mb, enough_s, limit_s, wanted, goal != EVERYWHERE)
     # No route that has a higher key than this when it lands is of any use.
     landing_bound = NEVER if goal >= satellites or (goal == EVERYWHERE and net.stations.can_process) else 0
     for i in range(reached[0]):
@@ -245,30 +341,15 @@ def search(
         if key >= bound or (settled > net.max_nodes and (goal < satellites or (has_lines and found >= 0))):
             break
         is_relay = tree[node, CONTACT] >= 0
-        paid_s = key - lateness(tree[node, ARRIVAL], enough_s) + net.hop_cost_s
+        paid_s = key - lateness(tree[node, ARRIVAL], enough_s)
         free_s = tree[node, ARRIVAL] + (net.hop_guard_s if is_relay else 0)
         if node >= satellites:
-            air_s, worst = line_time_s(net, size_mb), 0
-            for peer in range(satellites, ground if tree[node, CONTACT] != LINE else 0):
-                if not wanted[peer] or (tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0):
-                    continue
-                price = (prices[SENDING, node] + prices[RECEIVING, peer]) * air_s
-                # The station is no more likely to fail for passing data on, so this hop has no cost of its own.
-                cost_s, to_beat = (
-                    paid_s - net.hop_cost_s + int(net.weight * price),
-                    min(tree[peer, KEY], bound),
-                )
-                start_s = first_line_slot(
-                    net, timelines, node, peer, free_s, air_s, min(limit_s, to_beat - cost_s)
-                )
-                peer_key = lateness(start_s + air_s, enough_s) + cost_s
-                if start_s != NEVER and peer_key < to_beat:
-                    size = _enter(tree, reached, frontier, size, peer, peer_key, goal != EVERYWHERE)
-                    _extend(tree, node, peer, LINE, start_s, start_s + air_s, start_s, peer_key, price)
-                    found, bound = (found, bound) if goal == EVERYWHERE else (peer, peer_key)
-                worst = max(worst, tree[peer, KEY])
-            landing_bound = min(landing_bound, worst) if worst else landing_bound
+            if tree[node, CONTACT] != LINE:
+                size, end = _cross_lines(net, timelines, node, batch, free_s, paid_s, bound, size)
+                found, bound = (end, tree[end, KEY]) if end >= 0 else (found, bound)
+                landing_bound = min(landing_bound, _worst_key(tree, wanted, satellites))
             continue
+        paid_s += net.hop_cost_s
         transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]
         parts = parts_of(size_mb, parts_per_mb[node]) + timelines.headroom
         if is_relay and not has_room(level, store, tree[node, SINCE], net.hold_until_s, parts):
@@ -284,9 +365,7 @@ def search(
             is_pass = peers[c] >= satellites
             peer = ground if is_pass and not has_lines else peers[c]
             to_beat = min(tree[peer, KEY], bound, landing_bound if is_pass else NEVER)
-            if least >= to_beat or not usable[peers[c]]:
-                continue
-            if tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0:
+            if least >= to_beat or not usable[peers[c]] or _is_source(tree, peer):
                 continue
             air_s = airtime_s(size_mb, mbps[c], net.mb_per_mbit)
             price = prices[PASSING, peers[c]] * air_s
@@ -309,30 +388,11 @@ def search(
             _extend(tree, node, peer, c, start_s, end_s, since_s, peer_key, price)
             if is_goal:
                 found, bound = peer, peer_key
-        openings = ground + node
-        if key >= landing_bound or first[openings] == first[openings + 1]:
-            continue
-        air_s = airtime_s(size_mb, mbps[first[openings]], net.mb_per_mbit)
-        cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking_cost_s
-        word_s = tree[node, ARRIVAL] if is_relay else net.booking.commanded_s[node]
-        # The first pass that can be booked may be at a station that must pass the data on. A later one may save that.
-        for stations in (usable, wanted):
-            last_s = min(limit_s, min(bound, landing_bound) - cost_s)
-            c, start_s = first_booking(net, timelines, node, stations, word_s, free_s, air_s, last_s)
-            if c < 0:
-                break
-            peer, end_s = peers[c] if has_lines else ground, start_s + air_s
-            price = prices[PASSING, peers[c]] * air_s + prices[BOOKING, peers[c]]
-            peer_key = lateness(end_s, enough_s) + cost_s + int(net.weight * price)
-            is_source = tree[peer, KEY] != NEVER and tree[peer, CONTACT] < 0
-            if peer_key < min(tree[peer, KEY], bound) and not is_source:
-                is_goal = wanted[peer] and goal != EVERYWHERE
-                size = _enter(tree, reached, frontier, size, peer, peer_key, is_goal)
-                _extend(tree, node, peer, c, start_s, end_s, start_s, peer_key, price)
-                if is_goal:
-                    found, bound = peer, peer_key
-            if wanted[peer]:
-                break
+        if key < landing_bound and first[ground + node] < first[ground + node + 1]:
+            size, end = _book_pass(
+                net, timelines, node, batch, free_s, paid_s, min(bound, landing_bound), size
+            )
+            found, bound = (end, tree[end, KEY]) if end >= 0 else (found, bound)
     if goal == ground and 0 <= found < ground:
         _enter(tree, reached, frontier, size, ground, bound, True)
         tree[ground] = tree[found]

@@ -11,6 +11,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, Refusal
+from overfly.model.policy import Policy, StationPolicy
 from tests.fleets import small, small_ground
 from tests.planning.bench import HOUR_S, Bench, dags, tiled
 from tests.planning.test_moves import Crowd
@@ -18,9 +19,9 @@ from tests.planning.test_moves import Crowd
 JOB = tiled("job", 8)
 
 
-def mosaic(key: str, tiles: int, lon: float = 12.0) -> Job:
+def mosaic(key: str, tiles: int, lon: float = 12.0, size_mb: float = 3000) -> Job:
     """A job whose product is nearly as large as its tiles."""
-    job = tiled(key, tiles, lon=lon)
+    job = tiled(key, tiles, lon=lon, size_mb=size_mb)
     steps = [step for step in job.steps if step.op in ("capture", "cloud_mask", "orthorectify")]
     merge = Step("all", "mosaic", tuple(f"ortho{i}" for i in range(tiles)))
     return replace(job, steps=(*steps, merge, Step("out", "downlink", ("all",))))
@@ -30,6 +31,14 @@ def with_processors(fleet: Fleet, *names: str) -> Fleet:
     return replace(
         fleet, stations=tuple(replace(s, processors=2 * (s.name in names)) for s in fleet.stations)
     )
+
+
+def behind_lines(backhaul_mbps: float) -> tuple[Fleet, ContactPlan]:
+    """A fleet in which no satellite ever passes over a site, so that every product must cross the lines."""
+    fleet = with_processors(small_ground(backhaul_mbps))
+    stations = tuple(replace(s, lat=89.0) if s.control else s for s in fleet.stations)
+    fleet = replace(fleet, satellites=fleet.satellites[20:], stations=stations)
+    return fleet, ContactPlan(fleet)
 
 
 def aggregator(plan: Plan) -> str:
@@ -133,11 +142,7 @@ def test_a_tile_whose_satellite_is_lost_gets_a_second_holder_among_the_stations(
 
 @pytest.mark.parametrize("backhaul_mbps", [0.001, 1], ids=["never", "late"])
 def test_a_job_that_only_the_lines_hold_up_is_told_so(backhaul_mbps: float) -> None:
-    """No satellite ever passes over a site, so the product must cross the lines."""
-    fleet = with_processors(small_ground(backhaul_mbps))
-    stations = tuple(replace(s, lat=89.0) if s.control else s for s in fleet.stations)
-    fleet = replace(fleet, satellites=fleet.satellites[20:], stations=stations)
-    answer = Bench(fleet, ContactPlan(fleet)).submit(mosaic("job", 1))
+    answer = Bench(*behind_lines(backhaul_mbps)).submit(mosaic("job", 1))
     assert isinstance(answer, Refusal) and "the lines between stations" in answer.reason
 
 
@@ -151,3 +156,24 @@ def test_an_urgent_job_moves_jobs_that_are_merged_on_the_ground() -> None:
     proposal = crowd.move(slack_s=8 * HOUR_S)
     assert any(small().is_station(aggregator(plan)) for plan in proposal.moved)
     crowd.check(proposal, 8 * HOUR_S)
+
+
+def test_an_urgent_job_finds_time_on_lines_that_routine_jobs_have_filled() -> None:
+    fleet, contacts = behind_lines(50)
+
+    def urgent_delivery_s(policy: StationPolicy) -> float:
+        bench = Bench(replace(fleet, policy=Policy(stations=policy)), contacts)
+        for i in range(6):
+            bench.admit(mosaic(f"job-{i}", 1, lon=-120, size_mb=6000))
+        return bench.admit(replace(mosaic("urgent", 1, lon=-120, size_mb=700), priority="urgent")).delivery_s
+
+    assert urgent_delivery_s(StationPolicy()) < urgent_delivery_s(StationPolicy(kept_line_share=0)) - 600
+
+
+def test_a_job_leaves_a_line_that_others_have_booked_to_those_who_gain_more_from_it() -> None:
+    def merged_on_the_ground(policy: StationPolicy) -> int:
+        bench = Bench(replace(with_processors(small_ground(200), "mingenew"), policy=Policy(stations=policy)))
+        plans = [bench.admit(tiled(f"job-{i}", 4, lon=25.0 * i - 150)) for i in range(12)]
+        return sum(aggregator(plan) == "mingenew" for plan in plans)
+
+    assert 0 < merged_on_the_ground(StationPolicy()) < merged_on_the_ground(StationPolicy(line_time=0))

@@ -252,7 +252,7 @@ class Capabilities(Struct, frozen=True):
     power: Power | None = None
     """Without this, the node's energy is not limited."""
     line_lanes: int = 0
-    """Plans reserve a limited line as this many equal lanes, on each of which a piece takes about two seconds or more.
+    """Plans reserve a limited line as this many equal lanes, on each of which a batch takes about two seconds or more.
 
     Reservations are in whole seconds, which would otherwise waste most of a fast line.
     """
@@ -388,7 +388,7 @@ class Fleet(Struct, frozen=True, dict=True):
             processors=station.processors,
             speedup=ground.speedup,
             line_mbps=ground.backhaul_mbps,
-            line_lanes=min(max(int(2 * ground.backhaul_mbps / 8 / self.settings.piece_mb), 1), _MAX_LANES),
+            line_lanes=min(max(int(2 * ground.backhaul_mbps / 8 / self.batch_mb), 1), _MAX_LANES),
         )
 
     @cached_property
@@ -415,6 +415,11 @@ class Fleet(Struct, frozen=True, dict=True):
 
     def without_batteries(self) -> "Fleet":
         return replace(self, power=None)
+
+    @property
+    def batch_mb(self) -> float:
+        """The most data that a plan sends in one slot: a piece, or several small ones."""
+        return max(self.settings.piece_mb, self.policy.transfers.batch_mb)
 
     def plannable_storage_mb(self, node: str) -> float:
         """Return how many MB of a node's storage plans may reserve. The rest is left for rerouted and spare pieces."""

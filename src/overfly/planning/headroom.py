@@ -17,6 +17,7 @@ backlog falls, those that need least link time first, and all of them ahead of n
 
 import math
 
+from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import AdmissionPolicy
@@ -72,13 +73,14 @@ class Admission:
         )
 
 
-def refusal_for_reserve(request: PlanRequest, refusal: Refusal) -> Refusal:
+def refusal_for_reserve(fleet: Fleet, request: PlanRequest, refusal: Refusal) -> Refusal:
     """Return `refusal` as it applies to a job that would fit only on the capacity that is kept for others.
 
     Such a job is late because it queues. So if a longer deadline would do, it may as well come back that much later.
     """
     fits_s = refusal.earliest_deadline_s
-    return Refusal(refusals.RESERVED, fits_s, None if fits_s is None else fits_s - request.job.deadline_s)
+    reason = refusals.RESERVED_WITH_LINES if fleet.ground else refusals.RESERVED
+    return Refusal(reason, fits_s, None if fits_s is None else fits_s - request.job.deadline_s)
 
 
 def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:

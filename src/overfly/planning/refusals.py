@@ -32,6 +32,7 @@ RESERVED = (
     "it could meet its deadline only on camera time, processor time or storage "
     "that is kept for urgent jobs, smaller jobs and repairs"
 )
+RESERVED_WITH_LINES = RESERVED.replace("processor time", "processor time, time on the lines between stations")
 NO_MARGIN = (
     "it could meet its deadline, but not with the margin of time that is kept for repairs and urgent jobs"
 )

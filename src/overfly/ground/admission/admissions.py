@@ -177,7 +177,11 @@ class Admissions:
             return Answer(409, reason=f"refused: {why}", limit=why.limit)
         answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
         wait_s = why.retry_after_s
-        if wait_s is None and why.reason in (refusals.NO_STORAGE, refusals.RESERVED):
+        if wait_s is None and why.reason in (
+            refusals.NO_STORAGE,
+            refusals.RESERVED,
+            refusals.RESERVED_WITH_LINES,
+        ):
             wait_s = self._storage_wait_s()
         if wait_s is None:
             return answer

@@ -160,11 +160,11 @@ def find_offloads(
     arrive_by_s: int,
     limit_s: int,
     wanted: int,
-    one: bool,
 ) -> Ints:
-    """Return up to `wanted` opportunities for another node to run `load` by `limit_s`, on data from `sources`.
+    """Return opportunities for another node to run `load` by `limit_s`, on data from `sources`.
 
-    The nodes are chosen by a rough estimate, and then the whole transfer to each is routed to confirm it.
+    Those are up to `wanted` satellites, and one station. They are chosen by a rough estimate, and then the whole
+    transfer to each is routed to confirm it.
     """
     block_mb, weight = batches_mb[:BLOCK_BATCHES].sum(), net.airtime_cost / max(objective.link, 1e-9)
     search(net, timelines, sources, ready_s, EVERYWHERE, block_mb, 0, arrive_by_s, NEVER)
@@ -179,9 +179,9 @@ def find_offloads(
                 net, timelines, node, load.stored_mb, from_s, net.hold_until_s
             ):
                 promise[i] = done_s + weight * (cost + paid) + net.airtime_cost * air_s
-    # The ways to all stations begin with the same pass, so only the best is kept, besides the satellites.
+    # The ways to all stations begin with the same pass, so the others would add nothing to the best.
     is_station = nodes >= net.satellites
-    if one and is_station.any():
+    if is_station.any():
         best = np.where(is_station, promise, np.inf).argmin()
         if is_station[best] and promise[best] < np.inf:
             promise[is_station], promise[best], wanted = np.inf, -np.inf, wanted + 1

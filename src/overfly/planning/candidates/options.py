@@ -235,6 +235,6 @@ class _Offload:
         found = find_offloads(
             self._net, self._timelines, problem.prices, tier.objective, problem.commanded_s,
             *problem.sources(holders, self._buffer_s), self._batches_mb, self.load, arrive_by_s, limit_s,
-            wanted, problem.policy.stations.one > 0,
+            wanted,
         )  # fmt: skip
         return list(found.tolist())

@@ -48,10 +48,7 @@ def objective_for(problem: Problem, *, in_haste: bool) -> Objective:
     # On congested links a slow job may not take more than any other, since that delays the others and their repairs.
     most = float(np.interp(problem.congestion, (0, _FLAT_AT), (most, policy.urgent if is_urgent else 1)))
     return Objective(
-        typical_s=problem.request.start_s
-        + latency_s
-        - (not problem.is_repair) * problem.policy.stations.per_tile_s * (len(problem.graph.pipelines) - 6.5)
-        - doubling_s * math.log2(importance),
+        typical_s=problem.request.start_s + latency_s - doubling_s * math.log2(importance),
         doubling_s=doubling_s,
         least=most if in_haste else min(least, most),
         most=most,

@@ -1,13 +1,14 @@
 """What the stations offer to one plan, and the prices of their passes, lines and processors.
 
 A job that is finished on the ground sends down all its tiles and not only its product, and most of them then cross a
-line. There is room for only some jobs to do that. So each of these resources has a price that rises with its *backlog*,
-the time that is reserved on it in the hour in which the job would use it. The jobs that gain most from them can pay it, and the others are
-merged in orbit. See `journal/finishing-on-the-ground.md`.
+line. There is room for only some jobs to do that. So each station's passes, line and processors have prices that rise
+with their *backlog*, the time that is reserved on them in the hour in which the job would use them. The jobs that gain
+most can pay that, and the others are merged in orbit. See `journal/finishing-on-the-ground.md`.
 
 Without `[ground]` in the fleet file, passes cost the same as crosslinks, and there is nothing else to price.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -17,12 +18,14 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.resources.kinds import LINE_IN, LINE_OUT, PROCESSOR, TRANSMITTER
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import Ints
+from overfly.resources.timelines import NEVER, Ints
 
 PASSING, BOOKING, SENDING, RECEIVING, PROCESSING = range(5)
 """The rows of `station_prices`: a second of a pass, the idle time around a booked pass, a second of a lane of the line
 out and of the line in, and a second of a processor.
 """
+_PERIOD_BATCHES = 20
+"""The time that is kept on the lines recurs after as long as this many batches take."""
 
 
 class Stations(NamedTuple):
@@ -32,7 +35,8 @@ class Stations(NamedTuple):
     """How many lanes each line has. It is 0 if the lines are not limited, and all stations then count as one node."""
     lane_mb_per_s: float
     period_s: int
-    open_s: int
+    kept_s: int
+    """The plan may not use the lines in the last `kept_s` of each period: see `routing/lines.py`."""
     can_process: bool
     """Whether any station that the plan may use has a processor."""
     speedup: NDArray[np.float64]
@@ -48,15 +52,15 @@ def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], has_pr
     resources, is_site = ledger.resources, np.zeros_like(usable)
     processors = resources.count[PROCESSOR] * usable
     if fleet.ground is None:
-        return Stations(0, 0.0, 1, 1, False, resources.speedup, processors, is_site)
+        return Stations(0, 0.0, 1, 0, False, resources.speedup, processors, is_site)
     is_site[[fleet.index[site] for site in fleet.product_sites]] = True
     lanes, can_process = int(resources.count[LINE_IN, -1]), bool(processors[len(fleet.satellites) :].any())
     lane_mb_per_s = fleet.ground.backhaul_mbps / 8 / lanes
-    piece_s = int(np.ceil(fleet.settings.piece_mb / lane_mb_per_s))
-    period_s = 20 * piece_s
-    open_s = period_s - (0 if has_priority else round(20 * fleet.policy.stations.kept_share) * piece_s)
+    batch_s = math.ceil(fleet.batch_mb / lane_mb_per_s)
+    kept = 0 if has_priority else round(_PERIOD_BATCHES * fleet.policy.stations.kept_line_share)
+    period_s, kept_s = min(_PERIOD_BATCHES * batch_s, NEVER), min(kept * batch_s, NEVER // 2)
     return Stations(
-        lanes, lane_mb_per_s, period_s, open_s, can_process, resources.speedup, processors, is_site & usable
+        lanes, lane_mb_per_s, period_s, kept_s, can_process, resources.speedup, processors, is_site & usable
     )
 
 
@@ -74,7 +78,7 @@ def station_prices(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: 
     def rise(stations: Ints, reserved_s: Ints, units: Ints) -> NDArray[np.float64]:
         """Return the factor on a price at each station, whose `units` of a resource have these reservations."""
         backlog_s = np.bincount(stations - satellites, reserved_s, len(units)) / np.maximum(units, 1)
-        return np.asarray((backlog_s / policy.backlog_s) ** policy.power)
+        return np.asarray((backlog_s / policy.backlog_s) ** 2)
 
     def own(kind: int) -> tuple[Ints, Ints]:
         """Return the station of each resource of a kind on the ground, and the seconds that are reserved of it."""
@@ -87,11 +91,6 @@ def station_prices(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: 
     idle_s = fleet.policy.transfers.booking_slack_s + fleet.ground_link.repoint_s
     standing = _standing_passes(fleet, contacts, ledger, from_s, until_s)
     prices[PASSING, satellites:] = policy.pass_time * rise(*standing, count[TRANSMITTER] - bookable)
-    if not policy.local:
-        prices[PASSING, satellites:] = (
-            policy.pass_time
-            * ((standing[1].sum() + own(TRANSMITTER)[1].sum()) / 30 / policy.backlog_s) ** policy.power
-        )
     prices[BOOKING, satellites:] = policy.antenna_time * idle_s * rise(*own(TRANSMITTER), bookable)
     for use, kind in ((SENDING, LINE_OUT), (RECEIVING, LINE_IN)):
         prices[use, satellites:] = policy.line_time / count[kind] * rise(*own(kind), count[kind])

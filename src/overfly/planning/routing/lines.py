@@ -2,6 +2,9 @@
 
 A hop over a line takes the same slot on the sender's line out and on the receiver's line in. A line is always open, so
 only other reservations hold it up. A fast line is reserved as several slower lanes: see `Capabilities`.
+
+First plans book the lines tens of minutes ahead, and a repair needs them at once. So the last part of every period is
+kept for repairs and urgent jobs. It is the same part on all lines, so that they find both ends free together.
 """
 
 from __future__ import annotations
@@ -16,6 +19,7 @@ from overfly.resources.kinds import LINE_IN, LINE_OUT
 from overfly.resources.timelines import NEVER, Timelines, first_gap_among, reserve_first_gap
 
 if TYPE_CHECKING:
+    from overfly.planning.problem.stations import Stations
     from overfly.planning.routing.search import Network
 
 LINE = NEVER
@@ -27,6 +31,13 @@ def line_time_s(net: Network, size_mb: float) -> int:
     return max(1, math.ceil(size_mb / net.stations.lane_mb_per_s))
 
 
+@njit(cache=True, inline="always")
+def _first_open_s(stations: Stations, from_s: int, length_s: int) -> int:
+    """Return the earliest start from `from_s` of a slot that stays clear of the time which is kept from this plan."""
+    left_s = stations.period_s - from_s % stations.period_s
+    return from_s + left_s if stations.kept_s and left_s < length_s + stations.kept_s else from_s
+
+
 @njit(cache=True)
 def first_line_slot(
     net: Network, timelines: Timelines, sender: int, receiver: int, from_s: int, length_s: int, limit_s: int
@@ -35,12 +46,10 @@ def first_line_slot(
     busy, lanes = timelines.busy, net.stations.lanes
     line_out, line_in = net.resources[LINE_OUT, sender], net.resources[LINE_IN, receiver]
     while from_s != NEVER:
-        in_s = first_gap_among(busy, line_in, lanes, from_s, length_s, limit_s)[1]
+        open_s = _first_open_s(net.stations, from_s, length_s)
+        in_s = first_gap_among(busy, line_in, lanes, open_s, length_s, limit_s)[1]
         from_s = first_gap_among(busy, line_out, lanes, in_s, length_s, limit_s)[1]
-        period_s, open_s = net.stations.period_s, net.stations.open_s
-        if from_s != NEVER and open_s < period_s and from_s % period_s + length_s > open_s:
-            from_s += period_s - from_s % period_s
-        elif from_s == in_s:
+        if from_s == open_s:
             break
     return from_s
 

@@ -7,8 +7,8 @@ import pytest
 
 from overfly.model.messages import Command
 from overfly.model.plan import Output, Task
+from overfly.satellite.booked_order import Execution
 from overfly.satellite.processors import Processors
-from overfly.satellite.unit import Execution
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline

@@ -34,7 +34,7 @@ from overfly.model.plan import BookedPass, Task
 from overfly.model.ports import Host
 from overfly.orbits.kernel import Floats
 from overfly.orbits.lru import LruCache
-from overfly.satellite.unit import Execution
+from overfly.satellite.booked_order import Execution
 
 _CHUNK_BINS = 128
 _GRANT_S = 15

@@ -44,12 +44,13 @@ from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery, Supply
+from overfly.satellite.booked_order import Execution
 from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.eviction import evictable, has_never_left
 from overfly.satellite.payload import Camera, Processor, TaskOutput
 from overfly.satellite.processors import Processors
 from overfly.satellite.spool import Spool, clear_spools
-from overfly.satellite.unit import Execution, Unit
+from overfly.satellite.unit import Unit
 
 SWEEP_S = 120
 SWEEPS_PER_SCRUB = 4

@@ -22,8 +22,8 @@ from overfly.model.ports import Host, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.battery import Supply
+from overfly.satellite.booked_order import Execution
 from overfly.satellite.spool import Spool
-from overfly.satellite.unit import Execution
 
 TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""

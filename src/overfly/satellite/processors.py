@@ -11,7 +11,8 @@ from collections.abc import Iterator
 from overfly.model.messages import Command, Run
 from overfly.model.plan import Output, Task
 from overfly.model.ports import Host
-from overfly.satellite.unit import Execution, Unit, Work
+from overfly.satellite.booked_order import Execution
+from overfly.satellite.unit import Unit, Work
 
 
 class Processors:

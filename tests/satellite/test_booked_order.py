@@ -78,10 +78,10 @@ def test_a_step_whose_input_is_late_pushes_another_jobs_step_only_if_that_can_wa
     assert masks_end_s(b) == ends_s
 
 
-def test_a_step_that_has_waited_beyond_its_allowance_is_reported_to_have_no_time() -> None:
+def test_a_step_that_lacks_its_input_is_reported_as_behind_until_its_allowance_has_run_out() -> None:
     b = Bench()
     with_late_input(b, job("late", 200, allowance_s=100), 400)
-    assert next(run.end_s for report in b.reports for run in report.behind) == math.inf
+    assert [run.end_s for report in b.reports for run in report.behind][:3] == [243, 303, math.inf]
 
 
 def small(told: Command) -> Command:

@@ -9,7 +9,7 @@ import { drawTimeline } from "./timeline.js";
 
 const CAUSES = {
   admitted: "Admitted",
-  plan_broken: "Repaired after a failure",
+  plan_broken: "Repaired after a setback",
   copy_lost: "A lost copy is made again",
   improved: "A faster plan was found",
   outage: "Moved before a planned outage",

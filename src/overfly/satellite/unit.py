@@ -38,7 +38,7 @@ class Work(Protocol):
         """Return whether the task can do without what is reserved for it only from its slot on."""
 
     def behind(self, job: str) -> None:
-        """Handle a job whose output will miss its first reserved hop, although nothing here has failed."""
+        """Handle a job whose step has lost its turn or will miss a transfer, although nothing here has failed."""
 
     def overdue(self, task: Task) -> None:
         """Handle a task that has missed its reserved slot, or that runs outside it."""
@@ -214,6 +214,10 @@ class Unit:
             if not self._order.is_behind(output):
                 self._work.overdue(task)
             elif not self._report_if_missing(task, self._order.expected_ends_s()[output]):
+                if output not in self._order.queued:
+                    self._work.behind(
+                        output.job
+                    )  # Only ground control can tell whether an input is late or lost.
                 host.at(host.now() + RECHECK_S, when_late)
 
         self._order.behind.pop(output, None)

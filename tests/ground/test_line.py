@@ -1,6 +1,7 @@
 """The lines between stations, at 100 Mbps. A piece of 250 MB takes 20 s."""
 
 from functools import partial
+from random import Random
 
 import pytest
 
@@ -12,7 +13,6 @@ from overfly.simulation.timeline import Timeline
 from tests.fleets import small_ground
 
 A, B, C = "oregon", "svalbard", "singapore"
-DELAY_S = 0.1
 
 
 class Network:
@@ -23,17 +23,25 @@ class Network:
             name: Machine(name, MemoryDisk(), self.timeline, None, **ports) for name in (A, B, C)
         }
         self.lines = {name: Line(host, small_ground(100), self._tell) for name, host in self.machines.items()}
+        self._rng = Random(1)
         self.cut_off: set[str] = set()
         self.arrived_s: dict[str, float] = {}
 
     def send(
-        self, what: str, sender: str, peer: str, slot: msg.Slot | None = None, size_mb: float = 250
+        self,
+        what: str,
+        sender: str,
+        peer: str,
+        slot: msg.Slot | None = None,
+        size_mb: float = 250,
+        *,
+        is_under_way: bool = True,
     ) -> None:
         def arrive() -> None:
             assert what not in self.arrived_s
             self.arrived_s[what] = self.timeline.now_s
 
-        self.lines[sender].carry(Crossing(peer, size_mb, lambda: True, arrive), slot)
+        self.lines[sender].carry(Crossing(peer, size_mb, lambda: True, arrive, is_under_way), slot)
 
     def played(self) -> dict[str, float]:
         self.timeline.run_until(1000)
@@ -41,7 +49,9 @@ class Network:
 
     def _tell(self, station: str, message: msg.Message) -> None:
         if station not in self.cut_off:
-            self.machines[station].at(self.timeline.now_s + DELAY_S, partial(self._hear, station, message))
+            self.machines[station].at(
+                self.timeline.now_s + self._rng.uniform(0.05, 0.2), partial(self._hear, station, message)
+            )
 
     def _hear(self, station: str, message: msg.Message) -> None:
         if isinstance(message, msg.AskTurn):
@@ -104,3 +114,20 @@ def test_time_for_which_the_sender_is_frozen_does_not_count() -> None:
     network.timeline.at(5, network.machines[A].pause)
     network.timeline.at(105, network.machines[A].resume)
     assert network.played()["piece"] >= 120
+
+
+def test_nothing_slips_in_between_the_pieces_of_one_slot() -> None:
+    network = Network()
+    network.send("idle", C, B, size_mb=5000)
+    for i in range(40):
+        network.send(f"piece {i}", A, B, msg.Slot(10, 90, 0), size_mb=25)
+    assert network.played()["piece 39"] <= 95
+
+
+@pytest.mark.parametrize("copying", [(A, C), (C, B)])
+def test_a_job_that_is_under_way_does_not_wait_for_copies_of_old_products(copying: tuple[str, str]) -> None:
+    network = Network()
+    network.send("old product", *copying, size_mb=5000, is_under_way=False)
+    network.timeline.run_until(11)
+    network.send("detour", A, B)
+    assert network.played()["detour"] <= 36

@@ -173,7 +173,7 @@ class ComputingStation(StationCore, Worker):
         if isinstance(bundle, DataBundle):
             route, is_wanted = bundle.source_route, partial(self.custody.awaits, bundle.sequence)
             crossing = Crossing(
-                peer, bundle.piece.size_mb, is_wanted, partial(self._send_piece, peer, bundle), bundle
+                peer, bundle.piece.size_mb, is_wanted, partial(self._send_piece, peer, bundle), bundle=bundle
             )
             hop = route.route[0]
             self.line.carry(
@@ -209,4 +209,8 @@ class ComputingStation(StationCore, Worker):
         reply = partial(super().handle, request)
         if self.products.read(request.key, delivery, request.part) is None:
             return reply()
-        self.line.carry(Crossing(request.caller, delivery.part_mb, lambda: self.host.now() < until_s, reply))
+        self.line.carry(
+            Crossing(
+                request.caller, delivery.part_mb, lambda: self.host.now() < until_s, reply, is_under_way=False
+            )
+        )

@@ -5,9 +5,9 @@ The sender asks for each turn as it begins, and the receiver grants it if its ow
 sent when the last turn is over, so a station that fails meanwhile has sent or received nothing.
 
 A piece with a reserved slot has its turns in that slot, at both ends. All else gets idle time, and turns are so short
-that one of those cannot make a piece miss its slot. A piece may still be on its way when a repair gives its slot to
-another job, so of two slots that overlap, the one that was booked later goes first. A turn that is refused, or that has
-no answer, is asked for again.
+that one of those cannot make a piece miss its slot. In idle time, the jobs that are under way come before copies of
+delivered products. A piece may still be on its way when a repair gives its slot to another job, so of two slots that
+overlap, the one that was booked later goes first. A turn that is refused, or that has no answer, is asked for again.
 
 Messages other than job data are small, and do not come this way.
 """
@@ -32,6 +32,8 @@ IDLE_WAIT_S = 0.5
 """How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
 CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
 """A turn counts from when it was due if it is asked for no later than this, so that late timers do not add up."""
+HOLD_S, HOLD_WALL_S = 1.0, 0.03
+"""After a turn, the line inwards is kept this long from anything less urgent, since the next may be asked for late."""
 ANSWER_S, ANSWER_WALL_S = 2.0, 0.25
 """How long a station waits for an answer. Here and above, the longer of the two times applies."""
 
@@ -48,6 +50,8 @@ class Crossing:
     """Returns whether the data is still to go. It is dropped if not."""
     send: Callable[[], None]
     """Sends the bytes, once they have had their turns."""
+    is_under_way: bool = True
+    """Whether its job is under way. A copy of a product that has been delivered gives way to such data."""
     bundle: DataBundle | None = None
     """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
 
@@ -62,6 +66,10 @@ class _Queued:
     unasked_s: float
     uncrossed_s: float
     """How much of its time on the line has yet to be asked for, and to be had."""
+
+    @property
+    def rank(self) -> tuple[float, bool]:
+        return self.slot.end_s if self.slot else math.inf, not self.crossing.is_under_way
 
 
 @dataclass(slots=True)
@@ -85,6 +93,8 @@ class Line:
         self._busy_until_s: dict[str, float] = {}
         """When each peer that has refused a turn, or not answered, may be asked for idle time again."""
         self._wake_s = math.inf
+        self._wanted_s = -math.inf
+        """Until when the line inwards is kept from copies of products, for data of a job that is under way."""
         self._coming: dict[str, tuple[Slot, float]] = {}
         """For each peer, the slot of the last piece that it began to send in one, and when that will have crossed."""
 
@@ -143,7 +153,7 @@ class Line:
         due = [queued for queued in self.queue if self._due_s(queued) <= now_s]
         slots = {queued.slot for queued in due if queued.slot}
         free = (queued for queued in due if not any(slot.displaces(queued.slot) for slot in slots))
-        return min(free, key=lambda queued: queued.slot.end_s if queued.slot else math.inf, default=None)
+        return min(free, key=lambda queued: queued.rank, default=None)
 
     def _due_s(self, queued: _Queued) -> float:
         return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))
@@ -171,7 +181,16 @@ class Line:
         )
         self._tell(
             crossing.peer,
-            msg.AskTurn(host.name, turn_id, start_s, duration_s, queued.slot, queued.unasked_s, piece),
+            msg.AskTurn(
+                host.name,
+                turn_id,
+                start_s,
+                duration_s,
+                queued.slot,
+                queued.unasked_s,
+                crossing.is_under_way,
+                piece,
+            ),
         )
         host.at(host.now() + self._answer_s(), partial(self._give_up, turn_id))
 
@@ -208,15 +227,25 @@ class Line:
     def grant(self, asked: msg.AskTurn) -> msg.TurnAnswer:
         """Give another station a turn on this line inwards, if it is free soon enough."""
         start_s = max(self._in_s, asked.start_s, self._host.now() - self._catch_up_s())
-        for slot, until_s in self._coming.values():
-            if until_s > start_s + _ROUNDING_S and slot.displaces(asked.slot):
-                return msg.TurnAnswer(asked.turn_id, "busy", until_s)
-        if start_s > asked.start_s + (ON_TIME_S if asked.slot else IDLE_WAIT_S):
-            return msg.TurnAnswer(asked.turn_id, "busy", start_s)
-        self._in_s = start_s + asked.duration_s
-        if asked.slot:
-            self._coming[asked.station] = asked.slot, self._in_s + asked.later_s
-        return msg.TurnAnswer(asked.turn_id, "granted", self._in_s)
+        hold_s = max(HOLD_S, HOLD_WALL_S * self._host.speed)
+        kept_s = [
+            until_s + (0 if asked.slot else hold_s)
+            for slot, until_s in self._coming.values()
+            if slot.displaces(asked.slot)
+        ]
+        free_s = max(start_s, *kept_s, -math.inf if asked.is_under_way else self._wanted_s + hold_s)
+        if free_s > start_s + _ROUNDING_S or start_s > asked.start_s + (
+            ON_TIME_S if asked.slot else IDLE_WAIT_S
+        ):
+            answer = msg.TurnAnswer(asked.turn_id, "busy", free_s)
+        else:
+            self._in_s = start_s + asked.duration_s
+            answer = msg.TurnAnswer(asked.turn_id, "granted", self._in_s)
+            if asked.slot:
+                self._coming[asked.station] = asked.slot, self._in_s + asked.later_s
+        if asked.is_under_way:
+            self._wanted_s = max(self._wanted_s, answer.until_s)
+        return answer
 
     def _catch_up_s(self) -> float:
         return max(CATCH_UP_S, CATCH_UP_WALL_S * self._host.speed)

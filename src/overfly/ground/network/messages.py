@@ -110,6 +110,8 @@ class AskTurn(_Message, frozen=True):
     slot: Slot | None
     later_s: float
     """How much more time the data needs after this turn."""
+    is_under_way: bool
+    """Whether the data's job is under way."""
     piece: tuple[Output, int] | None
     """The piece that is to come, if there is no need to send it to a station that has it."""
 

@@ -124,6 +124,16 @@ def test_nothing_slips_in_between_the_pieces_of_one_slot() -> None:
     assert network.played()["piece 39"] <= 95
 
 
+def test_idle_time_gets_the_gaps_in_a_row_of_slots_and_does_not_push_them_ever_later() -> None:
+    network = Network()
+    network.send("idle", C, B)
+    for i in range(40):
+        network.send(f"piece {i}", A, B, msg.Slot(5 * i, 5 * i + 4, 0), size_mb=50)
+    arrived_s = network.played()
+    assert max(arrived_s[f"piece {i}"] - (5 * i + 4) for i in range(40)) < 5
+    assert arrived_s["idle"] < 150
+
+
 @pytest.mark.parametrize("copying", [(A, C), (C, B)])
 def test_a_job_that_is_under_way_does_not_wait_for_copies_of_old_products(copying: tuple[str, str]) -> None:
     network = Network()

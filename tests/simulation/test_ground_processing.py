@@ -82,14 +82,17 @@ def test_the_steps_of_a_station_that_fails_in_mid_merge_run_elsewhere_without_a_
     stage.keeps_every_promise()
 
 
-def test_a_product_whose_second_site_is_lost_goes_to_another_without_a_repair(tmp_path: Path) -> None:
+def test_a_product_whose_second_site_is_lost_is_booked_to_another_and_no_step_runs_again(
+    tmp_path: Path,
+) -> None:
     stage, join = merging_on_the_ground(tmp_path)
     [second] = set(stage.plan("a").sites) - {join.node}
     stage.until("computed", step="diff")
     stage.strike("dropout", second, for_s=3600)
     struck_s = stage.now_s
     assert stage.until("delivered")["t"] < struck_s + 600
-    assert stage.all("replanned") == []
+    assert set(stage.record("a").delivery.attempts.values()) == {1}
+    assert [event["cause"] for event in stage.all("replanned")] == ["plan_broken"]
     stage.keeps_every_promise()
 
 

@@ -76,21 +76,28 @@ class JobEstimate:
     def delivery_s(self) -> float:
         """When the whole product will be on the ground without a repair. It is infinite if it will not be.
 
-        If the plan has sites, the product must be at those. What is at another station gets there in idle time.
+        If the plan has sites, the product must be at those. A line may have no idle time, so only a piece that is on a
+        detour is expected to get there without a slot.
         """
-        landed_s, surviving = self._detours_s.copy(), self._surviving(self._product)
-        for node in filter(self._fleet.is_on_ground, surviving):
-            for piece, time_s in surviving[node].items():
-                landed_s[piece] = min(time_s, landed_s.get(piece, math.inf))
-        if len(landed_s) < self._counts[self._product]:
-            return math.inf
-        line_s = len(self._plan.sites) * self._fleet.line_s(self._plan.tasks[-1].size_mb)
-        at_sites_s = (
-            surviving.get(site, {}).get(piece, time_s + line_s)
-            for site in self._plan.sites
-            for piece, time_s in landed_s.items()
-        )
-        return max(at_sites_s, default=max(landed_s.values()))
+        if not (sites := self._plan.sites):
+            return self._whole_s(self._detours_s, *self._landed_s().values())
+        line_s = len(sites) * self._fleet.line_s(self._plan.tasks[-1].size_mb)
+        detours_s, landed_s = {i: time_s + line_s for i, time_s in self._detours_s.items()}, self._landed_s()
+        return max(self._whole_s(detours_s, landed_s.get(site, {})) for site in sites)
+
+    @property
+    def has_landed(self) -> bool:
+        """Whether the stations that plans can use hold the whole product between them."""
+        return self._whole_s(*self._landed_s().values()) <= self._now_s
+
+    def _landed_s(self) -> dict[str, dict[int, float]]:
+        surviving = self._surviving(self._product)
+        return {node: ready_s for node, ready_s in surviving.items() if self._fleet.is_on_ground(node)}
+
+    def _whole_s(self, *sources: dict[int, float]) -> float:
+        """Return when `sources`, each of which has the times of some pieces, have the whole product between them."""
+        pieces = range(self._counts[self._product])
+        return max(min((ready_s.get(i, math.inf) for ready_s in sources), default=math.inf) for i in pieces)
 
     @property
     def is_delayed(self) -> bool:

@@ -20,7 +20,6 @@ class Collection:
     def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
         self._key = job.key
         self._state, self._reports, self._actions = state, telemetry.stations, actions
-        self._detours = telemetry.detours
         self.resend_s: float | None = None
         """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
         self._confirm_after_s = -math.inf
@@ -69,5 +68,6 @@ class Collection:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots."""
         state = self._state
         sites = tuple(state.membership.product_sites(self._key, plan.sites)[:2])
-        is_on_plan = set(sites) == set(plan.sites) and not (plan.is_repaired or self._detours)
+        attempts = {arrival.output for report in self._reports.values() for arrival in report.arrivals}
+        is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
         return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites

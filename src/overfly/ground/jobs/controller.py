@@ -258,8 +258,7 @@ class JobController:
         elif state.now_s > self.record.due_s + grace_s:
             self._decide(GiveUp(f"still not delivered {grace_s / 3600:.0f} hours after its deadline"))
         elif is_on_ground:
-            self._collection.pursue(plan)
-            self._wait()
+            self._collect()
         elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
             self._setbacks.log("plug_in_failed", [failed.node], self.live)
             self._end(
@@ -271,6 +270,16 @@ class JobController:
             self._collection.resend_s = None
             is_due = state.now_s >= self._replanner.next_review_s(plan)
             self._decide(self._replanner.review(self.record, self.live) if is_due else None)
+
+    def _collect(self) -> None:
+        """Have the stations bring the product to two sites. Where lines are limited, that may take a repair."""
+        plan, request = self.live.plan, None
+        self._collection.pursue(plan)
+        if plan.sites:
+            self._commands.send_due()
+            if self._fleet_state.now_s >= self._replanner.next_review_s(plan):
+                request = self._replanner.review_lines(self.record, self.live)
+        return self._decide(request) if request else self._wait()
 
     def _decide(self, decision: Decision) -> None:
         if isinstance(decision, GiveUp):
@@ -292,6 +301,8 @@ class JobController:
         asked, plan, live = self._asked, event.outcome, self.live
         if not isinstance(plan, Plan):
             decision = self._replanner.refused(asked, plan, self.record, live) if asked else None
+            if self._collection.resend_s is not None:
+                return self._wait()  # The product is on the ground, and gets to its sites in idle time.
             is_waiting = self._replanner.is_stalled and not isinstance(decision, GiveUp)
             if is_waiting and plan and plan.retry_after_s is not None:
                 self._actions.append(act.Log("parked", {"reason": plan.reason, "for_s": plan.retry_after_s}))

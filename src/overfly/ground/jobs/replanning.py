@@ -158,6 +158,17 @@ class Replanner:
             record, live, self._if_cloudy, self._if_broken, self._if_outage_ahead, self._if_good_news
         )
 
+    def review_lines(self, record: JobRecord, live: LiveJob) -> RequestPlan | None:
+        """Request a repair for a product that is on the ground, but has lost its way over the lines to two sites.
+
+        Such a job is never given up, and none of its steps runs again, since idle time on the lines will do in the end.
+        """
+        self.needs_review = False
+        estimate = JobEstimate(self._state, live.plan, self._telemetry)
+        rules = (self._if_broken,) if estimate.has_landed and estimate.is_delayed else ()
+        decision = self._first_decision(record, live, *rules)
+        return decision if isinstance(decision, RequestPlan) else None
+
     def _first_decision(
         self, record: JobRecord, live: LiveJob, *rules: Callable[[JobRecord, LiveJob], Decision]
     ) -> Decision:

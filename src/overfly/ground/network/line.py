@@ -179,19 +179,11 @@ class Line:
             if bundle and not bundle.source_route.route[1:]
             else None
         )
-        self._tell(
-            crossing.peer,
-            msg.AskTurn(
-                host.name,
-                turn_id,
-                start_s,
-                duration_s,
-                queued.slot,
-                queued.unasked_s,
-                crossing.is_under_way,
-                piece,
-            ),
+        same = (
+            q for q in self.queue if queued.slot and (q.slot, q.crossing.peer) == (queued.slot, crossing.peer)
         )
+        times = start_s, duration_s, queued.slot, sum(other.unasked_s for other in same)
+        self._tell(crossing.peer, msg.AskTurn(host.name, turn_id, *times, crossing.is_under_way, piece))
         host.at(host.now() + self._answer_s(), partial(self._give_up, turn_id))
 
     def _give_up(self, turn_id: str) -> None:
@@ -228,8 +220,9 @@ class Line:
         """Give another station a turn on this line inwards, if it is free soon enough."""
         start_s = max(self._in_s, asked.start_s, self._host.now() - self._catch_up_s())
         hold_s = max(HOLD_S, HOLD_WALL_S * self._host.speed)
+        # Idle time may follow a slot at once, unless that has run over. So it cannot make a row of slots ever later.
         kept_s = [
-            until_s + (0 if asked.slot else hold_s)
+            until_s + (hold_s if not asked.slot and until_s > slot.end_s + IDLE_WAIT_S else 0)
             for slot, until_s in self._coming.values()
             if slot.displaces(asked.slot)
         ]

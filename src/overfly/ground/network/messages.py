@@ -109,7 +109,7 @@ class AskTurn(_Message, frozen=True):
     duration_s: float
     slot: Slot | None
     later_s: float
-    """How much more time the data needs after this turn."""
+    """How much more time the pieces that are waiting for that slot need after this turn."""
     is_under_way: bool
     """Whether the data's job is under way."""
     piece: tuple[Output, int] | None

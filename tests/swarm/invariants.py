@@ -218,7 +218,7 @@ def _memory(machine: Machine) -> dict[str, object]:
         return memory
     if isinstance(core, ComputingStation):
         memory["data for its line"] = core.line.queue
-    memory["mentions"] = core._reported_s
+    memory["mentions"] = core._repeat_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.committer.ledger.timelines
         memory["admissions"] = core.leader.admissions.submissions.open

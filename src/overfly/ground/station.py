@@ -24,7 +24,8 @@ from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
 
-REPEAT_REPORT_WALL_S = 2.0
+REPEATS_PER_WALL_S = 20
+"""A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
 FORWARD_AGAIN_S = 3600
 MAX_UNSENT = 5000
 
@@ -40,7 +41,8 @@ class StationCore(Agent):
         self._large = LargeProductTransfer(host, self.store, self.calls, self.products.has)
         self._schedule = msg.BookedPasses((0, 0), ())
         self._unsent: deque[msg.Message] = deque(maxlen=MAX_UNSENT)
-        self._reported_s: dict[str, float] = {}
+        self._repeat_s: dict[str, float] = {}
+        """When to report on each job again."""
         self._live_sites: dict[str, float] = {}
         self._forwarded_s = host.now()
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
@@ -81,7 +83,7 @@ class StationCore(Agent):
             case msg.FetchPiece():
                 self._serve_piece(message)
             case msg.Resend():
-                self._forward(self.store.of_job(message.job))
+                self._forward([] if message.is_at_sites else self.store.of_job(message.job))
                 self._report_holdings(message.job)
             case msg.Ended():
                 spawn(self._release_job(message))
@@ -120,7 +122,7 @@ class StationCore(Agent):
                 if not await self.products.is_kept_twice(job, delivery):
                     return
                 self._accept_product(job, delivery)
-        self._reported_s.pop(job, None)
+        self._repeat_s.pop(job, None)
         self.store.release(self.store.of_job(job))
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:
@@ -142,7 +144,7 @@ class StationCore(Agent):
         self._piece_stored(held.piece.output)
 
     def corrupted(self, held: Held) -> None:
-        self._reported_s.pop(held.piece.output.job, None)
+        self._repeat_s.pop(held.piece.output.job, None)
 
     def report_damage(self, reason: str) -> None:
         super().report_damage(reason)
@@ -180,19 +182,20 @@ class StationCore(Agent):
         if self.store.label(output) is not None:
             self._report_holdings(output.job)
         else:
-            self._reported_s.pop(output.job, None)
+            self._repeat_s.pop(output.job, None)
 
     def _report_holdings(self, job: str) -> None:
         products, spares = self._products_of(job), self._spares_of(job)
         if (leader := self.membership.leader) is None or not (products or spares):
             return
-        self._reported_s[job] = self.host.now()
+        self._repeat_s[job] = self.host.now() + self._repeat_wall_s * self.host.speed
         arrivals = []
         for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.count
             whole = self._whole(output)
             arrivals.append(msg.Arrival(output, tuple(sorted(pieces)), count, whole))
-        self.tell(leader, msg.StationReport(self.host.name, job, self.host.now(), tuple(arrivals), spares))
+        name, now_s = self.host.name, self.host.now()
+        self.tell(leader, msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s))
 
     def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
         """Return the job's pieces that are of its product, by attempt."""
@@ -226,13 +229,16 @@ class StationCore(Agent):
             # A product site has joined or left, or a message may have been lost, so pieces may lack a second copy.
             self._live_sites, self._forwarded_s = live_sites, now_s
             self._to_forward.add(self.store.jobs)
-        for job in self._reported_s.keys() - self.store.jobs.keys():
-            del self._reported_s[job]  # The product store has taken over a large product's pieces.
+        for job in self._repeat_s.keys() - self.store.jobs.keys():
+            del self._repeat_s[job]  # The product store has taken over a large product's pieces.
         self._notice_wait_for_leader()
-        since_s = now_s - REPEAT_REPORT_WALL_S * self.host.speed
         self._to_report_holdings.add(
-            j for j in self.store.jobs if self._reported_s.get(j, -math.inf) < since_s
+            job for job in self.store.jobs if self._repeat_s.get(job, -math.inf) < now_s
         )
+
+    @property
+    def _repeat_wall_s(self) -> float:
+        return max(msg.REPEAT_REPORT_WALL_S, len(self.store.jobs) / REPEATS_PER_WALL_S)
 
     def _notice_wait_for_leader(self) -> None:
         """Log a failure for each job whose product is complete here, but cannot be delivered because no site leads."""

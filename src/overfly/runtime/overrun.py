@@ -6,8 +6,8 @@
   Once they keep up again, it speeds up in growing steps.
 - A leader's work comes in bursts, and it has no access window to miss. So a station's overrun is reported like any
   other, but slows the clock only if it is longer than `ground_tolerance_s`.
-- A queue for the planners makes no timer late, so a site also lags while a job has waited there for longer than the
-  policy's `slow_clock_backlog_s`.
+- A queue makes no timer late, so a site also lags while a job has waited for a planner, or a report to be read, for
+  longer than the policy's `slow_clock_backlog_s`.
 """
 
 import math

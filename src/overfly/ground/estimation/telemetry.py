@@ -12,8 +12,8 @@ from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, Telemetry
 from overfly.model.plan import Output
 
-_STATION_REPORT_WALL_S = 5.0
-"""A station's report expires after this long. Stations repeat their reports more often while they hold the pieces."""
+_REPEATS_MISSED = 2.5
+"""A station's report expires once it should have been repeated this many times."""
 
 
 class SatelliteReport(NamedTuple):
@@ -120,11 +120,10 @@ class JobTelemetry:
         return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
 
     def on_ground(self, state: FleetState) -> dict[Output, set[int]]:
-        """Return the pieces of each output that stations have reported holding in the last few seconds."""
-        since_s = state.now_s - state.wall(_STATION_REPORT_WALL_S)
+        """Return the pieces of each output that stations have reported holding, in reports that have not expired."""
         pieces: dict[Output, set[int]] = {}
         for report in self.stations.values():
-            if report.at_s >= since_s:
+            if report.at_s >= state.now_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s):
                 for held in (*(Holding(a.output, a.pieces) for a in report.arrivals), *report.spares):
                     pieces.setdefault(held.output, set()).update(held.pieces)
         return pieces

@@ -1,6 +1,7 @@
 """Gets a product from the stations that received it onto two sites' disks, and decides when it is delivered."""
 
 import math
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -22,7 +23,7 @@ class Collection:
         self._state, self._reports, self._actions = state, telemetry.stations, actions
         self.resend_s: float | None = None
         """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
-        self._confirm_after_s = -math.inf
+        self._confirm_after_s = self._asked_s = -math.inf
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
@@ -48,7 +49,12 @@ class Collection:
         fresh = (
             r for r in self._reports.values() if r.at_s >= since_s and not state.doubts(r.station, r.at_s)
         )
-        confirmed = [(r.station, a.whole) for r in fresh for a in r.arrivals if a.whole]
+        return self._confirmed_by(fresh)
+
+    def _confirmed_by(self, reports: Iterable[StationReport]) -> Delivery | None:
+        """Return the `Delivery` of a product that two sites have whole according to `reports`, or else None."""
+        state = self._state
+        confirmed = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
         for _, delivery in confirmed:
             sites = tuple(site for site, other in confirmed if other == delivery)
             if len(sites) >= min(2, len(state.fleet.product_sites)):
@@ -59,7 +65,10 @@ class Collection:
         """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time."""
         now_s = self._state.now_s
         if self.resend_s is not None and now_s >= self.resend_s:
-            resend = Resend(self._key, self._sites_to_send_to(plan))
+            is_at_sites = bool(
+                self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s)
+            )
+            resend, self._asked_s = Resend(self._key, self._sites_to_send_to(plan), is_at_sites), now_s
             self._actions += (SendToStation(station, resend) for station in self._reports)
         if self.resend_s is None or now_s >= self.resend_s:
             self.resend_s = self._state.book_resend(now_s + self._state.wall(CONFIRMATION_WALL_S))

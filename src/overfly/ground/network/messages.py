@@ -190,6 +190,10 @@ class Arrival(Struct, frozen=True, array_like=True):
     """The output's checksum and size as a `Delivery`, if the station is a product site and has every piece."""
 
 
+REPEAT_REPORT_WALL_S = 2.0
+"""How often a station repeats its report on a job, if it has few."""
+
+
 class StationReport(_Message, frozen=True):
     """A station's report of the pieces that it holds for one job.
 
@@ -202,6 +206,8 @@ class StationReport(_Message, frozen=True):
     arrivals: tuple[Arrival, ...]
     spares: tuple[Holding, ...] = ()
     """The spare copies of other steps' outputs."""
+    repeat_wall_s: float = REPEAT_REPORT_WALL_S
+    """When to expect the next report. It is later while the station has many jobs to report."""
 
 
 class Resend(_Message, frozen=True):
@@ -210,6 +216,8 @@ class Resend(_Message, frozen=True):
     job: str
     sites: tuple[str, ...] = ()
     """Where lines are limited: the sites to send them to. With none, the station only reports what it has."""
+    is_at_sites: bool = False
+    """Whether two sites have the product already, so that only a fresh report is wanted."""
 
 
 class Ended(_Message, frozen=True):

@@ -28,6 +28,7 @@ from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.links import make_socket_folder
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.inbox import Inbox
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.ports import (
@@ -176,7 +177,8 @@ class NodeProcess:
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, count, on_ground=on_ground)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
-            host.network.start(core.hear)
+            self._inbox = Inbox(core.handle, host.now)
+            host.network.start(self._inbox.hear)
         core.start()
         await host.radio.start(core)
 
@@ -195,10 +197,11 @@ class NodeProcess:
             stats[name, Stat.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
 
     async def _watch_backlog(self, site: SiteCore) -> None:
-        """Record a lag whenever jobs wait too long for a planner, so that the supervisor slows the clock."""
+        """Record a lag whenever jobs wait too long for a planner, or reports to be read, to slow the clock."""
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            if site.planning_backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
+            backlog_s = max(site.planning_backlog_s, self._inbox.backlog_s)
+            if backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
                 self._count(Stat.LAGS)
 
     def _count(self, stat: Stat, amount: float = 1) -> None:

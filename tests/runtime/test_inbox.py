@@ -1,0 +1,32 @@
+import asyncio
+
+import pytest
+
+from overfly.ground.network import messages as msg
+from overfly.runtime.node import inbox
+
+
+def test_a_flood_of_telemetry_delays_neither_heartbeats_nor_confirmations(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(inbox, "TURN_WALL_S", 0)  # One report a turn.
+    flood = [msg.Downlinked(bytes([number])) for number in range(10)]
+    beat, report = msg.Heartbeat("troll", 0, 0), msg.StationReport("troll", "a", 0, ())
+
+    async def scenario() -> None:
+        handled: list[msg.Message] = []
+        now_s = 0.0
+        box = inbox.Inbox(handled.append, lambda: now_s)
+        for message in flood:
+            box.hear(msg.encode(message))
+        await asyncio.sleep(0)
+        now_s = 30
+        box.hear(msg.encode(report))
+        box.hear(msg.encode(beat))
+        assert box.backlog_s == 30
+        for _ in range(12):
+            await asyncio.sleep(0)
+        assert handled == [flood[0], beat, report, *flood[1:]]
+        assert box.backlog_s == 0
+
+    asyncio.run(scenario())

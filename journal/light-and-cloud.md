@@ -73,5 +73,11 @@ Every promise held. Without a forecast the planner uses the same rule with an ev
 | none | 401 | 0.5 / 24.4 / 72.6 | 5,262 | 13.1 | 5.0 |
 | **0.7** | 417 | 0.5 / 18.8 / 56.3 | 2,944 | **7.1** | 2.7 |
 
-That is 46% fewer captures for each product, and the products come sooner. The planner looks only 30 hours ahead, so under a week of cloud
+That is 46% fewer captures for each product, and the products come sooner. A planner without a forecast can also save captures by
+waiting longer, so both were run again with `--patience-h 200`. They then took 11.0 and 6.5 captures for each product, which is 41% fewer,
+with a median of 24.6 and 24.2 hours and with 397 and 414 products. The default of 24 hours was kept for its shorter waits.
+The planner looks only 30 hours ahead, so under a week of cloud
 it still takes the best look of each day.
+
+On an empty Kestrel, a first plan with a limit takes 32 ms at the median and 99 ms at p95, against 18 and 46 without one.
+No day of Kestrel has been played with cloud.

@@ -15,7 +15,7 @@ from overfly.contacts.encounters import stretches
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.contacts.tuning import Tuning
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, Ground
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 from tests.orbits.reference import earth_fixed_km, earth_satellite
 
@@ -152,6 +152,9 @@ def test_antennas_are_kept_for_booking_only_where_satellites_compete_for_them():
     assert bookable(kestrel(), antennas=1) == bookable(kestrel(), antennas=16) == bookable(small()) == {0}
     assert bookable(kestrel(), bookable=0) == {0}
     assert bookable(small(), antennas=3, bookable=2) == {2}
+    fast, slow = (replace(kestrel(), ground=Ground(10, mbps)) for mbps in (1000, 100))
+    assert bookable(fast, processors=2) == {0}
+    assert bookable(fast) == bookable(slow, processors=2) == bookable(fast, processors=2, bookable=1) == {1}
 
 
 def linked_at(rows, time_s):

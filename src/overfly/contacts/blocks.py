@@ -209,13 +209,23 @@ class BlockPlanner:
 
         Unless the fleet file says, that is half of them where satellites compete for antennas and can relay commands
         for each other. Elsewhere the standing plan gives a satellite most of the passes that it could have anyway.
+
+        Nor are any left out where tiles come down to be merged, which they do if a station has processors and its line
+        keeps up with a pass. A tile takes less time to send than an antenna takes to repoint, so standing passes, which
+        many jobs share, carry more.
         """
+        fleet = self._fleet
+        is_busy = any(
+            station.processors and fleet.capabilities[station.name].line_mbps >= fleet.ground_link.down_mbps
+            for station in fleet.stations
+        )
         elevation = math.radians(self._fleet.ground_link.min_elevation_deg)
         reach = math.acos(_GRAZING_SPHERE_KM / _SHELL_KM * math.cos(elevation)) - elevation
         in_sight = len(self._fleet.satellites) * (1 - math.cos(reach)) / 2
 
         def chosen(antennas: int) -> int:
-            return antennas // 2 if self._is_dense and in_sight >= self._tuning.crowded * antennas else 0
+            is_crowded = self._is_dense and in_sight >= self._tuning.crowded * antennas
+            return antennas // 2 if is_crowded and not is_busy else 0
 
         return {
             s.name: chosen(s.antennas) if s.bookable is None else s.bookable for s in self._fleet.stations

@@ -26,6 +26,9 @@ narrow         `main` with 1 to 1.15, 0.92 to 1.12 and 0.9 to 1
 
 With `--as-mean` nothing varies, and the fleet file has the means of those ranges in place of its figures. That world is
 as slow, and known to be, so no scheduler could do much better in the one that varies.
+
+Any of them is played with processors on the ground by `--fleet examples/kestrel-ground.toml`. For the same fleet
+without them, add `--set 'station.*.processors = 0'`, and for slow lines `--set 'ground.backhaul_mbps = 100'`.
 """
 
 import argparse

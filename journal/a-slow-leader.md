@@ -105,3 +105,18 @@ rebuilt all its jobs in one go, and reviewed in one go all that depended on a si
 **What was done.** Work that grows with the number of jobs goes four jobs to a turn of the loop, and a job that is queued twice is done once
 (`ground/turns.py`). Jobs take turns to ask for confirmations, a hundred a second at most. A lag counts for all the rounds that it spanned.
 We did not lengthen the heartbeats' timeout, which would have moved the collapse to a larger backlog and made every real failover slower.
+
+With that, the whole double day ran under one leader. But that only showed that the first stall had not come. So we forced one: the three hours from
+13:00 of that day at speed 70, with the leader paused for ten minutes, and then three of the five sites down for half an hour. **It still never
+recovered.** After a first 430 deliveries there was none in three hours, under six leaders. Each station repeated its report on each product every two
+seconds of wall time, which no slower clock relieves. With 1,600 products waiting, the leader read them later than they stayed fresh.
+
+| rule | why |
+|---|---|
+| A station repeats at most 20 reports a second, and says in each when the next is due | the load no longer grows with the backlog |
+| A product that two sites have is confirmed again, and not forwarded again | forwarding was a fifth of a site's time |
+| Reports wait in a queue that gets 10 ms of each turn, stations' before satellites' (`runtime/node/inbox.py`) | heartbeats and calls no longer wait behind a new leader's flood of answers |
+| A report that has waited long in that queue slows the clock | a queue makes no timer late, so the governor had not seen it |
+
+We made the four together, so we do not know what each gives. The same run then had one election for each fault. It worked off a backlog of 1,900 jobs in an hour and a half,
+with the clock slowed, on a host with a load average of 50 to 65. Each is one run.

@@ -195,4 +195,4 @@ def test_a_slow_contact_is_not_named_for_a_piece_that_only_came_late(slot_s: flo
     link, logged = slow_pacer()
     link.offer_data_bundle(data_bundle(slot=(0, slot_s)), 100)
     drain(link)
-    assert [failure["kind"] for failure in logged] == ["slow_contact"] * is_named
+    assert [(f["kind"], f["about"], f["peer"]) for f in logged] == [("slow_contact", [A], B)] * is_named

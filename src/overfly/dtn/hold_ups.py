@@ -5,6 +5,8 @@
 | `slow_step` | an output, and its step's `start` | the step has had its booked time, or runs into a later slot |
 | `large_output` | an output | it leaves a job without room in a store, or without its slot in a contact |
 | `slow_contact` | the contact's `peer` and `start` | a piece misses its slot in a contact that is below its rate |
+
+Each is `about` only the node that logs it. Naming a peer would say that it has reason to doubt that peer's copies.
 """
 
 from collections.abc import Callable, Iterable
@@ -55,7 +57,7 @@ class ContactWatch:
         job, oversize = piece.output.job, piece.output if piece.is_oversize else self._oversize
         if job in self._named or bundle.source_route.spare:
             return
-        about, named = [self._node, contact.peer], {"peer": contact.peer, "start": contact.start_s}
+        about, named = [self._node], {"peer": contact.peer, "start": contact.start_s}
         if self._is_slow:
             self._named.add(job)
             self._log("failure", kind="slow_contact", about=about, jobs=[job], **named)

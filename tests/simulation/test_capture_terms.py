@@ -48,6 +48,16 @@ def test_a_job_that_waits_for_daylight_has_its_whole_deadline_from_the_next_morn
     assert run_limit_s([Submission(SUBMITTED_S, waits)], FLEET) == pytest.approx(record.start_s + 12 * HOUR_S)
 
 
+def test_an_outage_of_ground_control_is_not_passed_off_as_a_wait_for_daylight(tmp_path: Path) -> None:
+    any_light = chain(start="when_possible", deadline_s=6 * HOUR_S)
+    meets_dusk = asking(any_light | {"key": "dusk"}, min_sun_elevation_deg=10)
+    stage = Stage(tmp_path, any_light, meets_dusk)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=3 * HOUR_S)
+    stage.busy_until_s = 16 * HOUR_S
+    assert stage.keeps_every_promise().figures["wait_p95_s"] > 3 * HOUR_S - SUBMITTED_S
+    assert stage.record("dusk").start_s > 12 * HOUR_S
+
+
 def test_the_check_finds_a_start_that_was_put_off_for_no_reason(tmp_path: Path) -> None:
     job = chain(lon=NIGHT_LON, start="when_possible")
     stage = Stage(tmp_path, asking(job, min_sun_elevation_deg=10))

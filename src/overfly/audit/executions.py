@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Captured, Computed, Kept, Ordered, Output, Stored
+from overfly.audit.events import Booked, Captured, Computed, Kept, Ordered, Output, Stored
 from overfly.audit.geometry import Orbits, angle_deg, ground_points, samples
 from overfly.audit.holdings import Traces, piece_named
 from overfly.audit.job_log import JobLog
@@ -87,9 +87,15 @@ class Executions:
             self._check_start(log, job, orbits)
 
     def _check_start(self, log: JobLog, job: Job, orbits: Orbits) -> None:
-        """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures."""
+        """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures.
+
+        Only the time from the try that was admitted counts, since ground control may not have heard the earlier ones.
+        """
+        booked_s = log.all(Booked)[0].t
+        asked_s = max((call.sent for call in log.submits if call.sent <= booked_s), default=log.submitted_s)
+        earliest_s = asked_s + job.not_before_s
         fleet, step_s = self._audit.fleet, 60
-        time_s = np.arange(log.earliest_start_s, log.start_s - step_s, step_s)
+        time_s = np.arange(earliest_s, log.start_s - step_s, step_s)
         # The last daylight of the day of the order may be passed over, and so may that at the opening of a window.
         for step in (step for step in job.steps if step.op == CAPTURE):
             from_s, until_s = step.window_s(fleet.epoch)
@@ -99,7 +105,7 @@ class Executions:
             )
             is_lit = 90 - angle_deg(orbits.sun(time_s), up) >= least_deg
             allowed_s = time_s[is_lit & (from_s <= time_s) & (time_s <= until_s)]
-            if (allowed_s > max(from_s, log.earliest_start_s) + _LAST_LIGHT_S).any():
+            if (allowed_s > max(from_s, earliest_s) + _LAST_LIGHT_S).any():
                 return self._audit.flag(
                     Rule.LATE,
                     f"job {log.key}: starts at {log.start_s:.1f} s, but {step.id} was possible at {allowed_s[0]:.1f} s",

@@ -103,6 +103,7 @@ class Admissions:
             held_up_by=held_up_by,
             revisions=(revision,),
             planned_by=self._host.name,
+            waits_for_captures=waits_for_captures,
         )
         await self._jobs.admit(record, live, change.moved)
         return Answer(201, record)

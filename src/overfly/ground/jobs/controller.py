@@ -385,8 +385,8 @@ class JobController:
         self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
 
     def _chosen_start(self) -> dict[str, float]:
-        """Return the job's start as a field of an event, if the job has left it to ground control."""
-        return {} if self.live.job.start == "now" else {"start_s": self.record.start_s}
+        """Return the job's start as a field of an event, if ground control has put it off."""
+        return {"start_s": self.record.start_s} if self.live.waits_for_captures else {}
 
     def _follow(self) -> None:
         """Carry on with the plan: repeat unanswered commands, free surplus copies, and update the job's status."""

@@ -82,6 +82,8 @@ class LiveJob(Struct, frozen=True):
     """The captures that had turned out too cloudy when this plan was made: see `jobs/retakes.py`."""
     settled: frozenset[str] = frozenset()
     """The captures whose limit on cloud has been lifted, so that the job delivers its best."""
+    waits_for_captures: bool = False
+    """Whether the job's start was put off until its captures would be possible."""
 
     def booked_s(self, step: str) -> float:
         return self.rebooked_s.get(step, self.revisions[0].at_s)

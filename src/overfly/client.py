@@ -40,11 +40,13 @@ from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
+from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
 from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
 
 T = TypeVar("T")
 AnyPath = str | PathLike[str]
 _ALL = Query()
+_WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
 
 
 class Files(NamedTuple):
@@ -287,16 +289,25 @@ class Client:
     def revoke_token(self, name: str) -> None:
         self._call("DELETE", f"/v1/tokens/{_segment(name)}")
 
+    def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
+        """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
+        while True:
+            page = self._ask(TrailPage, "GET", f"/v1/trail?{_query_string(**asdict(query))}")
+            yield from page.entries
+            if page.next is None:
+                return
+            query = replace(query, after=page.next)
+
     def incidents(self, *, node: str | None = None, job: str | None = None, limit: int = 50) -> Incidents:
-        """Return the latest incidents, or those about `node` or that set back `job`. This needs an operator's token."""
+        """Return the latest incidents, or those about `node` or that set back `job`. An analyst may not."""
         return self._ask(Incidents, "GET", f"/v1/incidents?{_query_string(node=node, job=job, limit=limit)}")
 
     def performance(self) -> list[Comparison]:
-        """Return the declared and the observed figures of each op and kind of link. This needs an operator's token."""
+        """Return the declared and the observed figures of each op and kind of link. An analyst may not."""
         return self._ask(list[Comparison], "GET", "/v1/fleet/performance")
 
     def outages(self) -> PlannedOutages:
-        """Return the planned outages that are not over yet. Only an operator may read or change them."""
+        """Return the planned outages that are not over yet. An analyst may not, and only an operator changes them."""
         return self._ask(PlannedOutages, "GET", "/v1/outages")
 
     def add_outage(self, outage: PlannedOutage) -> None:

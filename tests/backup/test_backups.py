@@ -2,7 +2,7 @@
 
 import hashlib
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from overfly.model.job import Delivery, Job, JobRecord, Parts, Step
 from overfly.model.listing import Change
 from overfly.model.ports import PARTS
 from overfly.model.principal import Principal
+from overfly.model.trail import TrailEntry
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL, small
 
@@ -50,6 +51,9 @@ class Api(Client):
         jobs = tuple(Change(cursor, record) for cursor, record in enumerate(self.records.values()))[1:]
         tokens = (TokenHash("00" * 32, Principal("ada", "analyst")),)
         return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens)
+
+    def trail(self, query: object = None) -> Iterator[TrailEntry]:
+        yield TrailEntry(1, "(first token)", "token_added", "ada", number=1)
 
     def segment(self, number: int) -> list[SavedJob]:
         return [SavedJob(number, self.history("archived"))]
@@ -89,7 +93,7 @@ def test_a_backup_ends_and_is_whole_though_deliveries_never_stop(tmp_path: Path)
 def test_damage_to_any_file_is_refused_by_name(tmp_path: Path, damage: str) -> None:
     whole = take_backup(Api(), tmp_path / "whole").folder
     names = [path.relative_to(whole) for path in whole.rglob("*") if path.is_file()]
-    assert len(names) == 8
+    assert len(names) == 9
     for number, name in enumerate(names):
         copy, data = shutil.copytree(whole, tmp_path / str(number)), (whole / name).read_bytes()
         if damage == "delete":

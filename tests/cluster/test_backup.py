@@ -25,6 +25,7 @@ from overfly.model.job import JobRecord
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
 from overfly.model.principal import Principal
+from overfly.model.trail import TrailQuery
 from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
@@ -63,6 +64,17 @@ def up(fleet: Path, data: Path) -> Iterator[Client]:
 
 def connect(data: Path, token: str | None = None) -> Client:
     return Client.from_folder(data, token=token, retry_for_s=PATIENCE_WALL_S)
+
+
+def get(data: Path, path: str, token: str | None = None) -> httpx.Response:
+    endpoints = json.loads((data / "endpoints.json").read_text())
+    headers = {"Authorization": f"Bearer {token or endpoints['token']}"}
+
+    def sure() -> httpx.Response | None:
+        answer = httpx.get(endpoints["urls"][1] + path, headers=headers, timeout=PATIENCE_WALL_S)
+        return None if answer.status_code == 503 else answer
+
+    return eventually(sure)
 
 
 def deliver(client: Client, key: str) -> bytes:
@@ -184,6 +196,46 @@ def test_a_token_comes_back_only_if_the_operator_names_it(loss: Loss, restored: 
     assert "may have been revoked since: 'eve'" in restored.said
 
 
+def test_the_audit_trail_outlasts_a_restore_and_tells_of_it(restored: Restored) -> None:
+    entries = reversed(list(restored.client.trail(TrailQuery(limit=2))))
+    assert [(entry.by, entry.action, entry.subject) for entry in entries][:4] == [
+        ("(first token)", "token_added", "ada"),
+        ("(first token)", "token_added", "eve"),
+        ("(first token)", "outage_planned", OUTAGE.node),
+        ("(overfly restore)", "restored", ""),
+    ]
+    said = run("trail", "--action", "restored", "--action", "token_revoked", "--data", restored.data)
+    assert said.endswith("tokens kept: ada") and "token_added" not in said
+    for path in ("action=restore", "who=ada", "after=1.2"):
+        assert get(restored.data, f"/v1/trail?{path}").status_code == 422
+
+
+def test_an_observer_watches_everything_and_gets_no_secret_and_no_product(restored: Restored) -> None:
+    token = run("token", "add", "prometheus", "--observer", "--data", restored.data)
+    watched = (
+        "/metrics",
+        "/v1/fleet/overview",
+        "/v1/incidents",
+        "/v1/outages",
+        "/v1/jobs?owner=ada",
+        "/v1/jobs/ada's",
+    )
+    withheld = (
+        "/v1/tokens",
+        "/v1/trail",
+        "/v1/backup",
+        *(f"/v1/jobs/ada's/{part}" for part in ("product", "quicklook")),
+    )
+    assert {get(restored.data, path, token).status_code for path in watched} == {200}
+    assert {get(restored.data, path, token).status_code for path in withheld} == {403}
+    with connect(restored.data, token) as observer:
+        for change in (lambda: observer.submit(JOB), lambda: observer.remove_outage(OUTAGE.node)):
+            with pytest.raises(InputError, match="may only read"):
+                change()
+    [added] = restored.client.trail(TrailQuery(subject="prometheus"))
+    assert (added.number, added.detail) == (3, "observer")
+
+
 def test_a_product_that_was_fetched_after_the_backup_is_never_made_again(
     loss: Loss, restored: Restored
 ) -> None:
@@ -251,6 +303,7 @@ def test_a_restored_site_that_loses_its_records_before_its_first_start_gets_them
     with up(loss.fleet, data) as client:
         assert client.accept_loss()  # Two of three sites is past the limit.
         assert client.status("ada's") == loss.records["ada's"]
+        assert [entry.action for entry in client.trail()][:2] == ["loss_accepted", "restored"]
 
 
 def test_only_its_owner_can_read_a_backup_or_a_restored_folder(loss: Loss, restored: Restored) -> None:

@@ -1,9 +1,14 @@
 import asyncio
+from itertools import count
 
 import pytest
 
+from overfly.aio.bridge import awaited
+from overfly.ground.records.trail import search
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.future import spawn
+from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
+from overfly.model.trail import TrailQuery, entry_key
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
 from overfly.security.tokens import FRESH_WALL_S, KEY, Tokens
 from tests.runtime.memory_records import MemoryRecords
@@ -39,6 +44,30 @@ def test_a_token_works_at_once_at_every_site_until_it_is_revoked() -> None:
         assert await there.holder(b"root") == FIRST_OPERATOR
         with pytest.raises(Unavailable):
             await there.holder(bo.encode())
+
+    asyncio.run(scenario())
+
+
+def test_each_change_at_any_site_has_one_entry_in_the_audit_trail_and_a_refused_one_has_none() -> None:
+    async def scenario() -> None:
+        records = MemoryRecords()
+        here, there = (Tokens(records, "root", now=count().__next__) for _ in range(2))
+        made = await asyncio.gather(here.add(ADA), there.add(BO))
+        with pytest.raises(Refused):
+            await here.add(ADA, BO)
+        await there.change_quota("ada", QuotaChange(jobs=5), BO)
+        await here.revoke("ada", BO)
+
+        entries = (await awaited(spawn(search(records, TrailQuery())))).entries
+        assert [(e.number, e.by, e.action, e.subject) for e in entries] == [
+            (4, "bo", "token_revoked", "ada"),
+            (3, "bo", "quota_changed", "ada"),
+            (2, "(first token)", "token_added", "bo"),
+            (1, "(first token)", "token_added", "ada"),
+        ]
+        assert entries[1].detail == "from 100 jobs and 1,000 GB to 5 jobs and 1,000 GB"
+        assert records.entries[entry_key("tokens", 4)].revision == records.entries[KEY].revision
+        assert not any(token in repr(entries) for token in made)
 
     asyncio.run(scenario())
 

@@ -36,6 +36,8 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
             return await refusal(scope, receive, send)
         on_token(scope["holder"].name)
+        if scope["holder"].is_read_only and scope["method"] != "GET":
+            return await as_json(403, {"reason": "an observer's token may only read"})(scope, receive, send)
         with suppress(_StreamRevoked):
             await app(scope, receive, _while_valid(_token_in(scope), tokens, send))
 
@@ -114,7 +116,14 @@ async def _require_operator(request: Request) -> None:
         raise HTTPException(403, "only an operator's token may do this")
 
 
+async def _require_observer(request: Request) -> None:
+    if not holder_of(request).sees_all:
+        raise HTTPException(403, "only an operator's or an observer's token may do this")
+
+
 OPERATORS_ONLY = Depends(_require_operator)
+OBSERVERS_TOO = Depends(_require_observer)
+"""Lets in operators and observers. `guard` has already turned away an observer who would change something."""
 
 
 def token_routes(tokens: Tokens) -> APIRouter:

@@ -1,6 +1,7 @@
 """Encodes and decodes the cursors with which clients resume the stream of job changes.
 
-Within a site a cursor is a revision of the records, which counts everybody's writes. An operator gets that number.
+Within a site a cursor is a revision of the records, which counts everybody's writes. An operator or an observer
+gets that number.
 An analyst gets it encrypted, with a new nonce each time, so two cursors do not even show whether anything happened
 between them. All sites have the same key, so a cursor can be taken to any of them.
 """
@@ -24,7 +25,7 @@ class Cursors:
         self._cipher = AESGCM(key)
 
     def write(self, revision: int, who: Principal) -> Cursor:
-        if who.is_operator:
+        if who.sees_all:
             return revision
         nonce = secrets.token_bytes(_NONCE_BYTES)
         hidden = self._cipher.encrypt(nonce, revision.to_bytes(_REVISION_BYTES), who.name.encode())
@@ -36,7 +37,7 @@ class Cursors:
         The only plain number that an analyst may send is 0, because trying other numbers would reveal how many writes
         other users have made.
         """
-        if cursor == "0" or (who.is_operator and cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
+        if cursor == "0" or (who.sees_all and cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
             return int(cursor)
         try:
             data = base64.urlsafe_b64decode(cursor)

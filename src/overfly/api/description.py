@@ -21,6 +21,7 @@ from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
+from overfly.model.trail import TrailPage
 
 Schema = dict[str, Any]
 
@@ -35,8 +36,8 @@ class _Call(NamedTuple):
 
 _ABOUT_A_PRODUCT = (200, 403, 404, 409)
 _CALLS = {
-    "post /v1/jobs": _Call(JobRecord, (200, 201, 409, 413, 422), Job),
-    "post /v1/quotes": _Call(Quote, (200, 409, 413, 422), Job),
+    "post /v1/jobs": _Call(JobRecord, (200, 201, 403, 409, 413, 422), Job),
+    "post /v1/quotes": _Call(Quote, (200, 403, 409, 413, 422), Job),
     "get /v1/jobs": _Call(Page, (200, 403, 422)),
     "get /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404)),
     "delete /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404, 409)),
@@ -50,6 +51,7 @@ _CALLS = {
     "patch /v1/tokens/{name}/quota": _Call(Principal, (200, 403, 404, 409, 413, 422), QuotaChange),
     "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
     "get /v1/incidents": _Call(Incidents, (200, 403, 422)),
+    "get /v1/trail": _Call(TrailPage, (200, 403, 422)),
     "get /v1/outages": _Call(PlannedOutages, (200, 403)),
     "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
     "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),

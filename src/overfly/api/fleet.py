@@ -9,7 +9,7 @@ from fastapi import APIRouter, Request, Response
 from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import OPERATORS_ONLY, holder_of
+from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, respond
 from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
@@ -59,19 +59,19 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         """Get the mission time and the speed of the clock. Any token may call this."""
         return as_json(200, clock())
 
-    @routes.get("/overview", dependencies=[OPERATORS_ONLY])
+    @routes.get("/overview", dependencies=[OBSERVERS_TOO])
     async def overview() -> Response:
         """Get the nodes that are taken to be down, each node's telemetry age, and the fullest resources."""
         answer = await awaited(site.operators.overview())
         return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
 
-    @routes.get("/performance", dependencies=[OPERATORS_ONLY])
+    @routes.get("/performance", dependencies=[OBSERVERS_TOO])
     async def performance() -> Response:
         """Get the declared and the observed figures of each op and each kind of link."""
         answer = await awaited(site.operators.overview())
         return as_json(200, _decode_overview(answer.body).performance) if answer.body else respond(answer)
 
-    @routes.get("/sky/{number}", dependencies=[OPERATORS_ONLY])
+    @routes.get("/sky/{number}", dependencies=[OBSERVERS_TOO])
     async def sky(number: int) -> Response:
         """Get satellite positions and contacts for one ten-minute interval.
 

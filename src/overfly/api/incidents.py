@@ -5,14 +5,14 @@ from typing import Annotated
 from fastapi import APIRouter, Query, Response
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import OPERATORS_ONLY
+from overfly.api.access import OBSERVERS_TOO
 from overfly.api.replies import respond
 from overfly.ground.service.operators import OperatorService
 from overfly.model.incident import MAX_LISTED
 
 
 def incident_routes(service: OperatorService) -> APIRouter:
-    routes = APIRouter(tags=["operators"], dependencies=[OPERATORS_ONLY])
+    routes = APIRouter(tags=["operators"], dependencies=[OBSERVERS_TOO])
 
     @routes.get("/v1/incidents")
     async def list_incidents(

@@ -19,7 +19,7 @@ from overfly.model.principal import Principal
 
 
 class Allowance(NamedTuple):
-    """The request limits that apply to each token of one role, analyst or operator."""
+    """The request limits that apply to each token of one role."""
 
     in_progress: int
     """The most requests that may be arriving, waiting or being answered, including open streams of changes."""
@@ -36,7 +36,8 @@ class Allowance(NamedTuple):
     """
 
 
-ALLOWANCES = {"analyst": Allowance(128, 8, 200, 400e3, 4e6, 0.5), "operator": Allowance(4096, 4096)}
+_MODEST = Allowance(128, 8, 200, 400e3, 4e6, 0.5)
+ALLOWANCES = {"analyst": _MODEST, "observer": _MODEST, "operator": Allowance(4096, 4096)}
 BURST_WALL_S = 1.0
 """How many seconds' worth of unused rate a token can save up for a burst."""
 TURN_WALL_S = 5.0

@@ -6,14 +6,12 @@ from typing import Annotated, Literal
 from fastapi import APIRouter, Request, Response
 from fastapi import Query as Parameter
 from msgspec.structs import replace
-from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.cursors import Cursors
-from overfly.api.replies import respond
+from overfly.api.replies import refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
-from overfly.model.fields import suggestion
 from overfly.model.job import Status
 from overfly.model.listing import MAX_PER_PAGE, Page, Query
 
@@ -39,9 +37,7 @@ def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
         limit: Annotated[int, Parameter(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
         """List jobs, newest first. An analyst gets only their own. Ask for pages until `next` is null."""
-        # Reject unknown parameters. If a misspelt filter were ignored, every job would match.
-        if name := next((name for name in request.query_params if name not in _PARAMETERS), None):
-            raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, _PARAMETERS)}")
+        refuse_other_parameters(request, _PARAMETERS)
         since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s
         query = Query(frozenset(status), priority, owner, since_s, until_s, after, limit)
         page = await awaited(service.list_jobs(query, who := holder_of(request)))

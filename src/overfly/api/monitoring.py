@@ -4,7 +4,7 @@ from fastapi import APIRouter, Response
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import OPERATORS_ONLY
+from overfly.api.access import OBSERVERS_TOO
 from overfly.api.metrics import Metrics
 from overfly.api.replies import as_json
 from overfly.ground.site import SiteCore
@@ -33,9 +33,9 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
         verdict = {"reason": reason} if reason else {"status": "ready"}
         return as_json(503 if reason else 200, {**verdict, "repair": site.scrubber.progress()})
 
-    @routes.get("/metrics", response_class=Response, dependencies=[OPERATORS_ONLY])
+    @routes.get("/metrics", response_class=Response, dependencies=[OBSERVERS_TOO])
     async def scrape() -> Response:
-        """Get the Prometheus metrics. This needs an operator's token."""
+        """Get the Prometheus metrics. This needs an observer's or an operator's token."""
         return Response(metrics.text(), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     return routes

@@ -8,6 +8,7 @@ from overfly.api.incidents import incident_routes
 from overfly.api.metrics import Metrics
 from overfly.api.monitoring import monitoring_routes
 from overfly.api.outages import outage_routes
+from overfly.api.trail import trail_routes
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import SiteCore
 
@@ -18,6 +19,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         fleet,
         outages,
         incident_routes(site.operators),
+        trail_routes(site.operators),
         monitoring_routes(site, metrics),
         console_routes(),
     ]

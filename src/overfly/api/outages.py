@@ -7,14 +7,14 @@ from fastapi import APIRouter, Query, Request, Response
 from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import OPERATORS_ONLY
+from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, json_body, respond
 from overfly.ground.service.operators import OperatorService
 from overfly.model.outage import PlannedOutage
 
 
 def outage_routes(service: OperatorService) -> APIRouter:
-    routes = APIRouter(prefix="/v1/outages", tags=["operators"], dependencies=[OPERATORS_ONLY])
+    routes = APIRouter(prefix="/v1/outages", tags=["operators"], dependencies=[OBSERVERS_TOO])
 
     @routes.get("")
     async def list_outages() -> Response:
@@ -28,15 +28,15 @@ def outage_routes(service: OperatorService) -> APIRouter:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
         except msgspec.ValidationError as error:
             raise HTTPException(422, f"an outage has a node, from_s and for_s: {error}") from None
-        answer = await awaited(service.announce(outage))
+        answer = await awaited(service.announce(outage, holder_of(request)))
         return as_json(201, outage) if answer.code == 201 else respond(answer)
 
     @routes.delete("")
     async def remove_outage(
-        node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
+        request: Request, node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
     ) -> Response:
         """Call off the node's outage that starts at `from_s`, or all of them."""
-        answer = await awaited(service.withdraw(node, from_s))
+        answer = await awaited(service.withdraw(node, from_s, holder_of(request)))
         return as_json(200, {"node": node}) if answer.code == 200 else respond(answer)
 
     return routes

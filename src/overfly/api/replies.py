@@ -1,6 +1,6 @@
 """Decodes a request's key and body, and turns the job service's answers into HTTP responses."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from itertools import accumulate
 from urllib.parse import unquote_to_bytes
@@ -12,6 +12,7 @@ from starlette.requests import ClientDisconnect
 
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
+from overfly.model.fields import suggestion
 from overfly.model.job import Answer, ErrorBody
 from overfly.model.job_format import product_type
 
@@ -31,6 +32,12 @@ def key_in(segment: str) -> str:
         return unquote_to_bytes(segment.encode("latin-1")).decode()
     except UnicodeDecodeError:
         raise HTTPException(404, "no job has this key: it is not percent-encoded UTF-8") from None
+
+
+def refuse_other_parameters(request: Request, known: Sequence[str]) -> None:
+    """Raise a 422 if the query has an unknown parameter. If a misspelt filter were ignored, everything would match."""
+    if name := next((name for name in request.query_params if name not in known), None):
+        raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, known)}")
 
 
 async def json_body(request: Request) -> object:

@@ -5,6 +5,7 @@
     archive/NUMBER.jsonl.gz    one segment of the archive, a job to a line
     jobs.jsonl.gz              the jobs that were not archived yet
     outages.json, tokens.json  the planned outages, and the hash and holder of each token
+    trail.json                 the audit trail
     products/SHA256.tif        the product of every delivered job
 
 A backup holds JSON as the API returns it, so it does not depend on the storage formats of etcd or SQLite. Only the user
@@ -30,6 +31,7 @@ from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.job import Delivery
 from overfly.model.outage import PlannedOutage
+from overfly.model.trail import TrailEntry
 from overfly.runtime.durable import sync_folder, write_durably
 
 FORMAT = 1
@@ -38,6 +40,7 @@ MANIFEST_CHECKSUM = "manifest.sha256"
 JOBS = "jobs.jsonl.gz"
 OUTAGES = "outages.json"
 TOKENS = "tokens.json"
+TRAIL = "trail.json"
 ARCHIVE = "archive"
 PRODUCTS = "products"
 MAX_NAMED = 20
@@ -138,6 +141,11 @@ class Backup(Struct, frozen=True):
 
     def tokens(self) -> list[TokenHash]:
         return msgspec.json.decode(self._read(TOKENS), type=list[TokenHash])
+
+    def trail(self) -> list[TrailEntry]:
+        """Return the audit trail. A backup from before there was one has none."""
+        has_trail = TRAIL in self.manifest.files
+        return msgspec.json.decode(self._read(TRAIL), type=list[TrailEntry]) if has_trail else []
 
     def product(self, delivery: Delivery) -> Path | None:
         name = product_name(delivery)

@@ -41,6 +41,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Job, JobRecord
+from overfly.model.trail import Act, appending, records_of
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
@@ -152,9 +153,11 @@ def _fill(
 
     head = Head(sites.segments, cursor_base=first_cursor + len(failed))
     outages = {key_of(outage): msgpack.encode(outage) for outage in backup.outages()}
+    records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
+    records = appending(_restoring(backup, now_s, kept, len(failed)), records)
     sites.close()
     for folder in folders.values():
-        write_first_copy(folder / RECORDS_FOLDER, {HEAD: encode(head), **outages, **initial_records(kept)})
+        write_first_copy(folder / RECORDS_FOLDER, records)
     return Restored(
         now_s,
         sites.products,
@@ -163,6 +166,16 @@ def _fill(
         tuple(token.holder.name for token in kept),
         tuple(token.holder.name for token in dropped),
     )
+
+
+def _restoring(backup: Backup, now_s: float, kept: list[TokenHash], failed: int) -> Act:
+    """Return what the audit trail is to say of a restore. It takes no token, so the trail cannot say who ran it."""
+    manifest, names = backup.manifest, ", ".join(token.holder.name for token in kept)
+    detail = (
+        f"from the backup of {manifest.taken:%Y-%m-%d %H:%M:%S} UTC, at {manifest.mission_s:.0f} s; later entries are "
+        f"lost; jobs given up: {failed}; tokens kept: {names or 'none'}"
+    )
+    return Act(now_s, "(overfly restore)", "restored", detail=detail)
 
 
 def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list[TokenHash], list[TokenHash]]:

@@ -20,6 +20,7 @@ from overfly.cli import (
     reports,
     study,
     tokens,
+    trail,
 )
 from overfly.cli.address import with_address_options
 from overfly.cli.exits import EXIT_CODES_HELP, Command, with_exit_codes
@@ -75,6 +76,7 @@ _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
 _add(
     app,
     incidents.incidents,
+    trail.trail,
     performance.performance,
     reports.explain,
     reports.report,

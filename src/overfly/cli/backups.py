@@ -30,7 +30,7 @@ def backup(
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Back up every job, product, token and planned outage while the fleet serves, and verify the backup."""
+    """Back up every job, product, token and outage and the audit trail while the fleet serves, and verify it all."""
     from overfly.backup.take import take_backup
 
     with address.connect() as client:

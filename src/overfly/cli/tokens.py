@@ -9,7 +9,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
 from overfly.model.errors import InputError
-from overfly.model.principal import Principal, Quota, QuotaChange
+from overfly.model.principal import Principal, Quota, QuotaChange, Role
 
 Name = Annotated[str, typer.Argument(help="Whose token it is. Jobs belong to this name.")]
 Jobs = Annotated[
@@ -31,18 +31,23 @@ def add(
     operator: Annotated[
         bool, typer.Option("--operator", help="Allow access to all jobs and tokens.")
     ] = False,
+    observer: Annotated[
+        bool,
+        typer.Option("--observer", help="Allow only watching the fleet and its jobs, as Prometheus does."),
+    ] = False,
     jobs: Jobs = None,
     capture_gb: CaptureGb = None,
     as_json: AsJson = False,
 ) -> None:
-    """Make an analyst's token and print it. It cannot be shown again."""
+    """Make a token, by default an analyst's, and print it. It cannot be shown again."""
 
     change = QuotaChange(jobs, capture_gb)
-    if operator and change != QuotaChange():
-        raise InputError("an operator's token has no quota; leave out --operator, or --jobs and --capture-gb")
-    holder = (
-        Principal(name, "operator") if operator else Principal(name, "analyst", change.applied_to(Quota()))
-    )
+    if operator and observer:
+        raise InputError("a token has one role; leave out --operator or --observer")
+    role: Role = "operator" if operator else "observer" if observer else "analyst"
+    if role != "analyst" and change != QuotaChange():
+        raise InputError(f"an {role}'s token has no quota; leave out --{role}, or --jobs and --capture-gb")
+    holder = Principal(name, role, change.applied_to(Quota()) if role == "analyst" else None)
     with address.connect() as client:
         made = client.add_token(holder)
     show(msgspec.to_builtins(holder) | {"token": made}, made, as_json)
@@ -73,8 +78,7 @@ def quota(
 
 
 def _line(holder: Principal) -> str:
-    limits = holder.quota
-    words = f"{limits.jobs:,} jobs and {limits.capture_gb:,} GB under way" if limits else "no quota"
+    words = f"{holder.quota} under way" if holder.quota else "no quota"
     return f"{holder.role:9} {holder.name:16} {words}"
 
 

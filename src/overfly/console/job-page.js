@@ -32,6 +32,7 @@ export class JobPage {
 
   constructor(fleet) {
     this.stations = new Set(fleet.stations.map((station) => station.name));
+    this.getsProducts = fleet.role !== "observer";
   }
 
   open(key) {
@@ -54,7 +55,7 @@ export class JobPage {
       throw error;
     }
     this.#draw(targetS);
-    if (this.#history.record.delivery && !this.#picture) {
+    if (this.getsProducts && this.#history.record.delivery && !this.#picture) {
       const picture = await (await call(`${jobPath(key)}/quicklook`)).blob();
       if (key !== this.#key) return;
       this.#picture = URL.createObjectURL(picture);

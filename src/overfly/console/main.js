@@ -18,7 +18,7 @@ const FRAME_MS = 30;
 
 const fleet = await signIn();
 for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title);
-const isOperator = fleet.role === "operator";
+const seesAll = fleet.role !== "analyst";
 const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
 let overview = null;
@@ -50,8 +50,8 @@ function drawHeader() {
   const overviewAge = (performance.now() - overviewMs) / 1000;
   const [tone, words] =
     clock.sinceAnswerS() > STALE_WALL_S ? ["bad", `no answer from ${fleet.site} for ${span(clock.sinceAnswerS())}`]
-    : isOperator && !overview ? ["warn", "waiting for the leader"]
-    : isOperator && overviewAge > STALE_WALL_S ? ["warn", `no leader heard for ${span(overviewAge)}`]
+    : seesAll && !overview ? ["warn", "waiting for the leader"]
+    : seesAll && overviewAge > STALE_WALL_S ? ["warn", `no leader heard for ${span(overviewAge)}`]
     : ["good", "● live"];
   Object.assign($("#age"), { hidden: false, className: `pill ${tone}`, textContent: words });
 }
@@ -115,7 +115,7 @@ clock.epochMs = Date.parse(fleet.epoch);
 clock.set(fleet.clock);
 $("#sign-in").hidden = true;
 $("#fleet").textContent = `${fleet.name} · ${count(fleet.satellites.length)} satellites · ${fleet.stations.length} stations`;
-$("#home").classList.toggle("analyst", !isOperator);
+$("#home").classList.toggle("analyst", !seesAll);
 $("#target").value = localStorage.targetMinutes ?? TARGET_MINUTES;
 $("#target").oninput = () => {
   localStorage.targetMinutes = targetS() / 60;
@@ -124,7 +124,7 @@ $("#target").oninput = () => {
 onhashchange = route;
 route();
 jobs.follow();
-if (isOperator) watchFleet();
+if (seesAll) watchFleet();
 setInterval(drawHeader, 200);
 repeat(1, async () => clock.set(await get("fleet/clock")));
 repeat(1, async () => drawJobs());

@@ -1,4 +1,8 @@
-"""The identity behind a request. An analyst may access the jobs that they submitted, and an operator everything."""
+"""The identity behind a request.
+
+An analyst may access the jobs that they submitted, and an operator everything. An observer may watch the fleet and
+read every job's record, but gets no product and changes nothing.
+"""
 
 from typing import Annotated, Literal
 
@@ -7,7 +11,7 @@ from msgspec.structs import force_setattr
 
 from overfly.model.job import JobRecord
 
-Role = Literal["analyst", "operator"]
+Role = Literal["analyst", "observer", "operator"]
 _Amount = Annotated[int, Meta(ge=0, le=10**9)]
 
 
@@ -20,6 +24,9 @@ class Quota(Struct, frozen=True, forbid_unknown_fields=True):
 
     A job counts as the size of its captures, or of what its steps make of them where that is more: see `peak_data_mb`.
     """
+
+    def __str__(self) -> str:
+        return f"{self.jobs:,} jobs and {self.capture_gb:,} GB"
 
 
 class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,20 +46,36 @@ class Principal(Struct, frozen=True):
     name: str
     role: Role
     quota: Quota | None = None
-    """The limits on the caller's jobs. An analyst gets the default quota if none is given. An operator has none."""
+    """The limits on the caller's jobs. An analyst gets the default quota if none is given. Other roles have none."""
 
     def __post_init__(self) -> None:
-        if self.is_operator and self.quota is not None:
-            raise ValueError("quota: an operator's token has none; leave it out, or make an analyst's token")
-        if not self.is_operator and self.quota is None:
+        if self.sees_all and self.quota is not None:
+            raise ValueError(
+                f"quota: an {self.role}'s token has none; leave it out, or make an analyst's token"
+            )
+        if not self.sees_all and self.quota is None:
             force_setattr(self, "quota", Quota())
 
     @property
     def is_operator(self) -> bool:
         return self.role == "operator"
 
+    @property
+    def sees_all(self) -> bool:
+        """Whether this is an operator or an observer, who may watch the whole fleet and everybody's jobs."""
+        return self.role != "analyst"
+
+    @property
+    def is_read_only(self) -> bool:
+        return self.role == "observer"
+
+    @property
+    def signature(self) -> str:
+        """The name in the audit trail. The first token has none of its own, and no other's can have brackets."""
+        return self.name or "(first token)"
+
     def may_see(self, record: JobRecord) -> bool:
-        return self.is_operator or record.owner == self.name
+        return self.sees_all or record.owner == self.name
 
 
 FIRST_OPERATOR = Principal("", "operator")

@@ -7,7 +7,8 @@
   one can read for up to `FRESH_WALL_S`, and can start no change. A site that cannot read the records accepts only the
   fleet's first token.
 - A change to the tokens is one compare-and-swap on the table that has its operator's own token. So once a revocation
-  has been answered, no request of that operator changes any token, however far it had got.
+  has been answered, no request of that operator changes any token, however far it had got. The same commit writes
+  the change's entry in the audit trail.
 """
 
 import asyncio
@@ -26,9 +27,11 @@ from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
 from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
+from overfly.model.trail import Act, Action, count_in, count_key, records_of
 
 KEY = "tokens"
 FRESH_WALL_S = 1.0
+_COUNT = count_key("tokens")
 _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
 _Table = dict[bytes, Principal]
@@ -44,6 +47,10 @@ def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
     return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
+def _rights_of(holder: Principal) -> str:
+    return f"{holder.role}, with {holder.quota}" if holder.quota else holder.role
+
+
 class Revoked(Exception):
     """A request's token has been revoked since the request began."""
 
@@ -52,12 +59,18 @@ class Tokens:
     """One site's view of the fleet's tokens.
 
     Any call may raise `Unavailable`. A change raises `Revoked` unless the operator `by` still has a token.
+    `now` is the mission clock, by which changes are dated in the audit trail.
     """
 
     def __init__(
-        self, records: Records, initial_token: str, wall: Callable[[], float] = time.monotonic
+        self,
+        records: Records,
+        initial_token: str,
+        wall: Callable[[], float] = time.monotonic,
+        *,
+        now: Callable[[], float] = lambda: 0.0,
     ) -> None:
-        self._records, self._wall = records, wall
+        self._records, self._wall, self._now = records, wall, now
         self._initial_token = initial_token.encode()
         self._table: _Table = {}
         self._revision = 0
@@ -93,12 +106,12 @@ class Tokens:
             raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
         token = new_token()
 
-        def added(table: _Table) -> _Table:
+        def added(table: _Table) -> tuple[_Table, str]:
             if any(other.name == holder.name for other in table.values()):
                 raise Refused(f"{holder.name!r} has a token already; revoke it first")
-            return table | {hashlib.sha256(token.encode()).digest(): holder}
+            return table | {hashlib.sha256(token.encode()).digest(): holder}, _rights_of(holder)
 
-        await self._change(added, by)
+        await self._change(added, by, "token_added", holder.name)
         return token
 
     async def change_quota(self, name: str, change: QuotaChange, by: Principal = FIRST_OPERATOR) -> Principal:
@@ -108,17 +121,17 @@ class Tokens:
         """
         changed: dict[bytes, Principal] = {}
 
-        def with_quota(table: _Table) -> _Table:
+        def with_quota(table: _Table) -> tuple[_Table, str]:
             changed.clear()
             for digest, holder in table.items():
                 if holder.name == name:
                     if holder.quota is None:
-                        raise Refused(f"{name!r} is an operator, whose token has no quota")
+                        raise Refused(f"{name!r} is an {holder.role}, whose token has no quota")
                     changed[digest] = Principal(name, holder.role, change.applied_to(holder.quota))
-                    return table | changed
+                    return table | changed, f"from {holder.quota} to {changed[digest].quota}"
             raise NotFound(f"nobody called {name!r} has a token")
 
-        await self._change(with_quota, by)
+        await self._change(with_quota, by, "quota_changed", name)
         return changed.popitem()[1]
 
     async def revoke(self, name: str, by: Principal = FIRST_OPERATOR) -> None:
@@ -128,21 +141,29 @@ class Tokens:
         one.
         """
 
-        def revoked(table: _Table) -> _Table:
+        def revoked(table: _Table) -> tuple[_Table, str]:
             others = {digest: holder for digest, holder in table.items() if holder.name != name}
             if len(others) == len(table):
                 raise NotFound(f"nobody called {name!r} has a token")
-            return others
+            return others, ""
 
-        await self._change(revoked, by)
+        await self._change(revoked, by, "token_revoked", name)
 
-    async def _change(self, change: Callable[[_Table], _Table], by: Principal) -> None:
+    async def _change(
+        self, change: Callable[[_Table], tuple[_Table, str]], by: Principal, action: Action, name: str
+    ) -> None:
+        """Commit `change`, which returns the new table and the detail for the audit trail."""
         while True:
+            count = await awaited(self._records.get(_COUNT))
             await self._read()
             if by != FIRST_OPERATOR and by not in self._table.values():
                 raise Revoked
-            put = {KEY: msgpack.encode(change(self._table))}
-            if await awaited(self._records.commit({KEY: self._revision}, put)) is not None:
+            table, detail = change(self._table)
+            act = Act(self._now(), by.signature, action, name, detail)
+            entry = act.numbered(count_in(count.value if count else None) + 1)
+            expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
+            put = {KEY: msgpack.encode(table), **records_of([entry])}
+            if await awaited(self._records.commit(expect, put)) is not None:
                 self._read_wall_s = -math.inf
                 return
 

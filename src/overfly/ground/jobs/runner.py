@@ -24,6 +24,7 @@ from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S, Report, Telemetry
 from overfly.model.plan import Plan, PlanChange
 from overfly.model.ports import SiteHost
+from overfly.model.trail import Act
 from overfly.planning.problem.storage import HeldStorage
 
 
@@ -48,6 +49,7 @@ class JobRunner:
         self._dependents = Dependents()
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
+        self._cancelled_by: dict[str, str] = {}
 
     def add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController:
         """Create and return the controller for a job that is in the records.
@@ -96,8 +98,9 @@ class JobRunner:
         if self._state.term.is_open and (controller := self.controllers.get(key)):
             self.handle(controller, event)
 
-    def cancel(self, key: str) -> Future[JobRecord]:
+    def cancel(self, key: str, by: str) -> Future[JobRecord]:
         """Cancel a job unless it has already ended, and return a future for its final record."""
+        self._cancelled_by.setdefault(key, by)
         self.handle(self.controllers[key], events.CancelRequested())
         return self._endings[key]
 
@@ -183,15 +186,23 @@ class JobRunner:
         record = controller.record
         if isinstance(action, act.SaveEnd):
             record = action.history.record
-            await self._writer.end(action.history, action.earliest_due_s)
+            await self._writer.end(action.history, action.earliest_due_s, self._cancellation(record))
             self._state.slips.add(record, action.history.revisions)
         else:
             await self._writer.mark_logged(record.key)
         self.handle(controller, events.Saved(record, controller.live))
+
+    def _cancellation(self, record: JobRecord) -> Act | None:
+        """Return what the audit trail is to say of a job's end, if it was cancelled."""
+        if record.status != "cancelled":
+            return None
+        whose = f"the job of {record.owner}" if record.owner else ""
+        return Act(self._state.now_s, self._cancelled_by[record.key], "job_cancelled", record.key, whose)
 
     async def _close(self, key: str) -> None:
         controller = self.controllers[key]
         await self.vacating.close(controller.live, controller.record.due_s + EXPIRY_S)
         self._dependents.forget(key)
         self.passes.forget(key)
+        self._cancelled_by.pop(key, None)
         del self.controllers[key], self._endings[key]

@@ -18,6 +18,7 @@ from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.model.ports import Host
+from overfly.model.trail import Act
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
 FRESH_WALL_S = 0.9
@@ -53,9 +54,9 @@ class Admin:
                     200, body=json.encode(self._incidents.listed(message.limit, message.node, message.job))
                 )
             case Announce():
-                return await self._announce(message.outage)
+                return await self._announce(message.outage, message.by)
             case Withdraw():
-                return await self._withdraw(message.node, message.from_s)
+                return await self._withdraw(message.node, message.from_s, message.by)
 
     def _make_overview(self) -> Overview:
         state, now_s, fleet = self._state, self._host.now(), self._state.fleet
@@ -76,27 +77,32 @@ class Admin:
             batteries=self._committer.flight.levels(),
         )
 
-    async def _announce(self, outage: PlannedOutage) -> Answer:
+    async def _announce(self, outage: PlannedOutage, by: str) -> Answer:
         outages, now_s = self._state.outages, self._host.now()
-        await self._remove([old for old in outages if old.until_s + MARGIN_S < now_s])
+        for old in [old for old in outages if old.until_s + MARGIN_S < now_s]:
+            await self._writer.write({}, (key_of(old),))
+            outages.remove(old)
         if len(list(outages)) >= MAX_OUTAGES:
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
-        await self._writer.write({key_of(outage): msgpack.encode(outage)})
+        act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
+        await self._writer.enact(act, {key_of(outage): msgpack.encode(outage)})
         outages.add(outage)
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
         self._jobs.tell_dependents(outage.node, OutageAnnounced())
         return Answer(201)
 
-    async def _withdraw(self, node: str, from_s: float | None) -> Answer:
+    async def _withdraw(self, node: str, from_s: float | None, by: str) -> Answer:
         meant = [o for o in self._state.outages if o.node == node and from_s in (None, o.from_s)]
         if not meant:
             await self._writer.check()
             return Answer(404, reason=f"no such outage of {node!r} is planned; `overfly outage list` has all")
-        await self._remove(meant)
+        for outage in meant:
+            act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage))
+            await self._writer.enact(act, {}, (key_of(outage),))
+            self._state.outages.remove(outage)
         self._host.log("outage_withdrawn", about=[node])
         return Answer(200)
 
-    async def _remove(self, outages: list[PlannedOutage]) -> None:
-        for outage in outages:
-            await self._writer.write({}, (key_of(outage),))
-            self._state.outages.remove(outage)
+
+def _span_of(outage: PlannedOutage) -> str:
+    return f"from {outage.from_s:.15g} s for {outage.for_s:g} s"

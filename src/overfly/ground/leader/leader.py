@@ -22,7 +22,7 @@ from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Member
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
-from overfly.ground.records.schema import LIVE, decode_live, encode, read_all
+from overfly.ground.records.schema import LEARNED, LIVE, decode_live, encode, read_all
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
@@ -33,6 +33,7 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.messages import MissedContact, Telecommand, Telemetry
 from overfly.model.ports import SiteHost, next_turn, sleep
+from overfly.model.trail import TOPICS, count_key
 
 JOBS_PER_READ = 250
 """How many live jobs a new leader loads in one read of the records.
@@ -102,7 +103,9 @@ class Leader:
         unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
-        await self.learning.recover()
+        learned, *counts = await self._host.records.get_many([LEARNED, *map(count_key, TOPICS)])
+        self.learning.recover(learned)
+        self.writer.continue_trail(counts)
         await self._savings.recover()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
@@ -166,7 +169,7 @@ class Leader:
                 case msg.DryRun():
                     answer = await self.admissions.dry_run(request.job, request.received_s, request.who)
                 case msg.Cancel():
-                    answer = await self._cancel(request.key)
+                    answer = await self._cancel(request.key, request.by)
                 case _:
                     answer = await self._admin.answer(request)
         except Unavailable:
@@ -175,8 +178,10 @@ class Leader:
             self.term.resign()
         self._tell(request.caller, msg.Reply(request.call_id, answer))
 
-    async def _cancel(self, key: str) -> Answer:
-        record = await (self.jobs.cancel(key) if key in self.jobs.controllers else self._registry.record(key))
+    async def _cancel(self, key: str, by: str) -> Answer:
+        record = await (
+            self.jobs.cancel(key, by) if key in self.jobs.controllers else self._registry.record(key)
+        )
         if record is None or not record.ended:
             raise Unavailable
         return answer_cancel(record)

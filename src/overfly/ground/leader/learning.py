@@ -16,7 +16,7 @@ from overfly.ground.records.schema import LEARNED, encode
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.messages import Telemetry
 from overfly.model.performance import SURE_SAMPLES, Comparison, Factor
-from overfly.model.ports import SiteHost, sleep
+from overfly.model.ports import Entry, SiteHost, sleep
 
 _STANDARD_ERRORS = 3
 """A mean counts as having drifted only if it is this many standard errors from 1, so that chance raises no alarm."""
@@ -38,9 +38,9 @@ class Learning:
         self._drifted: list[str] = []
         """The keys of the figures whose alarm is raised."""
 
-    async def recover(self) -> None:
-        """Begin with what the last leader had learned."""
-        if entry := await self._host.records.get(LEARNED):
+    def recover(self, entry: Entry | None) -> None:
+        """Begin with what the last leader had learned, which is in `entry`."""
+        if entry:
             saved = msgpack.decode(entry.value, type=_Saved)
             self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
         self._state.performance = self._estimator.performance(self._state.fleet)

@@ -239,6 +239,8 @@ class DryRun(Request, frozen=True):
 
 class Cancel(Request, frozen=True):
     key: str
+    by: str
+    """Who asks, for the audit trail."""
 
 
 class Fetch(Request, frozen=True):
@@ -294,11 +296,13 @@ class AskIncidents(Request, frozen=True):
 
 class Announce(Request, frozen=True):
     outage: PlannedOutage
+    by: str
 
 
 class Withdraw(Request, frozen=True):
     node: str
     from_s: float | None
+    by: str
 
 
 OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw

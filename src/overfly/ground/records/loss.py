@@ -20,6 +20,8 @@ from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord
 from overfly.model.ports import PRODUCTS
+from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.trail import Act, appending
 
 _GIVEN_UP = (
     "the latest job records were lost while this job was under way. It may have ended since, and a product that you "
@@ -76,4 +78,5 @@ def records_after_loss(
         else:
             continue
         records |= {JOB + key: encode(record), HISTORY + key: schema.pack(history)}
-    return records
+    detail = "every other token was revoked, and the latest entries before this one may be lost"
+    return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)

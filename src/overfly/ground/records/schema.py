@@ -9,6 +9,7 @@
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
+    trail/...    the audit trail: see `model/trail.py`.
 
 The leader changes them only through `writer.py`.
 """

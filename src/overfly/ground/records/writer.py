@@ -29,7 +29,8 @@ from overfly.model.future import Future, spawn
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.plan import Reservations
-from overfly.model.ports import Records
+from overfly.model.ports import Entry, Records
+from overfly.model.trail import TOPICS, Act, count_in, records_of
 
 BATCH_KEYS, BATCH_BYTES = 120, 1_000_000
 """The limits of one batch of writes. A larger write goes alone, and `MAX_PLAN_BYTES` keeps it within etcd's limit."""
@@ -60,6 +61,12 @@ class FencedWriter:
         self._queue: deque[tuple[_Write, Future[None]]] = deque()
         self._writing = False
         self._deposed = False
+        self._trail_counts = dict.fromkeys(TOPICS, 0)
+
+    def continue_trail(self, counts: Sequence[Entry | None]) -> None:
+        """Number this term's entries in the audit trail after earlier terms'. `counts` has one for each topic."""
+        for topic, count in zip(TOPICS, counts, strict=True):
+            self._trail_counts[topic] = count_in(count.value if count else None)
 
     async def check(self) -> None:
         """Raise `Deposed` unless the replicated records confirm that this writer's term is still the latest."""
@@ -80,10 +87,12 @@ class FencedWriter:
         absent = tuple(JOB + record.key for record, live in jobs if live and live.plan.revision == 1)
         await self._write(_Write(put, absent=absent))
 
-    async def end(self, history: JobHistory, earliest_due_s: float) -> None:
-        """Write a job's final record and its history."""
+    async def end(self, history: JobHistory, earliest_due_s: float, act: Act | None = None) -> None:
+        """Write a job's final record and its history, and the entry in the audit trail if somebody's `act` ended it."""
         key = history.record.key
-        put = {JOB + key: encode(history.record), HISTORY + key: pack(history)}
+        put = {JOB + key: encode(history.record), HISTORY + key: pack(history)} | (
+            self._entry(act) if act else {}
+        )
         await self._write(
             _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if history.record.delivery else put)
         )
@@ -101,12 +110,20 @@ class FencedWriter:
         put = {VACATING + key: remaining.packed} if remaining.packed else {}
         await self._write(_Write(put, delete=(LIVE + key, UNLOGGED + key)))
 
-    async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
-        """Write or delete keys that belong to no job, such as planned outages.
+    async def enact(self, act: Act, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
+        """Make the change that an operator has asked for, in one transaction with its entry in the audit trail."""
+        await self._write(_Write(put | self._entry(act), delete))
 
-        The write is not batched with others, because one transaction cannot both put and delete the same key.
+    async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
+        """Write or delete keys that belong to no job, such as what has been learned.
+
+        The write does not wait for others, and so is in no order with them.
         """
         await self._commit(put, delete, ())
+
+    def _entry(self, act: Act) -> dict[str, bytes]:
+        self._trail_counts[act.topic] += 1
+        return records_of([act.numbered(self._trail_counts[act.topic])])
 
     def _write(self, write: _Write) -> Future[None]:
         written: Future[None] = Future()
@@ -119,8 +136,11 @@ class FencedWriter:
         self._writing = True
         while self._queue:
             batch = self._next_batch()
-            put = {key: value for write, _ in batch for key, value in write.put.items()}
-            delete = tuple(key for write, _ in batch for key in write.delete)
+            latest: dict[str, bytes | None] = {}
+            for write, _ in batch:
+                latest |= write.put | dict.fromkeys(write.delete)
+            put = {key: value for key, value in latest.items() if value is not None}
+            delete = tuple(key for key, value in latest.items() if value is None)
             try:
                 if not self._deposed:
                     await self._commit(put, delete, [key for write, _ in batch for key in write.absent])

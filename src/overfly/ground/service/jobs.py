@@ -80,6 +80,8 @@ class JobService:
 
         For a large product, the caller reads the bytes with `part`.
         """
+        if who.is_read_only:
+            return Answer(403, reason="an observer's token gets no products")
         if (record := (status := await self.status(key, who)).record) is None:
             return status
         if record.delivery is None:
@@ -97,7 +99,7 @@ class JobService:
         return (
             answer_cancel(record)
             if record.ended
-            else await self._calls.ask_leader(LEADER_WALL_S, Cancel, key)
+            else await self._calls.ask_leader(LEADER_WALL_S, Cancel, key, who.signature)
         )
 
     @answered
@@ -116,9 +118,9 @@ class JobService:
 
     @answered
     async def list_jobs(self, query: Query, who: Principal) -> Page | Answer:
-        if not who.is_operator and query.owner not in (None, who.name):
-            return Answer(403, reason="only an operator may list somebody else's jobs")
-        page = await self._catalogue.page(query if who.is_operator else replace(query, owner=who.name))
+        if not who.sees_all and query.owner not in (None, who.name):
+            return Answer(403, reason="only an operator or an observer may list somebody else's jobs")
+        page = await self._catalogue.page(query if who.sees_all else replace(query, owner=who.name))
         await self._registry.check_logged(page.jobs)
         return page
 

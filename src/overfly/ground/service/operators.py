@@ -1,4 +1,4 @@
-"""The operator service, which serves the overview, the incidents and the planned outages at any control site.
+"""The operator service, which serves the overview, incidents, planned outages and audit trail at any control site.
 
 However many operators are watching, a site asks the leader for at most one overview a second, and for none if nobody
 is.
@@ -11,6 +11,7 @@ from overfly.ground.estimation.outages import read_outages
 from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, Withdraw
+from overfly.ground.records.trail import search
 from overfly.ground.service.entry_points import answered
 from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import InputError
@@ -19,6 +20,8 @@ from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.ports import SiteHost
+from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.trail import TrailPage, TrailQuery
 
 _DECADE_S = 3653 * 86_400
 """The limit on an outage's length, and on how far ahead it may start.
@@ -50,13 +53,17 @@ class OperatorService:
         return await self._calls.ask_leader(LEADER_WALL_S, AskIncidents, limit, node, job)
 
     @answered
+    async def trail(self, query: TrailQuery) -> TrailPage:
+        return await search(self._host.records, query)
+
+    @answered
     async def outages(self) -> PlannedOutages:
         outages = sorted(await read_outages(self._host.records), key=lambda outage: outage.from_s)
         now_s = self._host.now()
         return PlannedOutages(now_s, tuple(outage for outage in outages if outage.until_s > now_s))
 
     @answered
-    async def announce(self, outage: PlannedOutage) -> Answer:
+    async def announce(self, outage: PlannedOutage, who: Principal = FIRST_OPERATOR) -> Answer:
         """Validate a planned outage and have the leader record it.
 
         It replaces one with the same node and start time.
@@ -69,11 +76,11 @@ class OperatorService:
             raise InputError(f"from_s: is over ten years away; give mission time, which is now {now_s:.0f} s")
         if not now_s < outage.until_s:
             raise InputError(f"from_s: the outage would be over, since mission time is {now_s:.0f} s")
-        return await self._calls.ask_leader(LEADER_WALL_S, Announce, outage)
+        return await self._calls.ask_leader(LEADER_WALL_S, Announce, outage, who.signature)
 
-    def withdraw(self, node: str, from_s: float | None) -> Future[Answer]:
+    def withdraw(self, node: str, from_s: float | None, who: Principal = FIRST_OPERATOR) -> Future[Answer]:
         """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
-        return spawn(self._calls.ask_leader(LEADER_WALL_S, Withdraw, node, from_s))
+        return spawn(self._calls.ask_leader(LEADER_WALL_S, Withdraw, node, from_s, who.signature))
 
     def _require_node(self, node: str) -> None:
         if node not in self._fleet.index:

@@ -158,7 +158,7 @@ class NodeProcess:
     async def _open_api(
         self, host: SiteProcessHost, core: SiteCore, metrics: Metrics, relay: socket.socket
     ) -> None:
-        tokens = Tokens(host.records, self._deployment.token)
+        tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
         api = make_api(core.service, tokens, backup_routes(core, tokens), *routes)
         self._api = await answer_relayed(api, relay, host.crash)

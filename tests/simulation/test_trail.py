@@ -1,0 +1,74 @@
+"""The audit trail of what the leader changes."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.model import trail
+from overfly.model.outage import PlannedOutage
+from overfly.model.principal import Principal
+from overfly.model.trail import TrailEntry, TrailQuery
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer, service
+
+ADA, BO = Principal("ada", "analyst"), Principal("bo", "operator")
+
+
+def entries(stage: Stage, query: TrailQuery) -> list[TrailEntry]:
+    page = answer(stage, service(stage).trail(query))
+    return [*page.entries, *(entries(stage, replace(query, after=page.next)) if page.next else ())]
+
+
+def depose(stage: Stage) -> None:
+    stage.strike("reboot", stage.leader(), for_s=60)
+    stage.until("elected")
+    stage.run(600)
+
+
+@pytest.mark.parametrize("dies_after_s", [0, 0.1, 0.2, 0.4, 2])
+def test_a_job_is_cancelled_if_and_only_if_the_trail_says_so_whenever_the_leader_dies(
+    tmp_path: Path, dies_after_s: float
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=9000))
+    stage.until("booked")
+    stage.world.machines[stage.leader()].core.service.cancel("a", BO)
+    stage.world.timeline.run_until(stage.now_s + dies_after_s)
+    depose(stage)
+    is_cancelled = stage.ask(stage.leader(), "status", "a").record.status == "cancelled"
+    assert is_cancelled or dies_after_s < 2
+    assert not is_cancelled or dies_after_s > 0
+    told = [(entry.by, entry.action, entry.subject) for entry in entries(stage, TrailQuery())]
+    assert told == [("bo", "job_cancelled", "a")] * is_cancelled
+
+
+def test_the_trail_goes_on_under_a_new_leader_and_a_flood_pushes_out_only_its_own_topic(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(trail, "KEPT", 3)
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    node = stage.world.fleet.satellites[0].name
+    assert answer(stage, service(stage).announce(PlannedOutage(node, 1e6, 60), BO)).code == 201
+    for number in range(5):
+        if number == 3:
+            depose(stage)
+        jobs = stage.world.machines[stage.leader()].core.service
+        assert answer(stage, jobs.submit(chain(f"j{number}", not_before_s=9000), ADA)).code == 201
+        assert [answer(stage, jobs.cancel(f"j{number}", who)).code for who in (ADA, BO)] == [200, 200]
+    assert [answer(stage, service(stage).withdraw(node, None, BO)).code for _ in range(2)] == [200, 404]
+
+    everything = entries(stage, TrailQuery(limit=2))
+    assert [(entry.number, entry.by, entry.action, entry.subject) for entry in everything] == [
+        (2, "bo", "outage_withdrawn", node),
+        *((number + 1, "ada", "job_cancelled", f"j{number}") for number in (4, 3, 2)),
+        (1, "bo", "outage_planned", node),
+    ]
+    assert len(answer(stage, stage.world.machines[stage.leader()].records.scan("trail/cancellations/"))) == 3
+    for query, found in (
+        (TrailQuery(by="bo", limit=1), everything[::4]),
+        (TrailQuery(subject="j3"), everything[2:3]),
+        (TrailQuery(action=("outage_planned",)), everything[4:]),
+        (TrailQuery(since_s=everything[3].at_s, until_s=everything[1].at_s), everything[2:4]),
+    ):
+        assert entries(stage, query) == found

@@ -22,6 +22,7 @@ nav:
       - docs/extending.md
   - Running it:
       - docs/operations.md
+      - docs/alerts.md
       - docs/security.md
   - How it works:
       - docs/architecture.md

@@ -58,6 +58,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [console](console.md) | showing what only the leader knows |
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |
+| [the trail and alerts](trail-and-alerts.md) | an audit trail that agrees with the records and does not grow; pausing admission; what to page on |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |

@@ -27,7 +27,7 @@ import httpx
 import msgspec
 from msgspec.structs import asdict, replace
 
-from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
@@ -38,6 +38,7 @@ from overfly.model.job import ErrorBody, JobRecord, Quote
 from overfly.model.job_format import GEOJSON, GEOTIFF, job_to_json, product_file, product_type
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
+from overfly.model.pause import AdmissionStatus, PauseRequest
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
 from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
@@ -317,6 +318,18 @@ class Client:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
         self._call("DELETE", f"/v1/outages?{_query_string(node=node, from_s=from_s)}")
 
+    def admission(self) -> AdmissionStatus:
+        """Return whether admission is paused, and by whom and why. An analyst learns that from a refusal."""
+        return self._ask(AdmissionStatus, "GET", "/v1/admission")
+
+    def pause_admission(self, reason: str) -> AdmissionStatus:
+        """Have the fleet refuse every new job with `reason`. No job is admitted after this returns."""
+        body = json.dumps(asdict(PauseRequest(reason))).encode()
+        return self._ask(AdmissionStatus, "PUT", "/v1/admission/pause", body)
+
+    def resume_admission(self) -> AdmissionStatus:
+        return self._ask(AdmissionStatus, "DELETE", "/v1/admission/pause")
+
     def accept_loss(self) -> bool:
         """Let a fleet whose job records are lost go on with what is left, and wait until it serves.
 
@@ -333,6 +346,10 @@ class Client:
     def segment(self, number: int) -> list[SavedJob]:
         """Return the jobs in one segment of the archive, for a backup. This needs an operator's token."""
         return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
+
+    def note_backup(self, mission_s: float) -> None:
+        """Tell the fleet that a backup of it at `mission_s` has been verified. This needs an operator's token."""
+        self._call("POST", "/v1/backup/taken", msgspec.json.encode(BackupTaken(mission_s)))
 
     def fetch_product(self, key: str, path: AnyPath) -> Path:
         """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.

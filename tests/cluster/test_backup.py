@@ -16,14 +16,16 @@ from threading import Event
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
-from overfly.backup.folder import Backup
+from overfly.backup.folder import Backup, write_manifest
 from overfly.client import Client
 from overfly.model.errors import InputError, NotFound, Refused
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
+from overfly.model.pause import Pause
 from overfly.model.principal import Principal
 from overfly.model.trail import TrailQuery
 from overfly.workloads.generate import make_workload
@@ -40,6 +42,7 @@ from tests.fleets import JOB as ANY_LIGHT_JOB
 
 JOB = ANY_LIGHT_JOB | {"deadline_s": 30_000}
 OUTAGE = PlannedOutage("a-001", 1e7, 600)
+PAUSE = Pause("bo", 1, "moving house")
 SPEED = 300
 
 
@@ -147,6 +150,7 @@ def loss(tmp_path_factory: pytest.TempPathFactory) -> Loss:
         assert "operator" in run(
             "backup", folder / "no", "--data", data, "--token", loss.tokens["ada"], code=2
         )
+        assert [entry.by for entry in client.trail(TrailQuery(action=("backup_taken",)))] == ["(first token)"]
         client.revoke_token("eve")
         deliver(client, "after the backup")
         under_way = {key for key, record in loss.in_backup().items() if not record.ended}
@@ -217,6 +221,7 @@ def test_an_observer_watches_everything_and_gets_no_secret_and_no_product(restor
         "/v1/fleet/overview",
         "/v1/incidents",
         "/v1/outages",
+        "/v1/admission",
         "/v1/jobs?owner=ada",
         "/v1/jobs/ada's",
     )
@@ -229,7 +234,11 @@ def test_an_observer_watches_everything_and_gets_no_secret_and_no_product(restor
     assert {get(restored.data, path, token).status_code for path in watched} == {200}
     assert {get(restored.data, path, token).status_code for path in withheld} == {403}
     with connect(restored.data, token) as observer:
-        for change in (lambda: observer.submit(JOB), lambda: observer.remove_outage(OUTAGE.node)):
+        for change in (
+            lambda: observer.submit(JOB),
+            observer.resume_admission,
+            lambda: observer.remove_outage(OUTAGE.node),
+        ):
             with pytest.raises(InputError, match="may only read"):
                 change()
     [added] = restored.client.trail(TrailQuery(subject="prometheus"))
@@ -271,10 +280,15 @@ def test_time_and_cursors_go_on_and_the_fleet_works_and_is_backed_up_again(
         -1
     ].job.status == "delivered"
 
+    assert "paused since" in run("admission", "pause", "moving house", "--data", restored.data)
+    with pytest.raises(Refused, match=r"paused admission \(moving house\)"):
+        client.submit(JOB | {"key": "paused"})
     run("backup", loss.folder / "again", "--data", restored.data, "--reuse", loss.backup)
+    assert "admits jobs" in run("admission", "resume", "--data", restored.data)
     again, delivery = Backup.verified(loss.folder / "again"), client.status("new").delivery
     assert delivery and (path := again.product(delivery)) and path.read_bytes() == product
     assert sum(again.manifest.statuses.values()) == len(loss.records) + 1
+    assert again.manifest.pause and again.manifest.pause.reason == "moving house"
 
 
 def test_a_restored_fleet_denies_no_job_whatever_its_databases_lose_before_its_first_start(
@@ -295,8 +309,9 @@ def test_a_restored_fleet_denies_no_job_whatever_its_databases_lose_before_its_f
 def test_a_restored_site_that_loses_its_records_before_its_first_start_gets_them_from_the_others(
     loss: Loss, tmp_path: Path
 ) -> None:
-    data = tmp_path / "restored"
-    run("restore", loss.backup, "--fleet", loss.fleet, "--data", data)
+    data, copy = tmp_path / "restored", shutil.copytree(loss.backup, tmp_path / "copy")
+    write_manifest(copy, replace(Backup.verified(copy).manifest, pause=PAUSE))
+    run("restore", copy, "--fleet", loss.fleet, "--data", data)
     erased, garbled, _ = data.glob("disks/nodes/*")
     shutil.rmtree(erased)
     next(garbled.glob("etcd/*/checkpoint")).write_bytes(b"garbled")
@@ -304,6 +319,7 @@ def test_a_restored_site_that_loses_its_records_before_its_first_start_gets_them
         assert client.accept_loss()  # Two of three sites is past the limit.
         assert client.status("ada's") == loss.records["ada's"]
         assert [entry.action for entry in client.trail()][:2] == ["loss_accepted", "restored"]
+        assert client.admission().pause == PAUSE
 
 
 def test_only_its_owner_can_read_a_backup_or_a_restored_folder(loss: Loss, restored: Restored) -> None:

@@ -121,6 +121,8 @@ def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: 
         "/v1/fleet/sky/0",
         "/v1/incidents",
         "/v1/outages",
+        "/v1/admission",
+        "/v1/trail",
         "/metrics",
     ):
         assert (
@@ -144,6 +146,7 @@ def test_metrics_checks_and_the_log(fleet: Up, data: Path) -> None:
         "wait_seconds_sum",
         "plan_seconds_count",
         "loop_lag_seconds_count",
+        "disk_size_bytes",
     ):
         assert total(name) > 0, name
     eventually(lambda: total("leader") == 1)

@@ -1,17 +1,18 @@
-"""Serves the snapshot and the archive that `overfly backup` reads. Any site can answer without asking the leader."""
+"""Serves the snapshot and the archive that `overfly backup` reads. Any site can read them without the leader."""
 
 from collections.abc import Awaitable
 
-from fastapi import APIRouter, Response
+import msgspec
+from fastapi import APIRouter, Request, Response
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import OPERATORS_ONLY
-from overfly.api.replies import as_json, respond
+from overfly.api.access import OPERATORS_ONLY, holder_of
+from overfly.api.replies import as_http_errors, as_json, json_body, respond
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, decode_record, head_of, unpack
+from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, PAUSE, decode_record, head_of, pause_of, unpack
 from overfly.ground.site import SiteCore
-from overfly.model.backup import SavedJob, Snapshot, TokenHash
+from overfly.model.backup import BackupTaken, SavedJob, Snapshot, TokenHash
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer
@@ -36,6 +37,14 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
         """Get the jobs in one segment of the archive, counted from 1."""
         return await awaited(spawn(_answer(_segment(site, number))))
 
+    @routes.post("/taken")
+    async def taken(request: Request) -> Response:
+        """Report a backup that has been verified, for the audit trail and for the metric of the last backup's age."""
+        with as_http_errors():
+            backup = msgspec.convert(await json_body(request), BackupTaken)
+        answer = await awaited(site.operators.note_backup(backup.mission_s, holder_of(request)))
+        return respond(backup if answer.code == 200 else answer)
+
     return routes
 
 
@@ -54,6 +63,7 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
     snapshot or in a counted segment, and never in both or neither.
     """
     outages = tuple(await read_outages(site.host.records))
+    pause = pause_of(await site.host.records.get(PAUSE))
     entries = await site.host.records.changed(JOBS_AND_HEAD, 0)
     head = head_of(next((entry for entry in entries if entry.key == HEAD), None))
     jobs = tuple(
@@ -61,7 +71,9 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
         for entry in sorted(entries, key=lambda entry: entry.revision)
         if entry.key != HEAD
     )
-    return Snapshot(site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens)
+    return Snapshot(
+        site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens, pause
+    )
 
 
 async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:

@@ -12,13 +12,14 @@ import msgspec
 from fastapi import FastAPI
 from fastapi_offline import FastAPIOffline
 
-from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.listing import Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
+from overfly.model.pause import AdmissionStatus, PauseRequest
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
 from overfly.model.trail import TrailPage
@@ -52,11 +53,15 @@ _CALLS = {
     "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
     "get /v1/incidents": _Call(Incidents, (200, 403, 422)),
     "get /v1/trail": _Call(TrailPage, (200, 403, 422)),
+    "get /v1/admission": _Call(AdmissionStatus, (200, 403)),
+    "put /v1/admission/pause": _Call(AdmissionStatus, (200, 403, 413, 422), PauseRequest),
+    "delete /v1/admission/pause": _Call(AdmissionStatus, (200, 403)),
     "get /v1/outages": _Call(PlannedOutages, (200, 403)),
     "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
     "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),
     "get /v1/backup": _Call(Snapshot, (200, 403)),
     "get /v1/backup/segments/{number}": _Call(list[SavedJob], (200, 403, 404, 422)),
+    "post /v1/backup/taken": _Call(BackupTaken, (200, 403, 413, 422), BackupTaken),
     "get /v1/fleet": _Call("application/json", (200,)),
     "get /v1/fleet/clock": _Call(dict[str, float], (200,)),
     "get /v1/fleet/overview": _Call(Overview, (200, 403)),
@@ -71,7 +76,7 @@ MEANINGS = {
     401: "The token is missing or not valid.",
     403: "This token may not do that.",
     404: "There is no such thing.",
-    409: "Refused: it does not fit, it is over quota, the name is taken, or the job's status rules it out.",
+    409: "Refused: it does not fit, it is over quota, admission is paused, the name is taken, or the job rules it out.",
     413: "The body is too large.",
     416: "The range lies beyond the end.",
     422: "Not valid. The reason names the field and the fix.",

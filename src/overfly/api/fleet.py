@@ -10,7 +10,7 @@ from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
-from overfly.api.replies import as_json, respond
+from overfly.api.replies import as_json, respond, respond_with_json
 from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
 from overfly.model.overview import Overview
@@ -63,7 +63,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     async def overview() -> Response:
         """Get the nodes that are taken to be down, each node's telemetry age, and the fullest resources."""
         answer = await awaited(site.operators.overview())
-        return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
+        return respond_with_json(answer)
 
     @routes.get("/performance", dependencies=[OBSERVERS_TOO])
     async def performance() -> Response:

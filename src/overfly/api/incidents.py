@@ -6,7 +6,7 @@ from fastapi import APIRouter, Query, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO
-from overfly.api.replies import respond
+from overfly.api.replies import respond_with_json
 from overfly.ground.service.operators import OperatorService
 from overfly.model.incident import MAX_LISTED
 
@@ -24,6 +24,6 @@ def incident_routes(service: OperatorService) -> APIRouter:
     ) -> Response:
         """List incidents, one for each fault, with their evidence and the jobs that they set back."""
         answer = await awaited(service.incidents(limit, node, job))
-        return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
+        return respond_with_json(answer)
 
     return routes

@@ -5,9 +5,11 @@ the fleet are read when they are scraped, and are 0 at a site that is not the le
 """
 
 import asyncio
+import shutil
 import time
 from collections.abc import Iterator, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
@@ -42,11 +44,48 @@ class _Figures(Collector):
             yield gauge
 
 
+class _Vitals(Collector):
+    """What the alert rules in `deploy/alerts.yaml` need: the leader's vitals, and this site's disk."""
+
+    def __init__(self, site: SiteCore, folder: Path) -> None:
+        self._site, self._folder = site, folder
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        vitals = self._site.vitals
+        gauges = [
+            ("telemetry_age_seconds", "Mission time since any satellite was heard.", vitals.telemetry_age_s),
+            (
+                "telemetry_overdue_seconds",
+                "For how much of that time a satellite should have reported a step.",
+                vitals.telemetry_overdue_s,
+            ),
+            (
+                "jobs_late",
+                "Jobs under way that miss their deadline, by now or by their plan.",
+                vitals.jobs_late,
+            ),
+            ("jobs_set_back", "Jobs under way that a failure has set back.", vitals.jobs_set_back),
+            ("backup_age_seconds", "Mission time since the last backup, or since 0.", vitals.backup_age_s),
+            ("admission_paused", "1 while an operator has paused admission.", vitals.is_paused),
+        ]
+        try:
+            disk = shutil.disk_usage(self._folder)
+        except OSError:
+            pass  # A disk that has gone is no reason to withhold the rest.
+        else:
+            gauges.append(("disk_free_bytes", "The free space on this site's disk.", disk.free))
+            gauges.append(("disk_size_bytes", "The size of this site's disk.", disk.total))
+        return (GaugeMetricFamily(f"overfly_{name}", words, value) for name, words, value in gauges)
+
+
 class Metrics:
-    def __init__(self, site: SiteCore) -> None:
+    """The metrics of the control site `site`, whose data is in `folder`."""
+
+    def __init__(self, site: SiteCore, folder: Path) -> None:
         self._registry = CollectorRegistry()
         ProcessCollector(registry=self._registry)
         self._registry.register(_Figures(site))
+        self._registry.register(_Vitals(site, folder))
         own: dict[str, Any] = {"namespace": "overfly", "registry": self._registry}
         self._admitted = Counter("admissions", "Jobs admitted.", ["priority"], **own)
         self._refused = Counter("refusals", "Submissions refused for want of a plan.", ["priority"], **own)
@@ -80,6 +119,11 @@ class Metrics:
                 lambda: len(site.scrubber.missing),
             ),
             (
+                "products_short_of_a_copy",
+                "Products that this site has found to lack a copy, and could not mend.",
+                lambda: len(site.scrubber.short_of_a_copy),
+            ),
+            (
                 "has_share",
                 "1 if this site holds its whole share of the archive and of the products.",
                 lambda: site.scrubber.has_share,
@@ -96,6 +140,7 @@ class Metrics:
                 "Damaged disks that any node has reported in this term.",
                 lambda: site.damage_reports,
             ),
+            ("nodes", "The satellites and stations of the fleet.", lambda: len(site.fleet.names)),
             ("nodes_down", "Nodes that the leader takes to be down.", lambda: site.nodes_down),
         ):
             Gauge(name, words, **own).set_function(read)

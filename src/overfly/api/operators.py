@@ -2,6 +2,7 @@
 
 from fastapi import APIRouter
 
+from overfly.api.admission import admission_routes
 from overfly.api.console import console_routes
 from overfly.api.fleet import fleet_routes
 from overfly.api.incidents import incident_routes
@@ -19,6 +20,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         fleet,
         outages,
         incident_routes(site.operators),
+        admission_routes(site.operators),
         trail_routes(site.operators),
         monitoring_routes(site, metrics),
         console_routes(),

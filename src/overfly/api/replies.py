@@ -89,6 +89,11 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
     return as_json(answer.code, complaint, retry_header(answer))
 
 
+def respond_with_json(answer: Answer) -> Response:
+    """Return the HTTP response for an answer from the leader, whose `body` is JSON if it has one."""
+    return Response(answer.body, media_type="application/json") if answer.body else respond(answer)
+
+
 def retry_header(answer: Answer) -> dict[str, str]:
     """Return the `Retry-After` header of a refusal that says when to come back. Any other answer has none."""
     return {} if answer.retry_after_wall_s is None else {"Retry-After": str(answer.retry_after_wall_s)}

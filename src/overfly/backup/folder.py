@@ -31,6 +31,7 @@ from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.job import Delivery
 from overfly.model.outage import PlannedOutage
+from overfly.model.pause import Pause
 from overfly.model.trail import TrailEntry
 from overfly.runtime.durable import sync_folder, write_durably
 
@@ -68,6 +69,8 @@ class Manifest(Struct, frozen=True):
     without_product: tuple[str, ...]
     """The delivered jobs whose product was left out at the operator's request."""
     files: dict[str, str]
+    pause: Pause | None = None
+    """The pause in admission, if there was one."""
 
 
 def segment_name(number: int) -> str:

@@ -32,7 +32,7 @@ from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.archiver import SEGMENT_JOBS
-from overfly.ground.records.schema import HEAD, Head, encode, pack
+from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
 from overfly.model.errors import InputError
@@ -154,6 +154,9 @@ def _fill(
     head = Head(sites.segments, cursor_base=first_cursor + len(failed))
     outages = {key_of(outage): msgpack.encode(outage) for outage in backup.outages()}
     records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
+    records[BACKED_UP] = encode(backup.manifest.mission_s)
+    if backup.manifest.pause is not None:
+        records[PAUSE] = encode(backup.manifest.pause)
     records = appending(_restoring(backup, now_s, kept, len(failed)), records)
     sites.close()
     for folder in folders.values():

@@ -100,6 +100,7 @@ class _Copier:
             dict(self._archived + Counter(job.history.record.status for job in jobs)),
             tuple(key for key, is_delivered in self._without_product.items() if is_delivered),
             self._checksums,
+            snapshot.pause,
         )
         files.write_manifest(self._folder, manifest)
 

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from overfly.cli import (
+    admission,
     backups,
     cluster,
     contacts,
@@ -103,6 +104,14 @@ _add_group(
     outages.add,
     outages.list_outages,
     outages.remove,
+    panel=_RUNNING,
+)
+_add_group(
+    "admission",
+    "Pause and resume the admission of new jobs.",
+    admission.pause,
+    admission.resume,
+    admission.status,
     panel=_RUNNING,
 )
 _add_group(

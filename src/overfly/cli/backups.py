@@ -1,5 +1,6 @@
 """Commands that back a running fleet up, make a new fleet from a backup, and go on without one."""
 
+import sys
 import textwrap
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -10,7 +11,7 @@ import typer
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import print_json
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, NoAnswer
 
 if TYPE_CHECKING:
     from overfly.backup.folder import Backup
@@ -35,6 +36,10 @@ def backup(
 
     with address.connect() as client:
         taken = take_backup(client, folder, reuse=reuse, without_product=without_product or ())
+        try:
+            client.note_backup(taken.manifest.mission_s)
+        except NoAnswer as error:
+            print(f"The backup is good, but the fleet could not be told of it: {error}", file=sys.stderr)
     _show_verified(taken, as_json)
 
 
@@ -122,6 +127,8 @@ def _contents(source: "Backup") -> Iterator[str]:
     )
     statuses = ", ".join(f"{count} {status}" for status, count in sorted(manifest.statuses.items()))
     yield f"Jobs in it: {statuses or 'none'}."
+    if manifest.pause is not None:
+        yield "Admission was paused, and is after a restore too, until `overfly admission resume`."
     if manifest.without_product:
         yield f"These delivered jobs have no product in it, as was asked: {_named(manifest.without_product)}."
     else:

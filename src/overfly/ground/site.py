@@ -8,6 +8,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.ground.computing import ComputingStation
 from overfly.ground.election import Election
 from overfly.ground.leader.leader import Leader
+from overfly.ground.leader.vitals import Vitals
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.scrubber import Scrubber
@@ -69,6 +70,10 @@ class SiteCore(StationCore):
     def performance(self) -> tuple[Comparison, ...]:
         """The declared and the observed figures, if this site leads."""
         return self.leader.learning.comparisons() if self.leader else ()
+
+    @property
+    def vitals(self) -> Vitals:
+        return self.leader.vitals() if self.leader else Vitals()
 
     @property
     def leads(self) -> bool:

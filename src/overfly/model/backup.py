@@ -1,12 +1,14 @@
 """The types of the data that a control site sends to `overfly backup`."""
 
 from datetime import datetime
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from overfly.model.history import JobHistory
 from overfly.model.listing import Change
 from overfly.model.outage import PlannedOutage
+from overfly.model.pause import Pause
 from overfly.model.principal import Principal
 
 
@@ -28,6 +30,14 @@ class Snapshot(Struct, frozen=True):
     jobs: tuple[Change, ...]
     outages: tuple[PlannedOutage, ...]
     tokens: tuple[TokenHash, ...]
+    pause: Pause | None = None
+
+
+class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):
+    """Word from `overfly backup` that it has verified a backup."""
+
+    mission_s: Annotated[float, Meta(ge=0)]
+    """The time of the backup's snapshot."""
 
 
 class SavedJob(Struct, frozen=True):

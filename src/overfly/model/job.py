@@ -18,8 +18,8 @@ UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlin
 
 A job moves through them only in this order, and then ends as delivered, failed or cancelled.
 """
-Limit = Literal["jobs", "capture_gb", "fair_share", "queue"]
-"""The names of the per-analyst limits for which a job can be refused."""
+Limit = Literal["jobs", "capture_gb", "fair_share", "queue", "paused"]
+"""Why a job can be refused without being planned: one of an analyst's limits, or a pause in admission."""
 Start = Literal["now", "when_possible"]
 """Whether a job starts `not_before_s` after its submission, or then waits for its captures' daylight and window."""
 IfCloudy = Literal["fail", "deliver_best"]
@@ -191,7 +191,7 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     earliest_deadline_s: float | None = None
     """With a refusal: the shortest `deadline_s` that would have been admitted, if one is known."""
     limit: Limit | None = None
-    """With a refusal: which of the analyst's limits was reached, if that is the reason."""
+    """With a refusal: which of the analyst's limits was reached, if that is the reason, or `paused`."""
     retry_after_s: float | None = None
     """With a refusal for a load that will pass: the mission seconds to wait before submitting the job again.
 

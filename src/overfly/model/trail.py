@@ -22,6 +22,9 @@ Action = Literal[
     "job_cancelled",
     "outage_planned",
     "outage_withdrawn",
+    "admission_paused",
+    "admission_resumed",
+    "backup_taken",
     "restored",
     "loss_accepted",
 ]
@@ -32,6 +35,9 @@ TOPIC_OF: dict[Action, Topic] = {
     "job_cancelled": "cancellations",
     "outage_planned": "operations",
     "outage_withdrawn": "operations",
+    "admission_paused": "operations",
+    "admission_resumed": "operations",
+    "backup_taken": "backups",
     "restored": "backups",
     "loss_accepted": "backups",
 }

@@ -2,6 +2,8 @@
 
 A job is acknowledged only once it has a committed plan that meets its deadline, and both are in the records. A dry
 run takes the same path, and stops short of the commit.
+
+While admission is paused, every new job is refused. Sending an admitted job again is still answered with its record.
 """
 
 import math
@@ -25,6 +27,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
 from overfly.model.job_format import fingerprint
+from overfly.model.pause import Pause
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
@@ -49,12 +52,15 @@ class Admissions:
         self._ledger, self._planners, self._jobs = ledger, planners, jobs
         self._limits = AnalystLimits(host, state.fleet, FairShare(state.fleet, ledger), self._live_jobs)
         self.submissions = Submissions(host, state, writer, self._decide)
+        self.pause: Pause | None = None
+        """The pause that is in the records, if any."""
         self._dry_runs = 0
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         """Answer with what the job would get if it were submitted now."""
         start_s = start_of(job, self._state.fleet.epoch, received_s)
         try:
+            self._check_open()
             return await self._limits.dry_run(who, job, start_s, partial(self._quote, job, start_s))
         except OverLimit as over:
             return self._refusal(over)
@@ -66,6 +72,7 @@ class Admissions:
         start_s = start_of(job, self._state.fleet.epoch, received_s)
         admit = partial(self._admit, job, first_s, received_s, start_s, who)
         try:
+            self._check_open()
             return await self._limits.submission(who, job, start_s, admit)
         except OverLimit as over:
             return await self._refuse(job, over)
@@ -73,6 +80,7 @@ class Admissions:
     async def _admit(
         self, job: Job, first_s: float, received_s: float, start_s: float, who: Principal
     ) -> Answer:
+        self._check_open()  # The pause may have come while the job was in its analyst's queue.
         waits_for_captures = start_s > received_s + job.not_before_s
         due_s = (start_s if waits_for_captures else first_s + job.not_before_s) + job.deadline_s
         start_s = start_s if start_s > received_s else first_s
@@ -107,6 +115,13 @@ class Admissions:
         )
         await self._jobs.admit(record, live, change.moved)
         return Answer(201, record)
+
+    def _check_open(self) -> None:
+        if self.pause is not None:
+            raise OverLimit(
+                "paused",
+                f"an operator has paused admission ({self.pause.reason}). Submit the job again once it is resumed",
+            )
 
     async def _refuse(self, job: Job, why: Refusal | OverLimit) -> Answer:
         # A deposed leader's ledger is out of date, and the key may be in use by now.

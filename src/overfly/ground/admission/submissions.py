@@ -82,6 +82,11 @@ class Submissions:
             self._clock.at(now_s, lambda: submission.decided.resolve(None))
             self._clock.at(forget_s, lambda: self._forget(submission))
 
+    async def settled(self) -> None:
+        """Wait until every submission that is being decided now has been."""
+        for submission in list(self.open.values()):
+            await submission.decided
+
     def _is_listening(self, received_s: float) -> bool:
         """Return whether a request received at `received_s` is so recent that its client must still be waiting."""
         return self._clock.now() - received_s <= self._state.wall(CLIENT_LISTENS_WALL_S)

@@ -1,10 +1,11 @@
-"""Answers what operators ask of the leader: the fleet's overview and incidents, and changes to planned outages."""
+"""Answers what operators ask of the leader: its overview and incidents, planned outages, pauses and backups."""
 
 import math
 
 from msgspec import json, msgpack
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.admission.admissions import Admissions
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
@@ -12,12 +13,22 @@ from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
 from overfly.ground.jobs.events import OutageAnnounced
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.learning import Learning
-from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, OperatorMessage, Withdraw
+from overfly.ground.network.messages import (
+    Announce,
+    AskIncidents,
+    AskOverview,
+    NoteBackup,
+    OperatorMessage,
+    SetPause,
+    Withdraw,
+)
+from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
-from overfly.model.ports import Host
+from overfly.model.pause import AdmissionStatus, Pause
+from overfly.model.ports import Entry, Host
 from overfly.model.trail import Act
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
@@ -36,11 +47,20 @@ class Admin:
         incidents: IncidentLog,
         jobs: JobRunner,
         learning: Learning,
+        admissions: Admissions,
     ) -> None:
         self._host, self._state, self._writer, self._contacts = host, state, writer, contacts
         self._committer, self._incidents, self._jobs, self._learning = committer, incidents, jobs, learning
         self._overview = Answer(200)
         self._made_s = -math.inf
+        self._admissions = admissions
+        self.backed_up_s = 0.0
+        """The mission time that the latest backup shows, or 0 if there has been none."""
+
+    def recover(self, pause: Entry | None, backed_up: Entry | None) -> None:
+        """Begin with what earlier leaders were told."""
+        self._admissions.pause = pause_of(pause)
+        self.backed_up_s = msgpack.decode(backed_up.value, type=float) if backed_up else 0.0
 
     async def answer(self, message: OperatorMessage) -> Answer:
         match message:
@@ -57,6 +77,10 @@ class Admin:
                 return await self._announce(message.outage, message.by)
             case Withdraw():
                 return await self._withdraw(message.node, message.from_s, message.by)
+            case SetPause():
+                return await self._set_pause(message.reason, message.by)
+            case NoteBackup():
+                return await self._note_backup(message.mission_s, message.by)
 
     def _make_overview(self) -> Overview:
         state, now_s, fleet = self._state, self._host.now(), self._state.fleet
@@ -76,6 +100,35 @@ class Admin:
             performance=self._learning.comparisons(),
             batteries=self._committer.flight.levels(),
         )
+
+    async def _set_pause(self, reason: str | None, by: str) -> Answer:
+        """Pause or resume admission. A pause is answered once the jobs that were being planned have been decided."""
+        admissions, now_s = self._admissions, self._host.now()
+        pause = admissions.pause
+        if reason == (pause.reason if pause else None):
+            await self._writer.check()
+        elif reason is None:
+            await self._writer.enact(Act(now_s, by, "admission_resumed"), {}, (PAUSE,))
+            pause = admissions.pause = None
+            self._host.log("admission_resumed", by=by)
+        else:
+            pause = Pause(by, pause.since_s if pause else now_s, reason)
+            act = Act(now_s, by, "admission_paused", detail=reason)
+            await self._writer.enact(act, {PAUSE: msgpack.encode(pause)})
+            admissions.pause = pause
+            self._host.log("admission_paused", by=by, reason=reason)
+        if pause is not None:
+            await admissions.submissions.settled()
+        return Answer(200, body=json.encode(AdmissionStatus(pause)))
+
+    async def _note_backup(self, mission_s: float, by: str) -> Answer:
+        """Record a backup, unless this one or a later one is known already."""
+        now_s = self._host.now()
+        if (mission_s := min(mission_s, now_s)) > self.backed_up_s:
+            act = Act(now_s, by, "backup_taken", detail=f"it shows the fleet at {mission_s:.0f} s")
+            await self._writer.enact(act, {BACKED_UP: msgpack.encode(mission_s)})
+            self.backed_up_s = mission_s
+        return Answer(200)
 
     async def _announce(self, outage: PlannedOutage, by: str) -> Answer:
         outages, now_s = self._state.outages, self._host.now()

@@ -17,12 +17,13 @@ from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
 from overfly.ground.leader.learning import Learning
 from overfly.ground.leader.savings import Savings
+from overfly.ground.leader.vitals import Vitals, vitals_of
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
-from overfly.ground.records.schema import LEARNED, LIVE, decode_live, encode, read_all
+from overfly.ground.records.schema import BACKED_UP, LEARNED, LIVE, PAUSE, decode_live, encode, read_all
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
@@ -81,8 +82,18 @@ class Leader:
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
         self._admin = Admin(
-            host, state, self.writer, contacts, self.committer, self.incidents, self.jobs, self.learning
+            host,
+            state,
+            self.writer,
+            contacts,
+            self.committer,
+            self.incidents,
+            self.jobs,
+            self.learning,
+            self.admissions,
         )
+        self._telemetry_s = -math.inf
+        """When any satellite's telemetry last came."""
 
     async def recover(self) -> None:
         """Rebuild the ledger and the job controllers from the records.
@@ -103,8 +114,11 @@ class Leader:
         unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
-        learned, *counts = await self._host.records.get_many([LEARNED, *map(count_key, TOPICS)])
+        learned, pause, backed_up, *counts = await self._host.records.get_many(
+            [LEARNED, PAUSE, BACKED_UP, *map(count_key, TOPICS)]
+        )
         self.learning.recover(learned)
+        self._admin.recover(pause, backed_up)
         self.writer.continue_trail(counts)
         await self._savings.recover()
         for live, record in zip(lives, records, strict=True):
@@ -119,6 +133,10 @@ class Leader:
         self.term.spawn(self.jobs.vacating.watch)
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._savings.watch)
+
+    def vitals(self) -> Vitals:
+        jobs, is_paused = self.jobs.controllers.values(), self.admissions.pause is not None
+        return vitals_of(self.state, jobs, self._telemetry_s, self._admin.backed_up_s, is_paused=is_paused)
 
     def handle(self, message: msg.Message) -> None:
         match message:
@@ -149,6 +167,8 @@ class Leader:
                 | msg.AskIncidents()
                 | msg.Announce()
                 | msg.Withdraw()
+                | msg.SetPause()
+                | msg.NoteBackup()
             ):
                 spawn(self._reply(message))
             case msg.AskRuns():
@@ -189,7 +209,7 @@ class Leader:
     # Telemetry
 
     def _take_telemetry(self, telemetry: Telemetry) -> None:
-        node = telemetry.node
+        node, self._telemetry_s = telemetry.node, self._host.now()
         # Handle missed contacts before job reports. A report may start a repair, which must know the failed nodes.
         changed = [node] if self._hear(node, telemetry.boot_s, telemetry.at_s) else []
         changed += [other for miss in telemetry.missed_contacts for other in self._suspect(node, miss)]

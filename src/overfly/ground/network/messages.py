@@ -305,7 +305,21 @@ class Withdraw(Request, frozen=True):
     by: str
 
 
-OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw
+class SetPause(Request, frozen=True):
+    """Asks the leader to pause admission for `reason`, or to resume it if there is none."""
+
+    reason: str | None
+    by: str
+
+
+class NoteBackup(Request, frozen=True):
+    """Tells the leader of a verified backup, which shows the fleet at `mission_s`."""
+
+    mission_s: float
+    by: str
+
+
+OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | NoteBackup
 
 
 class Reply(_Message, frozen=True):

@@ -69,6 +69,8 @@ class Scrubber:
     _archive: Archive
     _report: Callable[[Alarm], None]
     missing: dict[str, Absence] = field(default_factory=dict)
+    short_of_a_copy: set[str] = field(default_factory=set)
+    """The jobs whose product lacked a copy when this site last checked it, and could not be given one."""
     incomplete_segments: set[int] = field(default_factory=set)
     """The segments that have yet to be checked, or that have a product that could not be repaired."""
     _counted: int = 0
@@ -213,6 +215,10 @@ class Scrubber:
             if site not in self._fleet.sites or (site == name and (reading or not was_here)):
                 secured &= await self._products.secure_at(site, key, delivery)
         self._fetched += not was_here and self._products.has(key)
+        if secured and len(product_sites) == min(2, len(self._fleet.product_sites)):
+            self.short_of_a_copy.discard(key)
+        else:
+            self.short_of_a_copy.add(key)
         absence = None if secured else await self._products.absence(key, delivery)
         if absence is not None and product_sites[0] == name:
             self.missing[key] = absence

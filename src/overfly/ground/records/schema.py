@@ -9,6 +9,8 @@
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
+    pause        why admission is paused, while it is.
+    backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
 
 The leader changes them only through `writer.py`.
@@ -24,6 +26,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import CloudLimit, Run
+from overfly.model.pause import Pause
 from overfly.model.plan import Plan, Refusal, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
 
@@ -35,6 +38,8 @@ UNLOGGED = "unlogged/"
 VACATING = "vacating/"
 LEARNED = "learned"
 CANCELLED = "cancelled-links"
+PAUSE = "pause"
+BACKED_UP = "backed-up"
 HEAD = "job.archive"
 SEGMENT = "segment/"
 JOBS_AND_HEAD = "job"
@@ -142,6 +147,10 @@ def refusal_for_size(plan: Plan) -> Refusal | None:
 
 def head_of(entry: Entry | None) -> Head:
     return msgpack.decode(entry.value, type=Head) if entry else Head()
+
+
+def pause_of(entry: Entry | None) -> Pause | None:
+    return msgpack.decode(entry.value, type=Pause) if entry else None
 
 
 def pack(history: JobHistory) -> bytes:

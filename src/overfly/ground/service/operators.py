@@ -1,4 +1,4 @@
-"""The operator service, which serves the overview, incidents, planned outages and audit trail at any control site.
+"""The operator service, which answers operators' and observers' calls about the fleet at any control site.
 
 However many operators are watching, a site asks the leader for at most one overview a second, and for none if nobody
 is.
@@ -10,7 +10,15 @@ from dataclasses import dataclass, field
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.messages import Announce, AskIncidents, AskOverview, Withdraw
+from overfly.ground.network.messages import (
+    Announce,
+    AskIncidents,
+    AskOverview,
+    NoteBackup,
+    SetPause,
+    Withdraw,
+)
+from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
 from overfly.ground.service.entry_points import answered
 from overfly.ground.service.jobs import LEADER_WALL_S
@@ -19,6 +27,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage, PlannedOutages
+from overfly.model.pause import AdmissionStatus
 from overfly.model.ports import SiteHost
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.trail import TrailPage, TrailQuery
@@ -55,6 +64,18 @@ class OperatorService:
     @answered
     async def trail(self, query: TrailQuery) -> TrailPage:
         return await search(self._host.records, query)
+
+    @answered
+    async def admission(self) -> AdmissionStatus:
+        return AdmissionStatus(pause_of(await self._host.records.get(PAUSE)))
+
+    def set_pause(self, reason: str | None, who: Principal) -> Future[Answer]:
+        """Pause admission for `reason`, or resume it if that is None. The answer's `body` is an `AdmissionStatus`."""
+        return spawn(self._calls.ask_leader(LEADER_WALL_S, SetPause, reason, who.signature))
+
+    def note_backup(self, mission_s: float, who: Principal) -> Future[Answer]:
+        """Have the leader record that a backup of the fleet at `mission_s` has been verified."""
+        return spawn(self._calls.ask_leader(LEADER_WALL_S, NoteBackup, mission_s, who.signature))
 
     @answered
     async def outages(self) -> PlannedOutages:

@@ -21,9 +21,18 @@ _LEVELS = {
     **dict.fromkeys(
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
-    **dict.fromkeys(("planner_borrowed", "planner_returned", "drift_ended"), "info"),
+    **dict.fromkeys(("planner_borrowed", "planner_returned", "drift_ended", "admission_resumed"), "info"),
     **dict.fromkeys(
-        ("refused", "parked", "failure", "rejected", "etcd_not_serving", "etcd_recovering"), "warning"
+        (
+            "admission_paused",
+            "refused",
+            "parked",
+            "failure",
+            "rejected",
+            "etcd_not_serving",
+            "etcd_recovering",
+        ),
+        "warning",
     ),
     **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),

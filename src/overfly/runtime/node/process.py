@@ -142,7 +142,7 @@ class NodeProcess:
             except Unavailable:
                 await asyncio.sleep(0.05)
         core = site_core(host, self._fleet, self._contacts)
-        metrics = Metrics(core)
+        metrics = Metrics(core, self._deployment.folders.node(self._name))
         host.listeners.append(metrics.note)
         await self._start(host, core)
         borrower = Borrower(pool, host.network.open_stream, core.membership.hears, host.log)

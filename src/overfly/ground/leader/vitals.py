@@ -1,0 +1,44 @@
+"""The few figures by which an operator's alerts judge the fleet. They are worked out only when somebody asks."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs.controller import JobController
+
+OVERDUE_AFTER_S = 300
+"""Telemetry that is younger than this is not overdue, whatever the plans say. So a busy fleet's plans are not read."""
+
+
+class Vitals(Struct, frozen=True):
+    """How the fleet is doing, as its leader knows. A site that does not lead has all of them at 0."""
+
+    telemetry_age_s: float = 0
+    telemetry_overdue_s: float = 0
+    """For how long no satellite has been heard, though one should have reported a step. Idle satellites are silent."""
+    jobs_late: int = 0
+    """The jobs under way that are past their deadline, or whose plan delivers after it."""
+    jobs_set_back: int = 0
+    backup_age_s: float = 0
+    is_paused: bool = False
+
+
+def vitals_of(
+    state: FleetState, jobs: Iterable[JobController], heard_s: float, backed_up_s: float, *, is_paused: bool
+) -> Vitals:
+    """Work out the vitals. `heard_s` is when any satellite's telemetry last came."""
+    now_s, heard_s = state.now_s, max(heard_s, state.term.since_s)
+    under_way = [job for job in jobs if not job.record.ended]
+    due_s = now_s
+    if now_s - heard_s > OVERDUE_AFTER_S:
+        tasks = (task for job in under_way for task in job.live.plan.tasks if task.end_s > heard_s)
+        due_s = min((task.end_s for task in tasks if not state.fleet.is_station(task.node)), default=now_s)
+    return Vitals(
+        now_s - heard_s,
+        max(0, now_s - due_s),
+        sum(max(now_s, job.record.expected_s) > job.record.due_s for job in under_way),
+        sum(job.is_set_back for job in under_way),
+        now_s - backed_up_s,
+        is_paused,
+    )

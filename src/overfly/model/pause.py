@@ -1,0 +1,26 @@
+"""A pause in admission, during which the fleet refuses new jobs and goes on with those that it has."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+
+class PauseRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """What an operator sends to pause admission."""
+
+    reason: Annotated[str, Meta(min_length=1, max_length=200)]
+    """Why, in words that every refused client is shown."""
+
+
+class Pause(Struct, frozen=True):
+    """Who has paused admission, since when, and why."""
+
+    by: str
+    since_s: float
+    reason: str
+
+
+class AdmissionStatus(Struct, frozen=True):
+    """Whether the fleet admits jobs. It does unless there is a `pause`."""
+
+    pause: Pause | None

@@ -196,6 +196,11 @@ def test_a_contact_without_room_is_no_chance(draft: Draft) -> None:
     draft.passes()
 
 
+def test_a_lack_of_room_is_no_excuse_for_ever(draft: Draft) -> None:
+    leave_single(draft, 22_000, (1000, 2000, 6000), mbps=10)
+    draft.breaks(Rule.SECOND_COPY, "had only e-000 until 22000.0 s")
+
+
 def test_a_holder_whose_chances_all_came_before_it_could_know_is_not_at_fault(draft: Draft) -> None:
     leave_single(draft, 15_000, (1000, 2000, 3000))
     draft.passes()

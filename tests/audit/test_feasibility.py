@@ -224,3 +224,17 @@ def test_an_overrun_may_cost_nothing_else(draft: Draft) -> None:
     draft.summary |= {"delivered": 0, "failed": 1, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
     draft.log(100, "alpha", "failure", kind="overrun", about=[CAMERA], jobs=["j"])
     draft.breaks(Rule.FAILED, "overrun about e-001")
+
+
+@pytest.mark.parametrize(
+    ("down", "is_excused"), [(["alpha"], True), (["gamma"], False), (["gamma", "beta"], True)]
+)
+def test_commands_that_are_held_back_need_only_the_leader_and_a_majority(
+    draft: Draft, down: list[str], is_excused: bool
+) -> None:
+    make_late(draft)
+    draft.event("booked").update(uplink_s=60, spans={})
+    for site in down:
+        draft.fault(50, "pause", site, 20)
+    blame(draft, 75, down[0])
+    draft.passes() if is_excused else draft.breaks(Rule.LATE, NO_OVERLAP)

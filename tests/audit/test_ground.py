@@ -128,3 +128,12 @@ def test_a_product_may_wait_for_its_second_copy_only_while_a_line_is_full(draft:
     draft.breaks(Rule.GROUND_COPIES, "had only alpha until 15000.0 s")
     draft.events[-1]["t"] = 13_000
     draft.passes()
+
+
+def test_a_full_line_that_the_second_copy_does_not_need_is_no_excuse(draft: Draft) -> None:
+    with_ground(draft, backhaul_mbps=2)
+    draft.postpone(320.5, 2400)
+    draft.fault(3100, "dropout", "beta", 10)
+    draft.stored(8000, "gamma", "cap", "beta")  # Only the line into gamma carries this.
+    draft.stored(15_000, "beta", "mask", "alpha")
+    assert Rule.GROUND_COPIES in {violation.rule for violation in draft.verdict().violations}

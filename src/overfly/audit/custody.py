@@ -6,7 +6,6 @@ The check works out what is saved, and so what is still needed, from which nodes
 
 import math
 from bisect import bisect_right
-from collections import defaultdict
 from typing import NamedTuple, cast
 
 from overfly.audit.context import Audit
@@ -27,6 +26,11 @@ SINGLE_LIMITS = ((3 * 3600, 3), (2 * 3600, 24))
 The contract sets no limit, so the check treats a longer wait as a copy that is never made. A satellite needs one chance
 to learn of the loss and one to send the copy, and the third is a margin. One that has many chances must be quicker.
 """
+BUSY_LIMIT = (6 * 3600, 3)
+"""The same for a holder whose contacts were full, or too short for its pieces, with the number of those contacts.
+
+That is time enough to reserve room for the copy, so neither traffic nor the size of a piece is an excuse for ever.
+"""
 _LEARN_S = 90 * 60
 """A satellite may not know of a loss for this long. It is at fault only if it lets a later chance go by."""
 _USABLE_SHARE = 0.8
@@ -39,7 +43,8 @@ class Gap(NamedTuple):
     lost: Holding
     survivor: str
     until_s: float
-    remade: bool
+    taker: str | None
+    """The node that ended the interval by taking a new copy, if one did."""
     size_mb: float
 
 
@@ -126,7 +131,7 @@ class Custody:
                         longest[loss] = max(longest.get(loss, gap), gap, key=lambda gap: gap.until_s)
         self.saved_outputs_lost += gone and trace.saved_s() < needed_s
         for gap in longest.values():
-            if gap.remade:
+            if gap.taker:
                 self.remakes_s.append(gap.until_s - gap.lost.until_s)
             if overdue(self._audit, gap):
                 self._audit.flag(Rule.SECOND_COPY, f"{name} {gap_named(gap)}")
@@ -140,9 +145,10 @@ def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap |
     left = [h for h in part.holdings if h.from_s <= lost.until_s < h.until_s]
     if len(left) != 1:
         return None
-    remade_s = next((h.from_s for h in part.holdings if h.from_s > lost.until_s), math.inf)
+    later = ((h.from_s, h.node) for h in part.holdings if h.from_s > lost.until_s)
+    remade_s, taker = next(later, (math.inf, None))
     until_s = min(remade_s, left[0].until_s, needed_s, audit.record.end_s)
-    return Gap(lost, left[0].node, until_s, until_s == remade_s, part.size_mb)
+    return Gap(lost, left[0].node, until_s, taker if until_s == remade_s else None, part.size_mb)
 
 
 def overdue(audit: Audit, gap: Gap) -> bool:
@@ -162,15 +168,21 @@ def overdue(audit: Audit, gap: Gap) -> bool:
     single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
         return single_s - _lines_full_s(audit, gap) > min(SINGLE_LIMITS)[0]
-    chances = _chances(audit, gap)
-    has_let_one_go = any(start_s + _LEARN_S < c.start_s and c.end_s < end_s for c in chances)
-    return has_let_one_go and any(single_s > limit_s and len(chances) >= n for limit_s, n in SINGLE_LIMITS)
+
+    def exceeds(limit: tuple[float, int], contacts: list[Contact]) -> bool:
+        has_let_one_go = any(start_s + _LEARN_S < c.start_s and c.end_s < end_s for c in contacts)
+        return has_let_one_go and single_s > limit[0] and len(contacts) >= limit[1]
+
+    working = _working_contacts(audit, gap)
+    chances = _with_room(audit, gap, working)
+    return exceeds(BUSY_LIMIT, working) or any(exceeds(limit, chances) for limit in SINGLE_LIMITS)
 
 
 def _lines_full_s(audit: Audit, gap: Gap) -> float:
-    """Return for how much of `gap` other data filled the line out of its surviving station, or that into another.
+    """Return for how much of `gap` job data filled a line that the second copy needed.
 
-    A site that has lost its disk may need many hours of its line to get all its products back.
+    Those are the lines out of the surviving station, and into the one that lost its copy or that took the new one. A
+    site that has lost its disk may need many hours of its line to get all its products back.
     """
     if (ground := audit.fleet.ground) is None:
         return 0.0
@@ -178,30 +190,35 @@ def _lines_full_s(audit: Audit, gap: Gap) -> float:
     first, last = (
         bisect_right(crossed, t, key=lambda event: event.t) for t in (gap.lost.until_s, gap.until_s)
     )
-    carried_mb: defaultdict[str | None, float] = defaultdict(float)
-    for event in crossed[first:last]:
-        carried_mb[event.node] += event.size_mb * (event.node != gap.survivor)
-        carried_mb[None] += event.size_mb * (event.source == gap.survivor)
-    return max(carried_mb.values(), default=0) * 8 / ground.backhaul_mbps / _USABLE_SHARE
+    pieces = crossed[first:last]
+    out_mb = sum(piece.size_mb for piece in pieces if piece.source == gap.survivor)
+    in_mb = (sum(p.size_mb for p in pieces if p.node == node) for node in (gap.lost.node, gap.taker))
+    return max(out_mb, *in_mb) * 8 / ground.backhaul_mbps / _USABLE_SHARE
 
 
-def _chances(audit: Audit, gap: Gap) -> list[Contact]:
-    """Return the surviving holder's contacts during `gap` that could have carried the copy.
+def _working_contacts(audit: Audit, gap: Gap) -> list[Contact]:
+    """Return the surviving holder's contacts during `gap` at which both ends worked."""
+    return [
+        c
+        for c in audit.record.contacts
+        if gap.survivor in (c.a, c.b) and gap.lost.until_s < c.start_s < gap.until_s
+        if not any(audit.outages.during(end, c.start_s, c.end_s, NO_CONTACT) for end in (c.a, c.b))
+    ]
 
-    Both ends of such a contact worked, and what the holder sent over it left room. Promise 5 forbids taking room from
-    other jobs.
+
+def _with_room(audit: Audit, gap: Gap, contacts: list[Contact]) -> list[Contact]:
+    """Return those of the surviving holder's `contacts` in which what it sent left room for the copy.
+
+    Promise 5 forbids taking room from other jobs.
     """
     events = (event for events in audit.record.job_events.values() for event in events)
     sent = [event for event in events if type(event) is Stored and event.source == gap.survivor]
     chances = []
-    for contact in audit.record.contacts:
+    for contact in contacts:
         ends, from_s, until_s = (contact.a, contact.b), contact.start_s, contact.end_s
-        if gap.survivor not in ends or not gap.lost.until_s < from_s < gap.until_s:
-            continue
         mbps = contact.mbps * audit.record.variation.rate_factor(*ends, from_s)
         sent_mb = sum(e.size_mb for e in sent if e.node in ends and from_s <= e.t <= until_s + SKEW_S)
-        has_room = sent_mb + gap.size_mb <= mbps / 8 * (until_s - from_s) * _USABLE_SHARE
-        if has_room and not any(audit.outages.during(end, from_s, until_s, NO_CONTACT) for end in ends):
+        if sent_mb + gap.size_mb <= mbps / 8 * (until_s - from_s) * _USABLE_SHARE:
             chances.append(contact)
     return chances
 

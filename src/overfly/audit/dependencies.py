@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
@@ -139,7 +140,19 @@ class Dependencies:
             waits += [Span(*spell) for spell in audit.outages.without_control if spell[1] > log.submitted_s]
         for station in audit.fleet.product_sites:
             self._served[station] += waits
-        for plan in log.all(Booked):
+        plans = log.all(Booked)
+        for plan, following in zip(plans, [*plans[1:], None], strict=False):
             self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))
-            for site in audit.fleet.sites if plan.uplink_s else ():
-                self._served[site].append(Span(plan.uplink_s or 0, (plan.uplink_s or 0) + SKEW_S))
+            if due_s := plan.uplink_s:
+                for site in self._commanding_sites(plan, due_s, following.t if following else math.inf):
+                    self._served[site].append(Span(due_s, due_s + SKEW_S))
+
+    def _commanding_sites(self, plan: Booked, due_s: float, replaced_s: float) -> Sequence[str]:
+        """Return the sites that a plan needs when its commands, which were held back, are due.
+
+        That is its leader, unless another has taken over by then. The others matter only if the majority is lost.
+        """
+        audit = self._audit
+        if audit.outages.control_is_out(due_s, audit.tolerance.recovery_s):
+            return audit.fleet.sites
+        return [plan.node] if due_s <= replaced_s else []

@@ -117,7 +117,7 @@ class Products:
                 elif holding.end == "destroyed" and (gap := gap_after(audit, part, holding, math.inf)):
                     if gap.until_s > delivered_s and overdue(audit, gap):
                         return gap_named(gap)
-                    if gap.remade and time_s >= delivered_s:
+                    if gap.taker and time_s >= delivered_s:
                         remade_s[node, time_s] = max(remade_s.get((node, time_s), 0), gap.until_s - time_s)
         self.remakes_s += remade_s.values()
         return None

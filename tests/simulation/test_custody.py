@@ -8,7 +8,7 @@ from overfly.dtn.store import cut
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.messages import BELIEVE_S, Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 
 
 def offer(folder: Path, pieces: int, *, spare: bool) -> tuple[list[CustodySignal], float]:
@@ -103,3 +103,13 @@ def test_a_holder_that_hears_nothing_of_the_other_copy_leaves_a_spare_unasked(tm
     assert stage.holders("a", "cap") == {"s-000"}
     stage.run(1200)
     assert len(stage.all("stored", **{"from": "s-000"})) == 1
+
+
+def test_a_piece_that_is_deleted_while_it_waits_for_the_radio_is_not_sent(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=3000))
+    maker = stage.until("captured")["node"]
+    stage.until("stored", **{"from": maker})
+    store = stage.world.machines[maker].core.store
+    store.release(store.of_job("a"))
+    stage.run(300)
+    assert len(stage.all("stored", attempt=1, **{"from": maker})) == 1

@@ -377,7 +377,8 @@ class Custody:
         if (data := b"" if read else self._store.read(held)) is not None:
             self.sequence += 1
             self._unconfirmed[self.sequence] = transit
-            data_bundle = DataBundle(held.piece, transit.source_route, data, self.sequence, read)
+            is_stored = partial(self._store.holds, held)
+            data_bundle = DataBundle(held.piece, transit.source_route, data, self.sequence, read, is_stored)
             self._links.transmit(transit.hop.to, data_bundle)
 
     def _confirm(self, transit: Transit, peer: str) -> None:

@@ -11,6 +11,7 @@ has had its airtime.
   however late they are, and one that is nearly across is not preempted.
 - Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
   has withdrawn the earlier booking, and that piece was already on its way.
+- A data bundle is dropped if the sender deletes its piece before the last byte has left.
 - Time for which the sender was frozen does not count as airtime: see `delay`.
 """
 
@@ -120,8 +121,9 @@ class Pacer:
         while self._control and self._control[0][0] <= now_s + burst_s:
             done.append(self._control.popleft()[1])
         while self._on_air is not None and self._ends_s <= now_s:
-            done.append(data_bundle := self._on_air[-1])
-            self._watch.ends(data_bundle, self._on_air[2], self._ends_s)
+            if not (data_bundle := self._on_air[-1]).is_deleted:
+                done.append(data_bundle)
+                self._watch.ends(data_bundle, self._on_air[2], self._ends_s)
             self._start_next(self._ends_s)
         return done
 
@@ -178,6 +180,8 @@ class Pacer:
         while self._waiting:
             queued = heapq.heappop(self._waiting)
             *_, offered_s, data_bundle = queued
+            if data_bundle.is_deleted:
+                continue
             ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
             if ends_s <= self._closes_s:
                 self._on_air, self._ends_s = queued, ends_s

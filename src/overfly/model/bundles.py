@@ -59,17 +59,21 @@ class DataBundle(Struct, frozen=True):
 
     All the pieces queued for a contact would not fit in memory together.
     """
+    is_stored: Callable[[], bool] | None = None
+    """At the sender, a function that tells whether it still has the piece."""
+
+    @property
+    def is_deleted(self) -> bool:
+        """Whether the sender has deleted the piece since it queued this bundle, and so can no longer send it."""
+        return self.is_stored is not None and not self.is_stored()
 
     def loaded(self) -> "DataBundle":
-        """Return the bundle with `data` read from disk.
+        """Return the bundle as it crosses, with `data` read from disk if need be.
 
         If the piece has been deleted meanwhile, `data` is empty and the receiver will refuse it.
         """
-        return (
-            DataBundle(self.piece, self.source_route, self.read() or b"", self.sequence)
-            if self.read
-            else self
-        )
+        data = (self.read() or b"") if self.read else self.data
+        return DataBundle(self.piece, self.source_route, data, self.sequence)
 
 
 class ControlBundle(Struct, frozen=True, array_like=True):

@@ -146,6 +146,10 @@ minutes after the loss. In return, a holder with 24 chances, which on Kestrel is
 shows in the seeds of the first kind: 21084800's longest gap went from 4.8 hours to 1.2, and 1801100's from 3.4 to 1.1. Gaps of up to 4.3 hours
 remain where half of a small, overloaded fleet is lost at once.
 
+A review of that check planted a bug, a satellite that never sends a spare, and played 50 seeds, most of them overloaded. The old rule caught
+seven, and the new one those seven and one more. But a holder whose own traffic filled its contacts, or whose pieces were larger than they, was
+excused for ever, though a plan can reserve room. It now has six hours.
+
 **What failed.** Without the rule about stations, holders that were out of touch made a new spare every 75 minutes, as fast as the ground deleted
 them. Ranking spares before detours was built again, and again dropped. Letting them push booked transfers aside would break promise 5.
 

@@ -49,6 +49,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [security](security.md) | what closes each door, and what it costs |
 | [request limits](request-limits.md) | what a stranger or an analyst could make the leader do, and what stops it |
 | [quotas](quotas.md) | keeping room for a modest analyst beside a greedy one |
+| [learning](learning.md) | learning what steps and links really do, the margins that follow, and a time that is met nine times in ten |
 | [variation](variation.md) | steps, outputs and links that do not keep to their figures, and who is blamed |
 | [plug-ins](plug-ins.md) | running the user's code so that it can fail only its own job |
 | [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it |

@@ -4,6 +4,7 @@
 
 Overfly had only ever run in a world that keeps exactly to its fleet file. Before plans can bend, there must be a world that
 varies, a check that holds a record to it, and promises that stand in it however slow the jobs become. This is that first part.
+Its figures are from before plans bent: [learning](learning.md) has the later ones.
 
 ## Decisions
 
@@ -45,7 +46,7 @@ The half hour from 13:00 of the reference day, simulated from an empty fleet und
     python -m benchmarks main_job --simulate --from-hour 13 --hours 0.5 --lead-in-hours 0 --workload DAY --faults FAULTS
 
 The varied run logged 3,562 `slow_step` and 14,644 `slow_contact` events, so these are kept out of the operator's log. On slightly earlier
-code the same slice gave a p95 of 112 min, and one job was given up after 14 repairs that ran a step again. No whole day has been played.
+code the same slice gave a p95 of 112 min, and one job was given up after 14 repairs that ran a step again.
 
 An exact world is unchanged. The quarter of an hour from 13:00 of the reference day, under its churn, gave the same events, history and
 contacts, byte for byte, before and after this change: 138 jobs and 27,929 events.

@@ -24,7 +24,7 @@ from overfly.model.performance import AS_DECLARED, LinkKind, Performance
 _LEAST_RATE_SHARE = 0.5
 """However widely a link's rate varies, it is booked at this share of its mean or more."""
 _MOST_STRETCH = 0.5
-"""However widely transfers vary, at most a third of a contact is left as a margin."""
+"""However widely transfers vary, a slot leaves at most this share of its wait as a margin."""
 
 
 class Expectations:
@@ -33,12 +33,9 @@ class Expectations:
     def __init__(
         self, job: Job, fleet: Fleet, performance: Performance, oversize_mb: Mapping[str, float]
     ) -> None:
-        self._job, self._fleet, self._performance, self._policy = (
-            job,
-            fleet,
-            performance,
-            fleet.policy.margins,
-        )
+        """`oversize_mb` has the real sizes of the outputs that are known to be larger than declared."""
+        self._job, self._fleet, self._performance = job, fleet, performance
+        self._policy = fleet.policy.margins
         self.sizes_mb = output_sizes_mb(
             job,
             fleet,

@@ -119,9 +119,14 @@ class Proposer:
     def _displaced_by(self, plan: Plan) -> dict[str, set[int]]:
         """Return, for each job in the way of `plan`, the positions of the steps that lose a slot or a turn to it."""
         displaced: dict[str, set[int]] = {}
-        turns = self._planner.limits.turns
+        turns, held = self._planner.limits.turns, self.ledger.held.get(plan.job, Reservations(plan.job))
+        # A capture that a repair keeps takes nothing new, whatever has happened around it since.
+        kept = set(tl.from_array(self.ledger.unpack(held))) if turns else ()
         for row in self._steps(plan):
-            for taken in (row, *(turns.in_the_way(row) if turns and row.purpose == tl.CAPTURE else ())):
+            for taken in (
+                row,
+                *(turns.in_the_way(row) if turns and row.purpose == tl.CAPTURE and row not in kept else ()),
+            ):
                 for step in self.ledger.steps_on(taken.resource, taken.start_s, taken.end_s):
                     if step.owner != plan.job:
                         displaced.setdefault(step.owner, set()).add(step.step)

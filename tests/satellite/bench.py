@@ -134,7 +134,9 @@ class Bench:
             self._transcript.append(f"sent {bundle.piece.output.step} to {peer}")
         elif isinstance(bundle, ControlBundle):
             assert (peer, bundle.destination) == (STATION, GROUND)
-            self._transcript += map(_described, reports := decode_telemetry(bundle.body).reports)
+            telemetry = decode_telemetry(bundle.body)
+            self.charge_wh = telemetry.charge_wh
+            self._transcript += map(_described, reports := telemetry.reports)
             self.reports += reports
             self._transcript += [] if reports else ["telemetry with no report"]
         elif bundle.accepted:

@@ -136,3 +136,25 @@ def test_it_points_for_a_booked_pass_only_if_it_can_pay(downlink_w: float, is_po
     b.is_told(command(cap, transfers=(Transfer(cap.output, (0,), B, (hop,), 2400, 0),)))
     b.until(799)
     assert bool(pointed) == is_pointed
+
+
+def test_work_that_is_on_plan_may_put_off_a_refill_for_longer_than_any_other() -> None:
+    # With this array, the battery needs between four and six hours to make up for one step in the shadow.
+    weak = replace(POWERED, power=replace(POWER, array_w=87, battery_wh=1000))
+
+    def is_run(step_s: float) -> bool:
+        b = Bench(fleet=weak)
+        b.is_told(processing("a", 1000, step_s))
+        b.until(SUNRISE_S)
+        return bool(starts_s(b, "computed"))
+
+    assert is_run(step_s=1020) and not is_run(step_s=900)
+
+
+def test_a_step_that_runs_out_of_its_slot_is_reported_with_all_that_it_will_take() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("late", 1000, 900))
+    b.until(1014)
+    before_wh = b.charge_wh
+    b.until(1020)
+    assert b.charge_wh < before_wh - 200 * POWER.compute_w / 3600

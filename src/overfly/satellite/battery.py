@@ -37,6 +37,11 @@ from overfly.orbits.lru import LruCache
 from overfly.satellite.booked_order import Execution
 
 _CHUNK_BINS = 128
+_GRACE_BINS = REFILL_BINS // 2
+"""Work that is on plan may put off the battery's refill by this much more than the planner or any other work may.
+
+That is over an orbit, so it still runs after work of which the planner did not know.
+"""
 _GRANT_S = 15
 """A task is granted this much more than its expected time, and then this much at a time."""
 
@@ -50,6 +55,8 @@ class Load:
     watts: float
     is_open: bool = False
     """Whether its end may still change, as that of a task under way does."""
+    is_booked: bool = True
+    """Whether ground control has it in its ledger for this time."""
 
 
 class Battery:
@@ -71,14 +78,14 @@ class Battery:
         """How far below full the battery is when the bin `_bin` begins, at most."""
         # A pass that the satellite pointed for just before it stopped is paid for too.
         until_s = host.now() + fleet.pointing_s + contacts.longest_s if self._bin else 0
-        self._forgotten = Load(host.now(), until_s, power.downlink_w)
-        self._loads.append(self._forgotten)
+        self._loads.append(Load(host.now(), until_s, power.downlink_w, is_booked=False))
 
     def charge_wh(self) -> float:
         """Return the least charge when the present time bin began, less what ground control cannot know to be due."""
         now = int(self._host.now() // BIN_S)
         self._settle()
-        due_wh = max(self._forgotten.end_s - now * BIN_S, 0) * self._forgotten.watts / HOUR_S
+        unbooked = (load for load in self._loads if not load.is_booked)
+        due_wh = sum(max(k.end_s - max(k.start_s, now * BIN_S), 0) * k.watts for k in unbooked) / HOUR_S
         return self._power.battery_wh - depth_after(self._drain_wh(now, ()), self._depth_wh) - due_wh
 
     def load_of(self, task: Task, start_s: float, end_s: float) -> Load:
@@ -88,10 +95,11 @@ class Battery:
         """Return whether the battery can bear `load`. For one that is off plan, give the loads that are `booked`."""
         self._settle()
         first, last = int(load.start_s // BIN_S), int(load.end_s // BIN_S)
-        drain_wh = self._drain_wh(last + REFILL_BINS, (load, *(booked or ())))
+        drain_wh = self._drain_wh(last + REFILL_BINS + _GRACE_BINS, (load, *(booked or ())))
         limit_wh = self._limits.on_plan_wh if booked is None else self._limits.off_plan_wh
         first, last = first - self._bin, last - self._bin
-        return can_bear(drain_wh, self._depth_wh, first, last, float(limit_wh), first)
+        since = first + _GRACE_BINS if booked is None else first
+        return can_bear(drain_wh, self._depth_wh, first, last, float(limit_wh), since)
 
     def take(self, load: Load) -> None:
         self._loads.append(load)
@@ -129,7 +137,7 @@ class Battery:
 
         It has always kept enough for the standing drain, it will be full again soon, and it has been full at the epoch.
         """
-        sums_wh = np.cumsum(self._standing_wh(self._bin, self._bin + REFILL_BINS + 2))
+        sums_wh = np.cumsum(self._standing_wh(self._bin, self._bin + REFILL_BINS + _GRACE_BINS + 2))
         deepest_wh = min(self._limits.on_plan_wh - max(sums_wh.max(), 0), -sums_wh.min())
         since, power = max(self._bin - REFILL_BINS, 0), self._power
         work_wh = (power.capture_w + power.compute_w + power.downlink_w) * BIN_S / HOUR_S
@@ -161,10 +169,17 @@ class Battery:
         return np.asarray(self._standing.with_contacts(tables, chunk * _CHUNK_BINS, _CHUNK_BINS)[0][0])
 
 
+def _is_in_slot(execution: Execution) -> bool:
+    return 0 <= execution.start_s - execution.task.start_s <= ON_TIME_S
+
+
 class Consumer(Protocol):
     """What a `Supply` needs to know of the satellite's core, and how it stops a task."""
 
     def waiting_tasks(self) -> Iterable[Task]: ...
+
+    def report_charge(self) -> None:
+        """Send telemetry soon."""
 
     def give_up(self, execution: Execution, kind: str) -> None:
         """Stop a task, for good, and log a `failure` event of the given `kind`."""
@@ -184,7 +199,7 @@ class Supply:
             return True
         task, now_s, waiting = execution.task, execution.start_s, self._consumer.waiting_tasks
         load = battery.load_of(task, now_s, execution.end_s + _GRANT_S)
-        if not task.start_s <= now_s <= task.start_s + ON_TIME_S:
+        if not _is_in_slot(execution):
             later = (other for other in waiting() if other.start_s > now_s and other is not task)
             return battery.can_bear(load, [battery.load_of(t, t.start_s, t.end_s) for t in later])
         if not (is_borne := battery.can_bear(load)) and task not in self._refused:
@@ -200,8 +215,10 @@ class Supply:
         load = self._loads[execution] = battery.load_of(
             execution.task, execution.start_s, execution.end_s + _GRANT_S
         )
-        load.is_open = True
+        load.is_open, load.is_booked = True, _is_in_slot(execution)
         battery.take(load)
+        if not load.is_booked:
+            self._consumer.report_charge()
 
         def ask_again() -> None:
             if load.is_open and battery.extend(load, self._host.now() + _GRANT_S):

@@ -274,6 +274,9 @@ class Worker(Agent):
         for unit in self._units():
             unit.advance()
 
+    def report_charge(self) -> None:
+        self._send_telemetry_soon()
+
     def waiting_tasks(self) -> Iterable[Task]:
         return (task for unit in self._units() for task in unit.pending.values())
 

@@ -51,6 +51,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [quotas](quotas.md) | keeping room for a modest analyst beside a greedy one |
 | [learning](learning.md) | learning what steps and links really do, the margins that follow, and a time that is met nine times in ten |
 | [variation](variation.md) | steps, outputs and links that do not keep to their figures, and who is blamed |
+| [lateness](lateness.md) | keeping the booked order, and telling a late step or piece from a lost one |
 | [plug-ins](plug-ins.md) | running the user's code so that it can fail only its own job |
 | [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it |
 | **What people touch** | |

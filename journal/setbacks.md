@@ -125,3 +125,11 @@ What the leader then names must include the faulty node, though. Four seeds in 4
 | 32082374 | A holder restarted without its pieces, and nobody was named for them. | A holder that has restarted is named for what it no longer reports. |
 
 By the same reasoning, a piece that never came now names all that it depends on, as far back as telemetry has confirmed nothing.
+
+Three more holes showed in later seeds. The first two were there at `094abe9`.
+
+| seed | what was wrong | the rule now |
+|---|---|---|
+| 21720262 | The leader died between saving a repair and logging `replanned`, so nothing showed why a reservation had been given up. | A new leader's `booked` says whom the repair avoids. |
+| 21720869 | A satellite was paused between two steps while the only site was down. No step was suspended, so nothing was logged. | It logs a step whose slot it has slept through. |
+| 1831129 | A submission was lost in a partition too short to be noticed, and the client's next try started the job's clock eight minutes late. | A site repeats an unanswered submission once, and the leader names both ends of one that was held up. |

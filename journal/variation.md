@@ -57,9 +57,8 @@ Of about 950 varied seeds, over half of them without any other fault, two failed
 
 - Seed 11000002 showed a mistake in the check. A relay passed on a piece of a job that had been cancelled, and the event that named the job
   was taken for a setback.
-- Seed 11000114, a slow and overloaded fleet, **still breaks the swarm's bound on surplus copies**, though no promise. Ground control takes
-  every late step for a possible loss and blames its nodes. A satellite will not delete a surplus copy while one of the keepers has been
-  blamed since its report, and under variation one nearly always has. The cure is for the ground to tell lateness from loss.
+- Seed 11000114, a slow and overloaded fleet, broke the swarm's bound on surplus copies, though no promise. Ground control took
+  every late step for a possible loss and blamed its nodes. A satellite will not delete a surplus copy while one of the keepers has been
+  blamed since its report, and under variation one nearly always had. The cure was to [tell lateness from loss](lateness.md).
 
-Varied seeds are not held to the bound on new plans for each fault, or to having no failure events when they are calm, since variation
-causes repairs by itself.
+Calm varied seeds are not held to having no failure events, since variation causes some by itself.

@@ -67,7 +67,9 @@ Varied seeds are now held to the bound on new plans, with variation as one fault
 | 10002086 | A relay logged a slow contact *about* its peer, which had lost its disk earlier. The check took that for word of the loss, and held the relay to it. | Such an event is about its sender alone. |
 | 10003430, 10005404, 10008717 | Repairs booked oversize pieces at the mean size. | Real sizes are booked. |
 
-Of 1,292 seeds with variation and no other fault, and 16,825 jobs, 7 jobs failed. All were on the fleet with 4 GB stores, with sizes of up to twice the figure. In the
+After these, 1,500 seeds from 10003000 and 60 overloaded ones from 11000100 broke no promise and no bound.
+
+Of 1,292 earlier seeds with variation and no other fault, and 16,825 jobs, 7 jobs failed. All were on the fleet with 4 GB stores, with sizes of up to twice the figure. In the
 three that we traced, the merge's real inputs and output came to 4.6 to 5.3 GB, which no store could hold.
 
 ## Not done

@@ -13,10 +13,11 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import parse_fleet
 from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations, Task
+from overfly.planning.moves import Proposer
 from overfly.planning.planner import Planner
 from overfly.resources.flight import FlightLog
 from tests.fleets import EXAMPLES, SMALL
-from tests.planning.bench import HOUR_S, tiled
+from tests.planning.bench import HOUR_S, Bench, tiled
 
 POWER = """
 [power]
@@ -209,3 +210,20 @@ def test_a_satellite_has_as_many_crosslinks_at_once_as_it_has_terminals() -> Non
         return max((sum(c.start_s <= link.start_s < c.end_s for c in links) for link in links), default=0)
 
     assert [most_at_once(name) for name in ("a-003", "b-013", "b-003")] == [3, 2, 0]
+
+
+def test_a_restart_puts_no_job_in_the_way_of_a_capture_that_a_repair_keeps() -> None:
+    fleet, contacts = world("slew_deg_per_s = 1")
+    proposer = Proposer(fleet, contacts)
+    log, requests, plans = FlightLog(fleet, contacts, proposer.ledger, lambda: 0), {}, {}
+    for job in snapshot("bystander"), snapshot("urgent"), snapshot("movable"):
+        start_s = HOUR_S * (job.key == "movable")
+        plans[job.key] = plan = proposer.propose(request := PlanRequest(job, 0, start_s, 3 * HOUR_S)).plan
+        requests[job.key] = replace(request, progress=Bench(fleet, contacts).after_loss(plan, set(), 0))
+        proposer.ledger.apply([plan.reservations])
+    (before,), (kept,) = plans["bystander"].tasks, plans["urgent"].tasks
+    assert before.node == kept.node
+    log.restarted(before.node, before.start_s + 5)
+    repair = replace(requests["urgent"], in_the_way=(requests["movable"],), flight=log.state())
+    proposal = proposer.propose(repair)
+    assert proposal.plan.tasks == (kept,) and not proposal.moved

@@ -25,6 +25,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |
 | [overload](overload.md) | why load and churn jammed the fleet, the backlog that prevents it, and the way out |
 | [storage](storage.md) | booked against held; who waits where cameras are crowded |
+| [flight limits](flight-limits.md) | turns and batteries without reservations of their own; what a satellite assumes when it starts; crowded cameras at dawn |
 | [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
 | [light and cloud](light-and-cloud.md) | when a job starts, commands that wait on the ground, and what a forecast saves |
 | **In orbit** | |

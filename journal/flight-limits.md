@@ -1,0 +1,105 @@
+# Flight limits
+
+**The problem.** Cameras turned in no time and batteries never emptied. Held to `examples/kestrel-flight.toml`, earlier plans left no
+time to turn before 69% of their captures, and took 195 of 480 batteries under their reserve.
+
+## No new reservations
+
+A turn depends on both captures, so it cannot be a row of its own: the row would be wrong as soon as a third capture came between.
+Instead a capture's row carries its target, rounded to a kilometre, in the spare bits of its flags. A new capture is checked against
+every other within the longest turn, and not only against its neighbours, so the rest still fit when one is withdrawn.
+
+Energy could have been a level, like storage. But a battery is a stock with a lid: what a step takes comes back only when the Sun has
+paid for it, and that depends on every other load. So the planner follows the battery itself, bin by bin, and reads the loads off the
+bits that the camera, processor and radio have reserved. Trials, repairs, moves and replicas needed no change for that.
+
+A load is accepted if the battery stays above its reserve until it is full again, within four hours. A full battery has forgotten the
+load, so nothing has to look further. The standing contacts, the planner and the satellites all use that rule.
+
+**What the ledger forgets.** A job's reservations leave when it ends, but its energy is still spent and its satellite may still be turning.
+Keeping ended jobs in the ledger would have given every replica a history to rebuild. So only the leader remembers, and each request
+carries 4 kB: the depth of each battery, and the last few captures. Telemetry corrects it.
+
+## What a satellite assumes when it starts
+
+It has no gauge, and a note on its disk may be old without showing it. So it assumes the worst that its own rules allow: just enough for
+the standing contacts until sunrise, less a booked pass that it may have pointed for. That idles it for the rest of an eclipse. Since its
+first telemetry says so, the planner seldom gives it anything that it would refuse: 28 hours of Kestrel under churn logged no `battery_low`.
+
+We first told the planner only of the battery. On a fleet that needs 12 minutes for its longest turn, repairs then gave captures to
+a satellite that had just restarted, again and again: one job had 7 plans for one fault. A restart now counts as a capture of an unknown target.
+
+With a weak array it is the four hours that bind, and not the reserve. Steps that had lost their slots used them up before the planner knew, and
+a job that no fault had touched lost its capture. Work that is on plan now has six hours, and other work is reported as it starts.
+
+**Still open.** In a fleet without crosslinks, a restart can stay unreported while jobs are booked on that satellite, which then refuses
+them in the shadow. One overloaded seed, 51,000,143 at `23a642b`, had a job late that way, and the check found no fault that overlapped its plan.
+Assuming the worst was the wrong choice for such fleets. The cure is a gauge: a port through which the driver tells the real charge.
+
+The contract does not say whether a suspended step draws power. Satellites and the check both take it that it does.
+
+## Contacts
+
+Kestrel's standing plan fits its batteries as it is, even with each processor busy half the time. Other fleets' do not, and a block of the plan
+must still follow from the fleet file alone, whatever happened before it. So a contact is judged together with all of a higher rank,
+whether or not those are kept. That drops more than it must, and needs no history.
+
+Cancelling an idle crosslink has the two generals' problem: neither end can know that the other has heard, or has not restarted since.
+So no plan counts on the energy, and a satellite credits it only when the link's time is over.
+
+On 40 overloaded seeds of the swarm's five fleets with batteries and crosslinks, paired, cancelling gave 10,692 deliveries against 10,659, 3,002 refusals
+against 3,045, and 1,336 late jobs against 1,321. That is a small gain. On Kestrel's day it cancels about 135 links an hour.
+
+## The order of the tiles
+
+On paper, with the reference day's jobs from 12:00 to 15:00, and with the 1,089 jobs of the four busiest places of a day in daylight:
+
+| the next tile of an overflight is | p50, min | p95, min | busy places: refused | from one capture's start to the next |
+|---|---|---|---|---|
+| the hardest to see, as without turns | 38.6 | 59.1 | | |
+| the nearest | 39.0 | 58.9 | 172 | 20.91 s |
+| the one that can start soonest, after any job's capture | | | 171 | 20.85 s |
+
+The order hardly matters on Kestrel, where a job's tiles are 2.5° apart and the satellite's own motion adds as much. The nearest was kept,
+since it is cheap and does matter for tiles that lie further apart. The third was not committed.
+
+## A day in daylight
+
+The targets were a p95 of 180 min, at most 2% refused and none failed, on the reference day in daylight with 5% churn. **They were missed.**
+
+    python -m benchmarks overload flight --workload daylight.jsonl.gz --faults churn-48h.jsonl
+
+| of 8,511 jobs | p50 | p95 | refused | failed | late | least to spare |
+|---|---|---|---|---|---|---|
+| with slew and power alone (`c878934`) | 70.9 | 307.1 | 282 | 5 | 28 | 0.14 s, 7.3 Wh |
+| with the two rules kept below, read at 24 h, when all were submitted | | | 188 | 4 so far | | |
+
+**The cameras are full.** The night's orders all start at dawn. At the busiest place 1,350 captures then wait for cameras that take about
+95 an hour. Over the four busiest places an overflight takes 5.4 captures, 21 s apart, and 511 of their jobs are refused or take over 180 min on
+paper. A p95 of 180 allows 425 in the whole world. A rough model with cameras alone gave these counts of such jobs, and of refusals:
+
+| seconds from one capture to the next | 15 | 19 | 21 |
+|---|---|---|---|
+| first come, first served | 352, 106 | 470, 175 | 620, 232 |
+| all orders known, smallest first, and those that miss 180 min served last | | 319, 144 | 361, 173 |
+
+So the target needs either the knowledge of tomorrow's orders, or a rule that makes slow jobs slower on purpose. Since satellites are
+commanded late, the planner could sort each morning's orders again before dawn. That is the next thing to try.
+
+| tried | result | |
+|---|---|---|
+| leaving early overflights to a forecast of smaller jobs | in the model, 11 variants all did worse: 568 to 671 slow jobs against 528 | orders that never come waste cameras |
+| large jobs leave the last 30% of their deadline to small ones, over a crowded place | busy places: 156 refused and not 172 | kept; with 45% it was 167 |
+| no overflights withheld for urgent and small jobs | 164 refused and not 171 | not kept, since those need them |
+| tomorrow's crosslink time counts a quarter as backlog | no refusals for congestion, where there were 84 | kept |
+
+That last one was a wrong measure. The backlog looks three hours ahead. Jobs that start at once fill only about the first 45 minutes of that, but
+tomorrow's fill all of it, so the same traffic looked about four times as heavy.
+
+Each failure whose reason we read needed a capture again after sunset, and the next daylight came after the time at which a job is given up.
+
+## Cost
+
+Without these limits the swarm's events are the same byte for byte. On one shared core the median plan of the main job took 31.8 ms, against 32.3
+before. In a profile of the day in daylight, turns took 5% of the planner's time and batteries 2%: the rest is the wider
+search of jobs that queue for hours.

@@ -20,6 +20,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [booked passes](booked-passes.md) | station antennas on demand, and how word of a pass travels |
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |
 | [one search](one-search.md) | overflights, processors and aggregator by one objective; what was tuned, and where the rest of the latency lies |
+| [finishing on the ground](finishing-on-the-ground.md) | which jobs get the passes, lines and processors of the stations |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |

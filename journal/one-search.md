@@ -117,4 +117,4 @@ So what is left of repair is geometry: by then few contacts lead to the aggregat
 
 Merging on several satellites was not built. A job's steps are given, and a mosaic shrinks its inputs by only a tenth, so two
 mosaics would have to meet at nearly their inputs' size. Only one job in eight has two. The aim of 50 min needs the tiles to stop travelling
-to one satellite, which is what merging on the ground does.
+to one satellite, which is what [finishing on the ground](finishing-on-the-ground.md) does.

@@ -76,14 +76,17 @@ class JobEstimate:
     def delivery_s(self) -> float:
         """When the whole product will be on the ground without a repair. It is infinite if it will not be.
 
-        If the plan has sites, the product must be at those. A line may have no idle time, so only a piece that is on a
-        detour is expected to get there without a slot.
+        If the plan has sites, the product must be at those. A line may have no idle time, so a product that has
+        landed needs slots to get there. Until it has, a site that is lost calls for no repair, since it may be back.
         """
         if not (sites := self._plan.sites):
             return self._whole_s(self._detours_s, *self._landed_s().values())
         line_s = len(sites) * self._fleet.line_s(self._plan.tasks[-1].size_mb)
-        detours_s, landed_s = {i: time_s + line_s for i, time_s in self._detours_s.items()}, self._landed_s()
-        return max(self._whole_s(detours_s, landed_s.get(site, {})) for site in sites)
+        landed_s = self._landed_s()
+        at_sites_s = max(self._whole_s(landed_s.get(site, {})) for site in sites)
+        if at_sites_s < math.inf or self.has_landed:
+            return at_sites_s
+        return self._whole_s(self._detours_s, *landed_s.values()) + line_s
 
     @property
     def has_landed(self) -> bool:

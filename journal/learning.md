@@ -64,7 +64,7 @@ Each row is one run, and the code changed between the groups, so compare within 
 | a closing margin of 0.8 deviations, links at their mean | 1 | 43.5 | 74.9 | 72.8 | 286 | 23% |
 
 Under churn the optimum is flat: what narrower margins gain in first plans, repairs lose. Without churn they plainly lose. So the prototype's
-settings stayed: a buffer of 2 deviations, a closing margin of 1.5, and links 0.3 under their mean. Only the backups' wider margins were a clear gain.
+settings stayed: a buffer of 2 deviations, a closing margin of 1.5, and links 0.3 under their mean. The backups' wider margins cost nothing, and spared some repairs.
 
 We expected slow jobs to gain from narrower margins, since the objective values their time most. But they have the most transfers, and so the most
 to lose. That is in "Give slow jobs narrower margins for variation than quick ones, which can afford to spare the fleet a repair", and was removed.
@@ -81,7 +81,7 @@ product by an earlier pass was not built, and is the next thing to try.
 It is a quantile of how far recent deliveries slipped, and not worked out from the spread. Most slips come from failed satellites, which the spread does
 not show: in an exact world with churn, three jobs in four arrive within a second of their plan, and one in thirty over 12 min later.
 
-The first version took one quantile of the slip as a share of the plan's length. It was right overall, but only 82 to 86% of the longest quarter of
+The first version took one quantile of the slip as a share of the plan's length. It was right overall, but only 83 to 86% of the longest quarter of
 plans met their time, and 95 to 98% of the shortest. Scaling by the root of the length, or not at all, was no better. A plan is now compared with the quarter
 of recent plans that are nearest in length. Replayed on 5,765 jobs of varied slices, the quarters from shortest to longest met 92, 89, 90 and 90%, against 95, 92, 90 and 85%.
 

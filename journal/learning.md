@@ -86,3 +86,20 @@ plans met their time, and 95 to 98% of the shortest. Scaling by the root of the 
 of recent plans that are nearest in length. Replayed on 5,765 jobs of varied slices, the quarters from shortest to longest met 92, 89, 90 and 90%, against 95, 92, 90 and 85%.
 
 Where fewer than one job in ten slips at all, the time is the plan's plus 15 s, and more than nine in ten meet it.
+
+## Whole days
+
+Each is one simulated run of the reference day, on which `overfly check` passed and no job failed. They date from before the backups' wider margins, which on
+slices came with fewer new plans and no change in latency. The main job's p95 was then 62.6.
+
+    python -m benchmarks overload varied --workload DAY --faults VARIED
+
+| | p50 / p95 / p99, min | refused | late | jobs planned again | new plans | met their nine-in-ten time |
+|---|---|---|---|---|---|---|
+| `varied` | 45.8 / 79.0 / 106.0 | 15 | 0 | 2,718 | 5,164 | 91.7% |
+| `varied-double` | 73.1 / 174.7 / inf | 731 | 136 | 7,214 | 16,071 | 90.1% |
+| `wide --as-mean`, in which nothing varies | 47.7 / 79.3 / 106.5 | 16 | 0 | 2,422 | 4,114 | 92.2% |
+
+Two aims were missed. The varied day's p95 is 1.26 times the main job's, and the aim was 1.2; on a slice, a world that is merely as slow as the mean already has 1.13. And ranges
+that were not used in tuning should have stayed within 1.15 times their mean's world. `narrow` does, at 69.7 against 67.4 on a slice. `wide` does not: its p95 stood at 121 min, or
+1.5 times, when 8,280 of its 9,000 jobs had been delivered. Twice the load does not jam, but 0.8% of its jobs are late.

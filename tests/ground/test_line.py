@@ -141,3 +141,12 @@ def test_a_job_that_is_under_way_does_not_wait_for_copies_of_old_products(copyin
     network.timeline.run_until(11)
     network.send("detour", A, B)
     assert network.played()["detour"] <= 36
+
+
+def test_a_station_sends_one_old_product_at_a_time() -> None:
+    network = Network()
+    network.send("busy", C, B, msg.Slot(10, 50, 0), size_mb=500)
+    network.send("first", A, B, size_mb=1000, is_under_way=False)
+    network.send("second", A, C, size_mb=1000, is_under_way=False)
+    arrived_s = network.played()
+    assert abs(arrived_s["second"] - arrived_s["first"]) >= 78

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.cli.display import quote_line
+from overfly.model.future import spawn
 from overfly.model.plan import Task
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.workloads.faults import Fault, Kind
@@ -106,3 +107,16 @@ def test_an_erased_site_gets_its_products_back_at_the_rate_of_its_line(tmp_path:
     copied_s = stage.until("stored", node=join.node)["t"]
     assert copied_s - started_s > stage.world.fleet.line_s(delivery.size_mb) > 90
     stage.keeps_every_promise()
+
+
+def test_a_site_fetches_one_lost_product_at_a_time(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, two_tiles("a"), two_tiles("b"), shape="ground-slow-lines")
+    stage.until("delivered")
+    stage.until("delivered")
+    stage.run(600)
+    site = next(s for s in stage.world.fleet.sites if s not in stage.record("a").delivery.sites)
+    products, asked = stage.world.machines[site].core.products, stage.world.machines[site].core.calls.pending
+    copies = [spawn(products.fetch(key, stage.record(key).delivery, to_keep=True)) for key in "ab"]
+    assert len(asked) == 1
+    stage.run(1200)
+    assert all(copy.result() for copy in copies)

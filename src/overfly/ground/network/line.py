@@ -28,6 +28,7 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import Host
 
 TURN_S = 2.0
+"""The longest turn."""
 IDLE_WAIT_S = 0.5
 """How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
 CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
@@ -138,7 +139,7 @@ class Line:
                 self._lose_slot(queued)
             else:
                 self._ask(queued, start_s)
-        due_s = max(self._out_s, min(map(self._due_s, self.queue), default=math.inf))
+        due_s = max(self._out_s, min(map(self._due_s, self._contenders()), default=math.inf))
         if due_s < self._wake_s:
             self._wake_s = due_s
             host.at(due_s, partial(self._wake, due_s))
@@ -150,10 +151,15 @@ class Line:
 
     def _next(self, now_s: float) -> _Queued | None:
         """Return what is to have the next turn: the piece whose slot ends first, or else what has waited longest."""
-        due = [queued for queued in self.queue if self._due_s(queued) <= now_s]
+        due = [queued for queued in self._contenders() if self._due_s(queued) <= now_s]
         slots = {queued.slot for queued in due if queued.slot}
         free = (queued for queued in due if not any(slot.displaces(queued.slot) for slot in slots))
         return min(free, key=lambda queued: queued.rank, default=None)
+
+    def _contenders(self) -> list[_Queued]:
+        """Return what may have turns. Copies of products go one at a time, since each is of use only when whole."""
+        copy = next((queued for queued in self.queue if not queued.crossing.is_under_way), None)
+        return [queued for queued in self.queue if queued.crossing.is_under_way or queued is copy]
 
     def _due_s(self, queued: _Queued) -> float:
         return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))

@@ -79,6 +79,7 @@ class ProductStore:
     has_lost_one: bool = False
     """Set when a product fails its checksum, so that the scrubber starts a round."""
     _securing: dict[str, Future[bool]] = field(default_factory=dict)
+    _last_copy: Future[None] | None = None
     _verified_s: dict[str, float] = field(default_factory=dict)
 
     def load(self) -> None:
@@ -143,10 +144,23 @@ class ProductStore:
     ) -> tuple[str, bytes] | None:
         """Fetch a small product, or one part of a large one, from another site. Return that site and the bytes.
 
-        Where lines are limited, a copy that this station is `to_keep` has to wait for idle time on them.
+        Where lines are limited, a copy that this station is `to_keep` has to wait for idle time on them, and
+        such copies come one at a time.
         """
-        line_s = self._fleet.line_s(delivery.part_mb) if to_keep else 0
-        within_s = LINE_WAIT_S + line_s / LINE_SHARE if line_s else 0
+        if not (to_keep and self._fleet.ground):
+            return await self._ask_sites(key, delivery, part, 0)
+        before, done = self._last_copy, Future[None]()
+        self._last_copy = done
+        if before is not None:
+            await before
+        within_s = LINE_WAIT_S + self._fleet.line_s(delivery.part_mb) / LINE_SHARE
+        fetched = await self._ask_sites(key, delivery, part, within_s)
+        done.resolve(None)
+        return fetched
+
+    async def _ask_sites(
+        self, key: str, delivery: Delivery, part: int, within_s: float
+    ) -> tuple[str, bytes] | None:
         limit_wall_s = (PIECE_WALL_S if delivery.parts else FETCH_WALL_S) + within_s / self._host.speed
         for site in self._membership.product_sites(key, delivery.sites):
             if site != self._host.name:

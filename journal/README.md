@@ -40,6 +40,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [cloud mask](cloud-mask.md) | what four bands can tell, on real labelled scenes |
 | **On the ground** | |
 | [ground records](ground-records.md), [archive](archive.md) | etcd on disks that may be old or empty; keeping it small |
+| [stations and lines](stations-and-lines.md) | stations that take commands; a line that keeps its rate and its slots |
 | [damaged records](damaged-records.md) | why etcd only orders commits, and the records are kept beside it |
 | [backups](backups.md) | one moment, copied while serving; what a restore must assume |
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan |

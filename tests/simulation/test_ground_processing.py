@@ -5,7 +5,10 @@ from pathlib import Path
 import pytest
 
 from overfly.cli.display import quote_line
+from overfly.ground.computing import ComputingStation
+from overfly.ground.network.line import Line
 from overfly.model.future import spawn
+from overfly.model.messages import Holding
 from overfly.model.plan import Task
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.workloads.faults import Fault, Kind
@@ -95,6 +98,18 @@ def test_a_product_whose_second_site_is_lost_is_booked_to_another_and_no_step_ru
     assert set(stage.record("a").delivery.attempts.values()) == {1}
     assert [event["cause"] for event in stage.all("replanned")] == ["plan_broken"]
     stage.keeps_every_promise()
+
+
+def test_a_station_that_alone_has_a_product_is_not_taken_for_its_own_second_holder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    asked: list[Holding] = []
+    stage, _ = merging_on_the_ground(tmp_path)
+    stage.until("computed", step="join")
+    monkeypatch.setattr(Line, "carry", lambda *_: None)
+    monkeypatch.setattr(ComputingStation, "send_spares", lambda _, holdings: asked.extend(holdings))
+    stage.run(2 * 3600)
+    assert "diff" in {holding.output.step for holding in asked}
 
 
 def test_an_erased_site_gets_its_products_back_at_the_rate_of_its_line(tmp_path: Path) -> None:

@@ -116,7 +116,8 @@ class Copies:
         for node, report in self._reports():
             for piece in report.held.get(output, ()):
                 seen.setdefault(piece, {})[node] = report.at_s
-        for piece in self._telemetry.on_ground(self._state).get(output, ()):
+        on_ground = {} if self._state.fleet.ground else self._telemetry.on_ground(self._state)
+        for piece in on_ground.get(output, ()):
             seen.setdefault(piece, {})[GROUND] = self._state.now_s
         return seen
 

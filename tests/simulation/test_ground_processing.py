@@ -112,6 +112,19 @@ def test_a_station_that_alone_has_a_product_is_not_taken_for_its_own_second_hold
     assert "diff" in {holding.output.step for holding in asked}
 
 
+def test_a_product_gets_a_second_copy_while_no_site_leads(tmp_path: Path) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    sites, booked = stage.world.fleet.sites, stage.plan("a").sites
+    left = next(site for site in sites if site not in booked)
+    stage.until("computed", step="diff")
+    stage.strike("reboot", *(site for site in sites if site not in (join.node, left)), for_s=7200)
+    stage.strike("reboot", left, for_s=1500)
+    stage.run(1200)
+    assert stage.holders("a", "diff") == {join.node}
+    stage.run(1200)
+    assert left in stage.holders("a", "diff")
+
+
 def test_an_erased_site_gets_its_products_back_at_the_rate_of_its_line(tmp_path: Path) -> None:
     stage, join = merging_on_the_ground(tmp_path, "ground-slow-lines")
     stage.until("delivered")

@@ -130,7 +130,11 @@ class ComputingStation(StationCore, Worker):
         return [held for pieces in self._products_of(job).values() for held in pieces.values()]
 
     def _forward(self, pieces: list[Held]) -> None:
-        """Send nothing unasked: the plan has booked the product's way to its sites."""
+        """Send nothing unasked while a site leads, since it books a product's way to two sites that are up."""
+        if self.membership.leader is None and (
+            products := [held for held in pieces if held.piece.is_product]
+        ):
+            self._spread(products, self.membership.product_sites(products[0].job)[:2])
 
     def _pass_on(self, bundle: DataBundle) -> None:
         """Send a piece that has just come along the rest of its route, or on to its destination after a detour."""

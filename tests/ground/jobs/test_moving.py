@@ -70,6 +70,17 @@ def test_if_a_moved_step_misses_its_slot_those_that_carried_word_of_the_move_are
     assert "other" in failure and "site" in failure
 
 
+def test_a_new_leader_blames_the_way_of_a_command_that_was_lost_before_a_move() -> None:
+    first = Transcript()
+    first.on(Started())
+    first.on(Moved(LATER))
+    job = Transcript(RECORD, first.write.live)
+    job.on(Started(is_inherited=True))
+    job.at(700)
+    said = job.hears(CAMERA, revision=2, on_plan=False, dropped=(CAPTURE,))
+    assert "failure plan_broken: camera, leader, station" in said
+
+
 def test_a_move_counts_on_no_copy_that_a_relay_may_delete() -> None:
     job = Transcript().start()
     job.at(250)

@@ -283,6 +283,7 @@ class JobEstimate:
     def _blame_command(self, task: Task) -> None:
         """Blame the nodes that carried the command of a task that had its inputs and still missed its slot."""
         if self._has_inputs(task):
+            self.blamed.update(self._telemetry.inherited_paths.get(task.node, ()))
             for revision in (task.output.attempt, self._telemetry.rebooked_in.get(task.output, 0)):
                 self.blamed.update(self._telemetry.command_paths.get(revision, {}).get(task.node, ()))
 

@@ -62,6 +62,8 @@ class JobTelemetry:
 
     Old revisions are kept, since a late command may be reported only after further repairs.
     """
+    inherited_paths: dict[str, frozenset[str]] = field(default_factory=dict)
+    """The nodes that carried the unanswered commands of the revisions before this leader's first, by satellite."""
     rebooked_in: dict[Output, int] = field(default_factory=dict)
     """The revision that gave each attempt its present slot, if that was not the first plan."""
 
@@ -111,6 +113,15 @@ class JobTelemetry:
 
     def freed_at(self, node: str, output: Output) -> set[int]:
         return self.freed.get(node, {}).get(output, set())
+
+    def unanswered(self, nodes: Iterable[str]) -> dict[str, frozenset[str]]:
+        """Return those of `nodes` that have been sent commands and have never reported, each with their carriers."""
+        every = (self.inherited_paths, *self.command_paths.values())
+        silent = (node for node in nodes if node not in self.satellites)
+        carriers = {
+            node: frozenset[str]().union(*(paths.get(node, ()) for paths in every)) for node in silent
+        }
+        return {node: nodes for node, nodes in carriers.items() if nodes}
 
     def is_new(self, detour: Detour) -> bool:
         known = self.detours.get(detour.key)

@@ -103,7 +103,7 @@ class JobController:
         `is_logged` says that an earlier leader has already logged the job's end.
         """
         self.state, self.record, self.live = State.NEW, record, live
-        self.telemetry = JobTelemetry()
+        self.telemetry = JobTelemetry(inherited_paths=live.unanswered)
         self._fleet_state, self._is_logged = fleet_state, is_logged
         self._actions: list[act.Action] = []
         self._commands = Commands(fleet_state, router, self._actions)
@@ -335,6 +335,7 @@ class JobController:
             revisions=(*live.revisions, revision),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,
+            unanswered=self.telemetry.unanswered(task.node for task in plan.tasks),
             rebooked_s=live.rebooked_s | {output.step: revision.at_s for output in rebooked},
         )
         likely_by_s = self._fleet_state.slips.likely_by_s(revision, self.record.start_s)

@@ -90,6 +90,8 @@ class LiveJob(Struct, frozen=True):
     """The captures whose limit on cloud has been lifted, so that the job delivers its best."""
     waits_for_captures: bool = False
     """Whether the job's start was put off until its captures would be possible."""
+    unanswered: dict[str, frozenset[str]] = {}
+    """For each node with a task that had not reported when this plan was made, the carriers of its earlier commands."""
 
     def booked_s(self, step: str) -> float:
         return self.rebooked_s.get(step, self.revisions[0].at_s)

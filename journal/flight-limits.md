@@ -22,9 +22,18 @@ carries 4 kB: the depth of each battery, and the last few captures. Telemetry co
 
 ## What a satellite assumes when it starts
 
-It has no gauge, and a note on its disk may be old without showing it. So it assumes the worst that its own rules allow: just enough for
-the standing contacts until sunrise, less a booked pass that it may have pointed for. That idles it for the rest of an eclipse. Since its
-first telemetry says so, the planner seldom gives it anything that it would refuse: 28 hours of Kestrel under churn logged no `battery_low`.
+A note on its disk may be old without showing it. So at first it assumed the worst that its own rules allow: just enough for
+the standing contacts until sunrise, less a booked pass that it may have pointed for. That idled it for the rest of an eclipse. Since its
+first telemetry said so, the planner seldom gave it anything that it would refuse: 28 hours of Kestrel under churn logged no `battery_low`.
+
+That was the wrong choice for a fleet without crosslinks, where a restart can stay unreported while jobs are booked on that satellite. In seed
+51,000,143 a reboot ended at 1,120 s, a job was booked at 1,271 s, and the satellite refused its capture. The job was late, and no fault
+overlapped its plan. A real battery has a gauge that no reboot resets, so the drivers now supply one. The satellite enters each load in
+it before drawing, and a restart leaves its books as they were, except that a task which was under way ends.
+
+On a real host the gauge is a file outside the node's folder. Syncing it would carry it through a power cut, but it could still be old after
+a restored folder or a node's stay on another host, and an old reading can take a battery under its reserve. So a host clears its gauges
+when it starts, and the worst assumption remains for that case alone.
 
 We first told the planner only of the battery. On a fleet that needs 12 minutes for its longest turn, repairs then gave captures to
 a satellite that had just restarted, again and again: one job had 7 plans for one fault. A restart now counts as a capture of an unknown target.
@@ -32,9 +41,9 @@ a satellite that had just restarted, again and again: one job had 7 plans for on
 With a weak array it is the four hours that bind, and not the reserve. Steps that had lost their slots used them up before the planner knew, and
 a job that no fault had touched lost its capture. Work that is on plan now has six hours, and other work is reported as it starts.
 
-**Still open.** In a fleet without crosslinks, a restart can stay unreported while jobs are booked on that satellite, which then refuses
-them in the shadow. One overloaded seed, 51,000,143 at `23a642b`, had a job late that way, and the check found no fault that overlapped its plan.
-Assuming the worst was the wrong choice for such fleets. The cure is a gauge: a port through which the driver tells the real charge.
+**Still open.** Ground control can book energy before it hears that a step out of its slot has taken it. Holding such steps to the margin that
+plans never book would close that, but the margin is one bin of work, so longer steps would run only on the array's surplus. That has not
+been built or measured. An unreported restart also still costs the longest turn, which a capture that is booked meanwhile may not have.
 
 The contract does not say whether a suspended step draws power. Satellites and the check both take it that it does.
 

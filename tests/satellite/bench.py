@@ -23,6 +23,7 @@ from overfly.model.plan import Output
 from overfly.model.variation import EXACT, Variation
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
+from overfly.simulation.gauge import MemoryGauge
 from tests.dtn import samples
 from tests.dtn.samples import STATION, A, B, C
 
@@ -63,8 +64,9 @@ class Bench:
         boot_s: float = 0,
         fleet: Fleet = FLEET,
         variation: Variation = EXACT,
+        gauge: MemoryGauge | None = None,
     ) -> None:
-        self._fleet = fleet
+        self._fleet, self.gauge = fleet, gauge or MemoryGauge()
         self.disk, self._now_s = disk or MemoryDisk(), boot_s
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._serial = count()
@@ -110,7 +112,7 @@ class Bench:
 
     def restarted(self, disk: MemoryDisk | None = None) -> "Bench":
         """Crash, and start again on the same disk unless another is given."""
-        return Bench(disk or self.disk.after_crash(), self._now_s, self._fleet)
+        return Bench(disk or self.disk.after_crash(), self._now_s, self._fleet, gauge=self.gauge)
 
     # What the core asks of its host.
 

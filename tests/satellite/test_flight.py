@@ -13,6 +13,7 @@ from overfly.model.messages import Command
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.model.variation import Variation
 from overfly.simulation.disk import MemoryDisk
+from overfly.simulation.gauge import MemoryGauge
 from tests.dtn.samples import B
 from tests.satellite.bench import FLEET, Bench
 from tests.satellite.test_core import command
@@ -97,10 +98,42 @@ def test_a_step_that_has_lost_its_slot_leaves_the_energy_to_one_that_has_not() -
 
 
 @pytest.mark.parametrize("disk", ["kept", "lost"])
-def test_after_a_restart_it_takes_the_battery_to_be_as_low_as_it_can_be(disk: str) -> None:
+def test_a_restart_takes_no_energy_from_a_step_that_was_booked_without_word_of_it(disk: str) -> None:
+    b = Bench(fleet=POWERED)
+    b.until(1100)
+    b = b.restarted(MemoryDisk() if disk == "lost" else None)
+    b.is_told(processing("after", 1200, 1300, issued_s=1101))
+    assert "failure battery_low" not in b.until(1600)
+    assert starts_s(b, "computed") == {"after": 1300}
+
+
+def test_a_step_that_a_restart_cuts_short_is_still_paid_for() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("before", 100, 800))
+    b.until(990)
+    b = b.restarted(MemoryDisk())
+    b.is_told(processing("after", 1200, 1300, issued_s=1101))
+    b.until(4000)
+    assert starts_s(b, "computed")["after"] > SUNRISE_S
+
+
+@pytest.mark.parametrize("restart_s", [1100, 20_000, 48_000])
+def test_it_reports_the_same_charge_as_if_it_had_never_restarted(restart_s: float) -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("a", 100, 800))
+    b.until(restart_s)
+    restarted = b.restarted(MemoryDisk())
+    b.is_told()
+    assert restarted.charge_wh == pytest.approx(b.charge_wh) and b.charge_wh < POWER.battery_wh
+
+
+@pytest.mark.parametrize("gauge", ["kept", "lost"])
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_what_was_spent_before_a_restart_is_not_spent_again(disk: str, gauge: str) -> None:
     b = Bench(fleet=POWERED)
     b.is_told(processing("before", 100, 800))
     b.until(1100)
+    b.gauge = MemoryGauge() if gauge == "lost" else b.gauge
     b = b.restarted(MemoryDisk() if disk == "lost" else None)
     b.is_told(processing("after", 1200, 1300, issued_s=1101))
     b.is_told(processing("next night", 1250, 7000, issued_s=1101))

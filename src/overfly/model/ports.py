@@ -330,11 +330,35 @@ class Computer(Protocol):
     def start(self, call: StepCall) -> StepRun: ...
 
 
+class GaugeReading(Struct, frozen=True):
+    """How far a battery was below full at one time, and what has drawn on it since, besides its standing drain."""
+
+    at_s: float
+    depth_wh: float
+    loads: tuple[tuple[float, float, float, bool], ...]
+    """The start, end and watts of each load, and whether it was still open, so that a restart cuts it short."""
+
+
+class Gauge(Protocol):
+    """A battery's gauge. It belongs to the battery, so no reboot, and no empty or old disk, sets it back."""
+
+    def read(self) -> GaugeReading | None:
+        """Return the latest reading, or None if the gauge is new or lost."""
+
+    def record(self, reading: GaugeReading) -> None:
+        """Replace the reading. The new one survives an immediate crash."""
+
+
 class WorkerHost(Host, Protocol):
     """The host of a node that may run steps."""
 
     @property
     def computer(self) -> Computer: ...
+
+
+class SatelliteHost(WorkerHost, Protocol):
+    @property
+    def gauge(self) -> Gauge: ...
 
 
 class StationHost(WorkerHost, Protocol):

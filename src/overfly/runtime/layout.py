@@ -47,7 +47,7 @@ class Layout(Struct, frozen=True):
 class Folders(Struct, frozen=True):
     """The paths of what one host keeps on disk.
 
-    A node's core reads only its own folder, the clock and the contact plan.
+    A node's core reads only its own folder and gauge, the clock and the contact plan.
     """
 
     work: Path
@@ -77,6 +77,11 @@ class Folders(Struct, frozen=True):
     @property
     def meters(self) -> Path:
         return (self.record or self.work) / "meters"
+
+    @property
+    def gauges(self) -> Path:
+        """The folder of the batteries' gauges, which are no part of any node's disk."""
+        return self.work / "gauges"
 
     @property
     def credentials(self) -> Path:

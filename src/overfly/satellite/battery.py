@@ -4,9 +4,9 @@ The bus and the standing contacts are paid for whatever happens. Everything else
 step and a booked pass. A task is granted its expected time and a little more. If it runs longer, or the satellite is
 frozen meanwhile, it must ask again, and is given up if the battery cannot bear that.
 
-A satellite that starts does not know what it did before, and cannot trust its disk to say. So it assumes the lowest
-charge that these rules could have left it with, and learns better only as the Sun fills the battery. Its telemetry
-tells ground control, which plans with that figure.
+Every load goes into the battery's gauge before it draws anything. So a restart changes nothing in these books, and
+what ground control booked without knowing of it still fits. Only if the gauge itself is lost does the satellite assume
+the lowest charge that these rules could have left it with.
 """
 
 import math
@@ -31,7 +31,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import BookedPass, Task
-from overfly.model.ports import Host
+from overfly.model.ports import GaugeReading, Host, SatelliteHost
 from overfly.orbits.kernel import Floats
 from overfly.orbits.lru import LruCache
 from overfly.satellite.booked_order import Execution
@@ -42,6 +42,8 @@ _GRACE_BINS = REFILL_BINS // 2
 
 That is over an orbit, so it still runs after work of which the planner did not know.
 """
+_FULL_BINS = REFILL_BINS + _GRACE_BINS + 2
+"""The battery is full at some time in any span of this many bins."""
 _GRANT_S = 15
 """A task is granted this much more than its expected time, and then this much at a time."""
 
@@ -62,7 +64,7 @@ class Load:
 class Battery:
     """Knows the least charge that the battery has, and whether it can bear one more load."""
 
-    def __init__(self, host: Host, fleet: Fleet, contacts: ContactPlan) -> None:
+    def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         node, power = fleet.index[host.name], fleet.capabilities[host.name].power
         assert power is not None
         self._host, self._contacts, self._standing = (
@@ -72,13 +74,20 @@ class Battery:
         )
         self._power, self._limits = power, limits_of(fleet, host.name)
         self._chunks: LruCache[int, Floats] = LruCache(8)
-        self._loads: list[Load] = []
-        self._bin = int(host.now() // BIN_S)
-        self._depth_wh = self._deepest_wh()
+        now_s = host.now()
+        reading = host.gauge.read() or self._worst_reading(fleet.pointing_s + contacts.longest_s)
+        since_s = now_s - _FULL_BINS * BIN_S
+        if max((reading.at_s, *(end_s for _, end_s, _, _ in reading.loads))) < since_s:
+            # The battery has been full since then, and so there is no need to follow it from further back.
+            reading = GaugeReading(since_s, 0, ())
+        self._loads = [
+            Load(start_s, min(end_s, now_s) if is_open else end_s, watts)
+            for start_s, end_s, watts, is_open in reading.loads
+        ]
+        self._bin = int(reading.at_s // BIN_S)
+        self._depth_wh = reading.depth_wh
         """How far below full the battery is when the bin `_bin` begins, at most."""
-        # A pass that the satellite pointed for just before it stopped is paid for too.
-        until_s = host.now() + fleet.pointing_s + contacts.longest_s if self._bin else 0
-        self._loads.append(Load(host.now(), until_s, power.downlink_w, is_booked=False))
+        self._record()
 
     def charge_wh(self) -> float:
         """Return the least charge when the present time bin began, less what ground control cannot know to be due."""
@@ -103,12 +112,18 @@ class Battery:
 
     def take(self, load: Load) -> None:
         self._loads.append(load)
+        self._record()
+
+    def close(self, load: Load, end_s: float) -> None:
+        load.end_s, load.is_open = end_s, False
+        self._record()
 
     def extend(self, load: Load, until_s: float) -> bool:
         """Let a load that is under way last until `until_s`, if the battery can bear that. Return whether it can."""
         if until_s > load.end_s and not self.can_bear(Load(load.end_s, until_s, load.watts)):
             return False
         load.end_s = until_s
+        self._record()
         return True
 
     def take_pass(self, booked: BookedPass) -> bool:
@@ -127,23 +142,30 @@ class Battery:
         self.take(load)
 
         def credit() -> None:
-            load.end_s, load.is_open = contact.end_s, False
+            self.close(load, contact.end_s)
             then()
 
         self._host.at(contact.end_s, credit)
 
-    def _deepest_wh(self) -> float:
-        """Return the greatest depth that the battery can have now, whatever this satellite has done.
+    def _record(self) -> None:
+        loads = tuple((float(k.start_s), float(k.end_s), float(k.watts), k.is_open) for k in self._loads)
+        self._host.gauge.record(GaugeReading(self._bin * BIN_S, float(self._depth_wh), loads))
 
-        It has always kept enough for the standing drain, it will be full again soon, and it has been full at the epoch.
+    def _worst_reading(self, pass_s: float) -> GaugeReading:
+        """Return the worst that a gauge could read now, if a booked pass may last for another `pass_s`.
+
+        The battery has always had enough for the standing drain, it will be full again soon, and it was at the epoch.
         """
-        sums_wh = np.cumsum(self._standing_wh(self._bin, self._bin + REFILL_BINS + _GRACE_BINS + 2))
+        now_s = self._host.now()
+        now = int(now_s // BIN_S)
+        sums_wh = np.cumsum(self._standing_wh(now, now + _FULL_BINS))
         deepest_wh = min(self._limits.on_plan_wh - max(sums_wh.max(), 0), -sums_wh.min())
-        since, power = max(self._bin - REFILL_BINS, 0), self._power
+        since, power = max(now - REFILL_BINS, 0), self._power
         work_wh = (power.capture_w + power.compute_w + power.downlink_w) * BIN_S / HOUR_S
         start_wh = float(self._limits.on_plan_wh if since else 0)
-        flat_out_wh = depth_after(self._standing_wh(since, self._bin) + work_wh, start_wh)
-        return float(max(min(deepest_wh, flat_out_wh), 0))
+        flat_out_wh = depth_after(self._standing_wh(since, now) + work_wh, start_wh)
+        loads = ((now_s, now_s + pass_s, power.downlink_w, False),) if now else ()
+        return GaugeReading(now_s, float(max(min(deepest_wh, flat_out_wh), 0)), loads)
 
     def _settle(self) -> None:
         """Close the books up to the present bin, or to the first in which a load may still change."""
@@ -238,8 +260,8 @@ class Supply:
         return finish_if_borne
 
     def stop(self, execution: Execution) -> None:
-        if load := self._loads.pop(execution, None):
-            load.end_s, load.is_open = min(load.end_s, self._host.now()), False
+        if self._battery and (load := self._loads.pop(execution, None)):
+            self._battery.close(load, min(load.end_s, self._host.now()))
 
     def logged(self) -> dict[str, float]:
         """Return the fields that the event of a finished task has about the battery."""

@@ -41,7 +41,7 @@ from overfly.model.messages import (
 )
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
-from overfly.model.ports import WorkerHost
+from overfly.model.ports import SatelliteHost, WorkerHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery, Supply
 from overfly.satellite.booked_order import Execution
@@ -76,10 +76,12 @@ _ROUNDING = 1e-12
 class Worker(Agent):
     """A node that runs the steps and sends the pieces that its commands list, and reports how that goes."""
 
-    def __init__(self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan) -> None:
+    def __init__(
+        self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan, battery: Battery | None = None
+    ) -> None:
         super().__init__(host, fleet, contacts)
         count = fleet.capabilities[host.name].processors
-        self._battery = Battery(host, fleet, contacts) if fleet.capabilities[host.name].power else None
+        self._battery = battery
         self._supply = Supply(host, self._battery, self)
         if self._battery:
             self.bookings.pay = self._battery.take_pass
@@ -561,8 +563,9 @@ class Worker(Agent):
 class SatelliteCore(Worker):
     """A worker with a camera, which hears of the ground, and reaches it, only through contacts."""
 
-    def __init__(self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan) -> None:
-        super().__init__(host, fleet, contacts)
+    def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
+        battery = Battery(host, fleet, contacts) if fleet.capabilities[host.name].power else None
+        super().__init__(host, fleet, contacts, battery)
         self._copies = CopyKeeper(host, fleet, self.links, self.store, self.custody, self._has_never_left)
         self._signer = Signer(host, on_ground=False)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))

@@ -8,7 +8,7 @@ from typing import Protocol
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Computer, Planners, PlugIns, Records
+from overfly.model.ports import Computer, Gauge, Planners, PlugIns, Records
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -23,6 +23,7 @@ class Machine:
     planners: Planners
     plug_ins: PlugIns
     computer: Computer
+    gauge: Gauge
     signing_key: bytes | None = None
 
     def __init__(

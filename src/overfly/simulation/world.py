@@ -15,6 +15,7 @@ from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
+from overfly.simulation.gauge import MemoryGauge
 from overfly.simulation.machine import Events, Machine
 from overfly.simulation.noise import Noise, Randomness
 from overfly.simulation.planners import SimulatedPlanners
@@ -47,6 +48,7 @@ class World:
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
         self.machines: dict[str, Machine] = {}
+        self._gauges = {satellite.name: MemoryGauge() for satellite in fleet.satellites}
         self.plan_ms: list[float] = []
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
@@ -113,6 +115,7 @@ class World:
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, self.fleet, self.contacts)
         else:
+            machine.gauge = self._gauges[name]
             machine.core = SatelliteCore(machine, self.fleet, self.contacts)
         return machine
 

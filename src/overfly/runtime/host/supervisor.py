@@ -9,6 +9,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -55,6 +56,8 @@ class Supervisor:
             folder.mkdir(parents=True, exist_ok=True)
         folders.link_faults.unlink(missing_ok=True)
         folders.stats.unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(folders.gauges)
         self.deployment = deployment
         self.clock = MissionClock.create(folders.clock, speed, start_s)
         self.link_faults = LinkFaults(folders.link_faults, fleet)

@@ -15,6 +15,7 @@ from overfly.model.ports import Clock, Planners, PlugIns, Records
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk
+from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
 from overfly.runtime.node.terrestrial import Terrestrial
@@ -118,6 +119,7 @@ class ProcessHost:
 class SatelliteProcessHost(ProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         super().__init__(deployment, name, contacts)
+        self.gauge = FileGauge(deployment.folders.gauges / name)
         self.plug_ins = ForkedPlugIns(deployment.fleet)
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation)
 

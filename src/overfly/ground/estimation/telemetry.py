@@ -3,7 +3,7 @@
 The reports are kept in memory only. A new leader sends every command again, and rebuilds them from the answers.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -116,7 +116,7 @@ class JobTelemetry:
 
     def unanswered(self, nodes: Iterable[str]) -> dict[str, frozenset[str]]:
         """Return those of `nodes` that have been sent commands and have never reported, each with their carriers."""
-        every = (self.inherited_paths, *self.command_paths.values())
+        every: tuple[Mapping[str, Iterable[str]], ...] = (self.inherited_paths, *self.command_paths.values())
         silent = (node for node in nodes if node not in self.satellites)
         carriers = {
             node: frozenset[str]().union(*(paths.get(node, ()) for paths in every)) for node in silent

@@ -15,7 +15,7 @@ from overfly.model.fleet import GROUND
 from overfly.model.messages import Command, Holding, Release
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.copies import UNDER_WAY_S
-from overfly.satellite.core import REMIND_S, SWEEP_S
+from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
 from tests.satellite.bench import STORE_MB, Bench

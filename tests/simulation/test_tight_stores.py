@@ -96,7 +96,7 @@ def test_a_step_is_not_placed_again_on_a_satellite_that_stranded_pieces_have_fil
     mask = stage.plan("a").tasks[-1]
     stage.run(mask.start_s + 1 - stage.now_s)
     core = stage.world.machines[mask.node].core
-    monkeypatch.setattr("overfly.satellite.core.evictable", lambda *_: ())  # As if the capture were saved.
+    monkeypatch.setattr("overfly.satellite.worker.evictable", lambda *_: ())  # As if the capture were saved.
     room_mb = stage.world.fleet.satellite.storage_mb - core.store.used_mb
     core.store.add(cut(Output("stranded", "cap", 1), b"1", 1, room_mb - 1, {"cap": 1}, 99_000))
     stage.until("delivered")

@@ -27,7 +27,8 @@ from overfly.model.plan import Reservations
 from overfly.model.ports import PIECES
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import FLAGS, SUNK
-from overfly.satellite.core import SatelliteCore, Worker
+from overfly.satellite.core import SatelliteCore
+from overfly.satellite.worker import Worker
 from overfly.simulation.machine import Machine
 from overfly.simulation.world import World
 from tests.swarm.copies import CopyBound

@@ -23,7 +23,7 @@ from overfly.model.messages import REPORT_PIECES_S, Holding, Telemetry
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
-from overfly.satellite.core import Worker
+from overfly.satellite.worker import Worker
 
 
 class ComputingStation(StationCore, Worker):

@@ -1,0 +1,550 @@
+"""What a satellite shares with a station that takes commands: it carries them out, and reports its state in telemetry.
+
+An attempt runs at most once, whatever happens to the disk. Between restarts, a worker remembers what it has
+run. After a restart it refuses any attempt that was first planned before it started, since it may have run that one
+already.
+"""
+
+import math
+from abc import abstractmethod
+from collections import deque
+from collections.abc import Iterable
+from functools import partial
+
+from overfly.contacts.plan import ContactPlan
+from overfly.dtn.agent import Agent
+from overfly.dtn.hold_ups import log_hold_up
+from overfly.dtn.store import Held, cut
+from overfly.imaging.imager import cloud_in
+from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.fleet import Fleet
+from overfly.model.messages import (
+    EXPIRY_S,
+    ON_TIME_S,
+    Command,
+    Detour,
+    Holding,
+    MissedContact,
+    Release,
+    Report,
+    Run,
+    Sending,
+    StepError,
+    Telecommand,
+    Telemetry,
+)
+from overfly.model.performance import LinkMeasurement, StepMeasurement
+from overfly.model.plan import Output, Task, Transfer
+from overfly.model.ports import WorkerHost
+from overfly.satellite.assignment import Assignment
+from overfly.satellite.battery import Battery, Supply
+from overfly.satellite.booked_order import Execution
+from overfly.satellite.eviction import evictable, has_never_left
+from overfly.satellite.payload import Processor, TaskOutput
+from overfly.satellite.processors import Processors
+from overfly.satellite.unit import Unit
+
+SWEEP_S = 120
+SWEEPS_PER_SCRUB = 4
+REMIND_S = 1800
+"""The interval at which a job is reported again, in case the telecommand that ended it was lost."""
+WAITING_S = 2 * 3600
+"""A job with nothing in the store, and no slot this soon, is only waiting. The periodic work skips it."""
+REMEMBER_END_S = 3 * 3600
+"""Commands and pieces of an ended job are refused for this long."""
+MIN_OVERRUN_S = 1800
+"""How long a plug-in must have run past its step's planned end before it may be stopped for delaying its job."""
+ERROR_CHARACTERS = 300
+TELEMETRY_DELAY_S = 2
+"""Telemetry waits this long, so that events that come together leave in one control bundle."""
+REPEAT_ALARM_S = 6 * 3600
+MEASUREMENTS = 8
+"""Telemetry has at most this many measurements of steps, and as many of contacts."""
+_ROUNDING = 1e-12
+
+
+class Worker(Agent):
+    """A node that runs the steps and sends the pieces that its commands list, and reports how that goes."""
+
+    def __init__(
+        self, host: WorkerHost, fleet: Fleet, contacts: ContactPlan, battery: Battery | None = None
+    ) -> None:
+        super().__init__(host, fleet, contacts)
+        count = fleet.capabilities[host.name].processors
+        self._battery = battery
+        self._supply = Supply(host, self._battery, self)
+        if self._battery:
+            self.bookings.pay = self._battery.take_pass
+        self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
+        self._assignments: dict[str, Assignment] = {}
+        self._ended_s: dict[str, float] = {}
+        self._to_report: dict[str, None] = {}
+        self._missed_contacts: list[MissedContact] = []
+        self._steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
+        self._contacts: deque[LinkMeasurement] = deque(maxlen=MEASUREMENTS)
+        self._telemetry_due = False
+        self._damaged_s = -math.inf
+        self._spooling: set[Output] = set()
+
+    def start(self) -> None:
+        super().start()
+        for job in self.store.jobs:
+            self.report_setback(job)
+        if self.boot_s > 0:
+            self._send_telemetry_soon()
+        self.custody.resume()
+        self._sweep(0)
+
+    def jobs(self) -> list[str]:
+        return sorted({*self._assignments, *self.store.jobs})
+
+    # Commands
+
+    def obey(self, telecommand: Telecommand) -> None:
+        """Carry out a telecommand, and answer it with telemetry."""
+        for job in telecommand.ended:
+            self._end(job)
+        if telecommand.command is not None:
+            self._accept(telecommand.command)
+        elif telecommand.release:
+            self._release(telecommand.release)
+        elif telecommand.spare:
+            self.send_spares(telecommand.spare)
+        elif telecommand.sightings:
+            self.store.note_sightings(telecommand.sightings)
+        else:
+            self._send_telemetry_soon()
+
+    def _accept(self, command: Command) -> None:
+        """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
+        if command.job in self._ended_s:
+            return
+        assignment = self._assignment(command.job)
+        self._report_soon(command.job)
+        if assignment.command is not None and assignment.command.revision >= command.revision:
+            return
+        self.host.log("ordered", job=command.job, revision=command.revision)
+        assignment.follow(command)
+        self.custody.suspect(command.blamed)
+        assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
+        assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
+        # A repair may book a piece's old slots again. That is a new transfer, and the slots have room for only one.
+        wanted = {(s.output, i, s.route, s.issued_s) for s in command.transfers for i in s.pieces}
+        self.custody.cancel(
+            command.job,
+            lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route, w.issued_s) not in wanted,
+        )
+        self._assign(command, assignment.to_run())
+        for transfer in command.transfers:
+            if booked := transfer.route[0].booked_pass(self.host.name, transfer.issued_s):
+                self.bookings.expect(booked, partial(self._is_waiting, transfer))
+        for held in self.store.of_job(command.job):
+            self.custody.keep_if_needed(held)
+        self._send_ready(assignment, *assignment.to_send)
+
+    def _is_waiting(self, transfer: Transfer) -> bool:
+        """Return whether the job's latest command has `transfer`, and its pieces have not been handed to custody."""
+        assignment = self._assignments.get(transfer.output.job)
+        return assignment is not None and transfer in assignment.to_send.get(transfer.output, ())
+
+    def _release(self, release: Release) -> None:
+        """Delete the surplus pieces that `release` names, if that is still safe, and report what is left."""
+        job = release.holdings[0].output.job
+        if job in self._assignments:
+            surplus = self.surplus(release, self._assignments[job])
+            for held in (held for held in surplus if not self._is_being_read(held.piece.output)):
+                self._give_up_routes(held)
+                self.store.release([held])
+            self._report_soon(job)
+
+    def _end(self, job: str) -> None:
+        """Stop the job's tasks, and release all its pieces."""
+        self._stop(job)
+        self.store.release(self.store.of_job(job))
+
+    def _stop(self, job: str) -> None:
+        self._ended_s[job] = self.host.now()
+        self._assignments.pop(job, None)
+        self._to_report.pop(job, None)
+        self._cancel(job)
+        self.custody.forget(job)
+
+    def _active_jobs(self) -> list[str]:
+        """Return the assigned jobs that are not only waiting, or that have waited half their time unreported."""
+        now_s, stored = self.host.now(), self.store.jobs
+        return [
+            job
+            for job, a in self._assignments.items()
+            if a.begins_s - now_s < WAITING_S or a.begins_s - now_s < now_s - a.reported_s or job in stored
+        ]
+
+    def _assignment(self, job: str) -> Assignment:
+        if job not in self._assignments:
+            self._assignments[job] = Assignment(self.host.now())
+        return self._assignments[job]
+
+    # Tasks
+
+    def _assign(self, command: Command, tasks: list[Task]) -> None:
+        self._processors.assign(command, tasks)
+
+    def _cancel(self, job: str) -> None:
+        self._processors.cancel(job)
+
+    def _units(self) -> list[Unit]:
+        return self._processors.units
+
+    def _has_done_all_like(self, task: Task) -> bool:
+        """Return whether the job has no more tasks here of the same kind as `task`: captures, or processing steps."""
+        return self._processors.is_idle_for(task.output.job)
+
+    def _runs(self, job: str) -> list[Run]:
+        return self._processors.runs(job, self._last_useful_s(job))
+
+    def is_product(self, task: Task) -> bool:
+        return task.output.step == self._command_of(task).product
+
+    def made(
+        self,
+        task: Task,
+        data: TaskOutput,
+        size_mb: float,
+        lineage: dict[str, int],
+        event: str,
+        **fields: object,
+    ) -> None:
+        output = task.output
+        is_oversize = size_mb > task.size_mb * (1 + _ROUNDING)
+        if is_oversize:
+            self._assignments[output.job].oversize_mb[output.step] = size_mb
+        if not self.make_room(output.job, size_mb, task):
+            if is_oversize:
+                log_hold_up(self.host.log, "large_output", [self.host.name], [output.job], output)
+            self.drop(task, "store_full")
+            return
+        fields |= self._supply.logged()
+        self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
+        self._assignments[output.job].made[output] = self.host.now()
+        # Transfers name pieces by number, so an output has as many as were planned, and they share its real size.
+        count = self.fleet.artifact(task.size_mb).piece_count
+        lineage = {**lineage, output.step: output.attempt}
+        expires_s = self._command_of(task).expires_s
+        is_product = self.is_product(task)
+        self._keep(
+            task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s, is_oversize, is_product)
+        )
+
+    def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
+        """Store a task's output, in pieces that differ from `label` only in their number and checksum."""
+        assert isinstance(data, bytes)
+        described = label.count, label.output_mb, label.lineage, label.expires_s
+        self.store.add(
+            cut(task.output, data, *described, is_oversize=label.is_oversize, is_product=label.is_product)
+        )
+        self._stored(task, self._assignments[task.output.job])
+
+    def _stored(self, task: Task, assignment: Assignment) -> None:
+        output = task.output
+        if self._has_done_all_like(task):
+            self._report_soon(output.job)
+        self._send_ready(assignment, output)
+        self._processors.advance()
+
+    def drop(self, task: Task, kind: str, detail: str = "") -> None:
+        job, step = task.output.job, task.output.step
+        self.host.log("failure", kind=kind, about=[self.host.name], jobs=[job], step=step, detail=detail)
+        self._assignments[job].dropped.add(task.output)
+        for unit in self._units():
+            unit.pending.pop(task.output, None)
+        self.report_setback(job)
+
+    def give_up(self, execution: Execution, kind: str) -> None:
+        for unit in self._units():
+            if execution in (unit.running, *unit.overrunning.values()):
+                unit.abandon(execution)
+        self.drop(execution.task, kind)
+        for unit in self._units():
+            unit.advance()
+
+    def report_charge(self) -> None:
+        self._send_telemetry_soon()
+
+    def waiting_tasks(self) -> Iterable[Task]:
+        return (task for unit in self._units() for task in unit.pending.values())
+
+    def booked_s(self, task: Task) -> float:
+        return self._command_of(task).booked_s.get(task.output.step, task.issued_s)
+
+    def failed(self, task: Task, why: str) -> None:
+        self._assignments[task.output.job].errors.append(StepError(task.output, why[:ERROR_CHARACTERS]))
+        self.drop(task, "operation_failed", why)
+
+    def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
+        limit = self._command_of(task).cloud_limits.get(task.output.step)
+        if limit is None or (percent := cloud_in(capture)) <= limit.most_percent:
+            return True
+        [source], job = task.inputs, task.output.job
+        assignment, found = self._assignments[job], {"step": source.step, "attempt": source.attempt}
+        self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)
+        assignment.cloudy[source] = percent
+        assignment.dropped.add(task.output)
+        if percent >= limit.keep_below_percent and has_never_left(
+            source, assignment, self.store, self.custody
+        ):
+            self._free([source])
+        self.report_setback(job)
+        return False
+
+    def _command_of(self, task: Task) -> Command:
+        command = self._assignments[task.output.job].command
+        assert command is not None
+        return command
+
+    # The store
+
+    def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
+        """Return whether the store has `size_mb` free for `job`, after evicting outputs if that frees enough.
+
+        If an output here is larger than was booked, it is logged as holding up the jobs that go without.
+        """
+        self.custody.spare_storage.give_way(size_mb)
+        max_used_mb = self.fleet.capabilities[self.host.name].storage_mb - size_mb
+        if self.store.used_mb > max_used_mb:
+            oversize = next(
+                (held.piece.output for held in self.store.everything() if held.piece.is_oversize), None
+            )
+            outputs = dict.fromkeys(evictable(self._assignments, self.store, self.custody, job, ending))
+            sizes_mb = {
+                o: sum(h.piece.size_mb for h in self.store.pieces(o).values())
+                for o in outputs
+                if not self._is_being_read(o)
+            }
+            if self.store.used_mb - sum(sizes_mb.values()) <= max_used_mb:
+                for output, held_mb in sizes_mb.items():
+                    if held_mb and self.store.used_mb > max_used_mb:
+                        self._free([output])
+                        self._report_soon(output.job)
+            if oversize and self.store.used_mb > max_used_mb:
+                log_hold_up(self.host.log, "large_output", [self.host.name], [job], oversize)
+        return self.store.used_mb <= max_used_mb
+
+    def has_spare_room(self, size_mb: float) -> bool:
+        return self.custody.spare_storage.make_room(size_mb)
+
+    def _free(self, outputs: Iterable[Output]) -> None:
+        for output in outputs:
+            if not self._is_being_read(output):
+                self.store.release(self.store.pieces(output).values())
+
+    def _is_being_read(self, output: Output) -> bool:
+        return bool(self._processors.reading(output))
+
+    def _stored_mb(self) -> dict[str, float]:
+        """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting.
+
+        The trail does not count, since it gives way.
+        """
+        trail_mb = self.custody.spare_storage.trail_mb()
+        stored_mb = {
+            job: mb for job in self.store.jobs if (mb := self.store.size_mb(job) - trail_mb[job]) > 1e-6
+        }
+        for job in self._active_jobs():
+            if coming_mb := sum(task.size_mb for task in self._assignments[job].to_run()):
+                stored_mb[job] = stored_mb.get(job, 0.0) + coming_mb
+        return stored_mb
+
+    # Pieces
+
+    def _send_ready(self, assignment: Assignment, *outputs: Output) -> None:
+        """Start sending each waiting transfer of `outputs` whose pieces are all stored on this satellite."""
+        pieces_to_send: list[tuple[Held, SourceRoute]] = []
+        for output in outputs:
+            if output in assignment.to_send and (resting := self.store.resting(output)):
+                here = self.store.pieces(output)
+                for transfer in assignment.launch(output, resting):
+                    pieces_to_send += [(here[i], self._source_route(transfer)) for i in transfer.pieces]
+        if pieces_to_send:
+            self.custody.send(pieces_to_send)
+
+    def _source_route(self, transfer: Transfer) -> SourceRoute:
+        destination = self.fleet.address(transfer.destination)
+        return SourceRoute(self.host.name, destination, transfer.route, transfer.needed_s, transfer.issued_s)
+
+    def wants(self, job: str) -> bool:
+        return job not in self._ended_s
+
+    def needs(self, piece: Piece) -> bool:
+        assignment = self._assignments.get(piece.output.job)
+        return assignment is not None and assignment.uses(piece.output, piece.index)
+
+    def arrived(self, held: Held) -> None:
+        self._send_ready(self._assignment(held.job), held.piece.output)
+        self._processors.advance()
+
+    def kept(self, held: Held) -> None:
+        """Report the copy, so that a repair can use it and this node is told when the job ends."""
+        self._report_soon(held.job)
+
+    def saved(self, output: Output) -> None:
+        assignment = self._assignment(output.job)
+        assignment.saved.add(output)
+        self._free(assignment.unneeded())
+        if output.replaces_another or assignment.is_off_plan:
+            self._report_soon(output.job)
+
+    def detoured(self, detour: Detour) -> None:
+        job = detour.output.job
+        self._assignment(job).detours[detour.key] = detour
+        self.report_setback(job)
+
+    def corrupted(self, held: Held) -> None:
+        for unit in self._processors.reading(held.piece.output):
+            unit.interrupt()
+        if not held.resting:
+            self._give_up_routes(held)
+        self.report_setback(held.job)
+
+    def _give_up_routes(self, held: Held) -> None:
+        """Tell ground control that a piece will not arrive by the routes that it has from here."""
+        for route in held.source_routes:
+            journey = held.piece.output, held.piece.index, route.destination, route.issued_s
+            self.detoured(Detour(*journey, self.host.now(), None, (self.host.name,)))
+
+    @abstractmethod
+    def send_spares(self, holdings: tuple[Holding, ...]) -> None:
+        """Send spare copies of the pieces in `holdings`, for which ground control knows of no other holder."""
+
+    def send_spares_unasked(self) -> None:
+        """Send spare copies of the pieces of whose other holder there has been no word for too long."""
+
+    def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
+        """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
+        return []
+
+    # Telemetry
+
+    @abstractmethod
+    def send_to_ground(self, telemetry: Telemetry) -> None:
+        """Send telemetry on its way to ground control."""
+
+    def measured(self, step: StepMeasurement) -> None:
+        self._steps.append(step)
+
+    def report_setback(self, job: str) -> None:
+        """Record that the job has deviated from its plan on this satellite, and report that in the next telemetry."""
+        self._assignment(job).set_back = True
+        self._report_soon(job)
+
+    def report_lateness(self, job: str) -> None:
+        self._report_soon(job)
+
+    def _report_soon(self, job: str) -> None:
+        self._to_report[job] = None
+        self._send_telemetry_soon()
+
+    def _send_telemetry_soon(self) -> None:
+        if not self._telemetry_due:
+            self._telemetry_due = True
+            self.host.at(self.host.now() + TELEMETRY_DELAY_S, self._send_telemetry)
+
+    def _send_telemetry(self) -> None:
+        overdue = self._overdue()
+        reports = tuple(self._report(job, overdue=job in overdue) for job in self._to_report)
+        telemetry = Telemetry(
+            self.host.name,
+            self.boot_s,
+            self.host.now(),
+            reports,
+            tuple(self._missed_contacts),
+            self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
+            self._stored_mb(),
+            self.store.found_mb(),
+            steps=tuple(self._steps),
+            links=tuple(self._contacts),
+            charge_wh=self._battery.charge_wh() if self._battery else None,
+        )
+        self._steps.clear()
+        self._contacts.clear()
+        self._telemetry_due, self._to_report, self._missed_contacts = False, {}, []
+        self.send_to_ground(telemetry)
+
+    def _report(self, job: str, *, overdue: bool) -> Report:
+        assignment = self._assignment(job)
+        assignment.reported_s = self.host.now()
+        soon_s = self.host.now() + ON_TIME_S
+        runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
+        runs += self._runs(job)
+        return Report(
+            job,
+            revision=assignment.command.revision if assignment.command else 0,
+            on_plan=not (assignment.set_back or assignment.dropped or overdue),
+            held=self.store.holdings(job),
+            runs=tuple(runs),
+            saved=tuple(sorted(assignment.saved)),
+            dropped=tuple(sorted(assignment.dropped)),
+            detours=tuple(assignment.detours.values()),
+            errors=tuple(assignment.errors),
+            cloudy=tuple(assignment.cloudy.items()),
+            oversize_mb=assignment.oversize_mb.copy(),
+            behind=tuple(self._processors.behind(job, runs)),
+            sending=tuple(
+                Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)
+                for held in self.store.of_job(job)
+                for source_route in held.source_routes
+                if held.resting and source_route.detours and not source_route.spare
+            ),
+        )
+
+    def _overdue(self) -> set[str]:
+        """Return the jobs with a step or a transfer that has missed its slot."""
+        now_s = self.host.now()
+        unsent = {job for job, a in self._assignments.items() if now_s > a.send_by_s + ON_TIME_S}
+        return unsent | self._processors.late_jobs()
+
+    def _stop_hopeless_plug_ins(self) -> None:
+        """Stop and fail each plug-in that is still running when ground control is about to give up on its job.
+
+        A plug-in's own time limit is in wall time, so in a fast run the job could fail first, with a reason that does
+        not mention the plug-in.
+        """
+        for unit, execution in self._processors.overrunning():
+            task = execution.task
+            if self.host.now() > max(self._last_useful_s(task.output.job), execution.end_s + MIN_OVERRUN_S):
+                unit.abandon(execution)
+                self.failed(task, f"the plug-in for {task.op} was still running hours after the deadline")
+
+    def _last_useful_s(self, job: str) -> float:
+        """Return the latest time at which a step of `job` can end and leave ground control time to replan the job.
+
+        Return infinity if this satellite has no command for the job.
+        """
+        command, policy = self._assignment(job).command, self.fleet.policy.repair
+        return command.expires_s - EXPIRY_S + policy.grace_s - policy.keep_trying_s if command else math.inf
+
+    def _sweep(self, count: int) -> None:
+        """Run the periodic housekeeping: scrub the store, expire old jobs, repeat reports and retry waiting bundles.
+
+        This makes up for lost control bundles and for pauses. `count` is the number of sweeps so far.
+        """
+        now_s = self.host.now()
+        self.host.at(now_s + SWEEP_S, lambda: self._sweep(count + 1))
+        if count % SWEEPS_PER_SCRUB == 0:
+            self.store.scrub()
+            self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
+        self._stop_hopeless_plug_ins()
+        self.custody.spare_storage.make_room(0)
+        overdue = self._overdue()
+        for job in sorted({*self._active_jobs(), *self.store.jobs}):
+            assignment = self._assignment(job)
+            dated = assignment.command or next((held.piece for held in self.store.of_job(job)), None)
+            if dated is None and job not in self._to_report:
+                del self._assignments[job]
+                self.custody.forget(job)
+            elif dated is not None and now_s > dated.expires_s:
+                self._end(job)
+            elif now_s - assignment.reported_s > REMIND_S or job in overdue:
+                self._report_soon(job)
+        self.send_spares_unasked()
+        self.forwarder.review()
+        self.custody.review()
+        self._processors.advance()

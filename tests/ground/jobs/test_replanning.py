@@ -1,19 +1,20 @@
 """What makes a job be planned again, and what makes it be given up. `one_job.py` has the plan."""
 
+import math
 from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from overfly.ground.jobs.actions import RequestPlan
-from overfly.ground.jobs.events import OutageAnnounced, Started
-from overfly.model.messages import Holding, Run
+from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
+from overfly.model.messages import Holding, MissedContact, Run
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Copy, Output, Refusal
 from overfly.model.policy import RepairPolicy
 from overfly.planning.refusals import OVERCOMMITTED
-from tests.ground.jobs.transcript import LIVE, Transcript, recapture
-from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, uplink
+from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, WITNESS, uplink
 
 POLICY = RepairPolicy()
 NO_ROOM = Refusal("the stores are full")
@@ -278,6 +279,18 @@ def test_no_repair_counts_on_a_trail_once_a_relay_has_lacked_its_copy(is_shed: b
     job.at(400)
     job.hears(RELAY, revision=2, holds=() if is_shed else (Holding(CAPTURE, (0, 1)),))
     assert bool(job.controller.plan_request(asked, 400).progress.trail) != is_shed
+
+
+def test_an_outage_from_before_the_plan_is_no_reason_to_take_a_late_repair() -> None:
+    job = Transcript().start()
+    for witness in (WITNESS, OTHER):
+        job.state.detector.suspect(witness, MissedContact(CAMERA, LIVE.revisions[0].at_s - 1))
+    assert job.on(NodeChanged(CAMERA))[-1] == "plan plan_broken"
+    assert job.actions[-1].by_s == RECORD.due_s
+    assert [said.split()[0] for said in job.planned(NO_ROOM)] == ["timer"]
+    job.goes_down(CAMERA)
+    assert job.timer_fires()[-1] == "plan plan_broken"
+    assert job.actions[-1].by_s == math.inf
 
 
 def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_first() -> None:

@@ -6,7 +6,7 @@ announced, and when its product is overdue. A review estimates the job's state a
 | cause | applies when | the new plan is taken if |
 |---|---|---|
 | `cloudy` | the mask has found a capture too cloudy: see `retakes.py` | it keeps the job on time |
-| `plan_broken` | the product would come late, or never | there is one |
+| `plan_broken` | the product would come late, or never | there is one; on old news of a node, only if it is on time |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
 | `improved` | after a repair, a node or a lost output is back, or a step began early | it is clearly sooner |
@@ -210,9 +210,20 @@ class Replanner:
         request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
         self._setbacks.log(request.cause, self.blamed, live)
         captures = sum(task.target is not None for task in live.plan.tasks)
+        if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
+            return replace(request, by_s=record.due_s - live.unseen_s)
         if is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
             return GiveUp(f"given up after {live.reruns} repairs that ran a step again")
         return request
+
+    def _may_hold(self, live: LiveJob, causes: set[str]) -> bool:
+        """Return whether all that is known against the nodes in `causes` dates from before the plan was made.
+
+        They may have been back by then. So the plan is not given up for one that is late, until one misses a contact.
+        """
+        detector, made_s = self._state.detector, live.revisions[-1].at_s
+        is_old_news = all(node in detector.down and detector.troubled_s(node) < made_s for node in causes)
+        return bool(causes) and is_old_news and self._state.now_s < live.plan.delivery_s
 
     def _if_outage_ahead(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a repair if a planned outage would break the plan.
@@ -349,6 +360,9 @@ class Replanner:
             return self._first_decision(record, live, self._if_good_news)
         if asked.cause == "improved":
             return asked.otherwise
+        if asked.cause == "plan_broken" and asked.by_s < math.inf:
+            self._wait(self._policy.retry_s, then_review=True)
+            return None
         if not asked.settle and (decision := self._out_of_looks(asked, record, live)):
             return decision
         now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause in ("plan_broken", "cloudy")

@@ -26,7 +26,8 @@ from overfly.model.ports import StationHost
 
 REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
-FORWARD_AGAIN_S = 3600
+FORWARD_AGAIN_S = 1800
+"""Any message may be lost, so a station forwards all that it holds again this often."""
 MAX_UNSENT = 5000
 
 

@@ -139,7 +139,9 @@ def _parts(geojson: object, depth: int = 0) -> Iterator[BaseGeometry]:
             try:
                 text = msgspec.json.encode({"type": kind, "coordinates": coordinates})
                 yield from shapely.get_parts(shapely.force_2d(shapely.from_geojson(text)))
-            except (shapely.errors.GEOSException, ValueError, RecursionError):
+            except (shapely.errors.GEOSException, ValueError, RecursionError) as error:
+                if "bad_alloc" in str(error):
+                    raise MemoryError from error
                 raise InputError(
                     f"area: its {kind} cannot be read; `coordinates` must be {_FORMS[kind]}, "
                     "and a position is two numbers: [longitude, latitude]"

@@ -85,6 +85,13 @@ At 100 Mbps the products alone are more than the lines carry, and at most one jo
 planned alike, and either may be the slower. In five more pairs, on paper with churn, processors moved the tail by -2.2 to +2.6 min, and by
 +0.2 on average.
 
+On a whole day with `varied.jsonl`, at `7e066b6`, p95 was 67.0 with processors and 81.7 without. Whole days at twice the load and at 100 Mbps were begun and not finished.
+
+**On real processes the day did not hold.** At `4b75acf` and speed 100, on a host with a load average near 35, it followed the simulation until 13:00, with a p95 of 45.4 so far.
+Then the sites began to overrun, and repairs went from 100 an hour to 800. We stopped it at 16:56, with 757 jobs under way where the simulation has about 400. The leader was at 90% of a core.
+Our guess is that a turn on a line needs a prompt answer from both ends, so a site that lags costs pieces their slots, and each repair makes the leader lag more. That is not traced,
+and no lower speed has been tried.
+
 ## Where the rest lies
 
 Our first guess was the lines, and they are only a part. On one slice, on paper with churn and with bookable antennas, the tail was 51.0. Lines

@@ -98,8 +98,21 @@ slices came with fewer new plans and no change in latency. The main job's p95 wa
 |---|---|---|---|---|---|---|
 | `varied` | 45.8 / 79.0 / 106.0 | 15 | 0 | 2,718 | 5,164 | 91.7% |
 | `varied-double` | 73.1 / 174.7 / inf | 731 | 136 | 7,214 | 16,071 | 90.1% |
+| `wide` | 65.4 / 122.4 / 162.7 | 25 | 32 | 4,237 | 11,934 | 90.5% |
 | `wide --as-mean`, in which nothing varies | 47.7 / 79.3 / 106.5 | 16 | 0 | 2,422 | 4,114 | 92.2% |
 
-Two aims were missed. The varied day's p95 is 1.26 times the main job's, and the aim was 1.2; on a slice, a world that is merely as slow as the mean already has 1.13. And ranges
-that were not used in tuning should have stayed within 1.15 times their mean's world. `narrow` does, at 69.7 against 67.4 on a slice. `wide` does not: its p95 stood at 121 min, or
-1.5 times, when 8,280 of its 9,000 jobs had been delivered. Twice the load does not jam, but 0.8% of its jobs are late.
+These are of `7e066b6`, with the wider margins:
+
+| | p50 / p95 / p99, min | refused | late | jobs planned again | new plans | met their nine-in-ten time |
+|---|---|---|---|---|---|---|
+| the main job | 37.6 / 62.4 / 86.1 | 11 | 0 | 1,786 | 2,822 | 92.3% |
+| `varied --seed 2` | 45.1 / 79.2 / 107.5 | 14 | 1 | 2,540 | 4,470 | 91.4% |
+| `varied --seed 3` | 45.1 / 80.5 / 110.9 | 18 | 1 | 2,514 | 4,537 | 91.4% |
+| `varied-calm` | 41.2 / 67.0 / 86.9 | 5 | 0 | 698 | 925 | 93.4% |
+| `narrow` | 42.7 / 72.4 / 97.4 | 12 | 0 | 2,248 | 3,907 | 92.0% |
+| `narrow --as-mean` | 40.6 / 68.5 / 94.5 | 10 | 0 | 2,087 | 3,534 | 91.8% |
+| `varied` on real processes, at speed 92 of the 100 asked for, which is too slow to count | 46.2 / 79.8 / 111.3 | 14 | 2 | 2,500 | 4,391 | 88.5% |
+
+Two aims were missed. The varied day's p95 is 1.27 to 1.29 times the main job's, and the aim was 1.2; on a slice, a world that is merely as slow as the mean already has 1.13. And ranges
+that were not used in tuning should have stayed within 1.15 times their mean's world. `narrow` does, at 1.06. `wide` does not, at 1.54. New plans are 1.6 times the main job's, and with
+variation alone 7.8% of jobs are planned again. Twice the load does not jam, but 0.8% of its jobs are late.

@@ -199,4 +199,19 @@ Simulated to their end at `53ff74e`, and checked, with `python -m benchmarks ove
 In `benchmarks overload recovery`, admission control was off until 11:00, by when the hour's p95 had reached 180 to 194 min. The fleet was back to normal
 three hours later, and no job failed. That is one seed, and the fleet had only begun to jam.
 
-Not yet played to their end: 36,000 jobs, two more seeds of 27,000, and the double day on real processes.
+At `1929621`, with the double day resampled as before:
+
+| jobs | churn | seed | p50, min | urgent p95 | delivered | refused | failed | late | re-plans | TB | check |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 27,000 | 5% | 1 | 85.9 | 115.3 | 23,413 | 3,587 | 0 | 227 | 17,319 | 263.4 | held |
+| 27,000 | 5% | 2 | 86.2 | 114.5 | 23,495 | 3,505 | 0 | 186 | 16,068 | 262.3 | held |
+| 27,000 | 5% | 3 | 85.5 | 118.8 | 23,402 | 3,598 | 0 | 202 | 16,608 | 259.2 | held |
+| 36,000 | 5% | 1 | 102.0 | 132.6 | 27,534 | 8,466 | 0 | 421 | 21,253 | 286.2 | held |
+
+The README's plot has these, and the days up to 18,000 jobs from the first table.
+
+**On real processes** the double day jammed at first, for a reason that no simulation could show: see `a-slow-leader.md`. At `0e2fef5` and speed 50, of which it
+reached 49.75, it had a p50 of 57.3 min and a p95 of 123.1. 339 jobs were refused, 26 were late and none failed, and the check held.
+
+`overload halved --jobs 27000 --turn-hour 2 --hours 3` was stopped 82 minutes after the loss, with 14 jobs failed and 959 under way, and so was not checked.
+Ten minutes of it then took six to simulate. We did not trace why, and real planners may be as slow after such a loss.

@@ -50,13 +50,13 @@ A day without faults moves more data than one with churn, because link time is t
 | seeds | what broke | |
 |---|---|---|
 | 21122418, 21204464 | a product was called delivered just after one of its two sites had lost its disk | both pass now |
-| 21123350, 21084800 | promise 2: in a sparse fleet, a second copy took 3.2 and 4.8 hours to be made again | open |
+| 21123350, 21084800 | promise 2: in a sparse fleet, a second copy took 3.2 and 4.8 hours to be made again | mended: see `custody.md` |
 | 21231914, 21242253, 21244353 | the invariant that bounds repairs: seven plans for one fault | mended: see `repair.md` |
 
 In the first, the leader had blamed that site for another job's setback three seconds before, and still counted its confirmation. Any blame now voids one.
 The second is the same bug: the site lost its disk at 3,776.8 s, was blamed for another job at 3,810.2 s, and two deliveries followed within 0.6 s.
 At `645d102` it passes with that fix alone. It also passes with `611ce19` alone, which lets the check allow for the write that was under way.
-Of the overloaded seeds, 6 in 240 still break promise 2, on sparse or slow fleets: see `custody.md`.
+Of the overloaded seeds, 6 in 240 then broke promise 2, on sparse or slow fleets: see `custody.md`.
 
 A client's record of some 850,000 calls under faults, on real processes and small fleets, showed no wrong answer. `python -m benchmarks fault_check` found none
 either with seeds 9101 and 9102, but exited with 1, since on 8 cores its last faults struck after its last job. Its jobs and churn now go on until its faults

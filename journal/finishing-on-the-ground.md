@@ -92,6 +92,10 @@ Then the sites began to overrun, and repairs went from 100 an hour to 800. We st
 Our guess is that a turn on a line needs a prompt answer from both ends, so a site that lags costs pieces their slots, and each repair makes the leader lag more. That is not traced,
 and no lower speed has been tried.
 
+**A known false refusal.** If a step is far too slow for any satellite, and the station below the first overflight is avoided, the job can be refused for
+processors although another station could run it in time. The fleet of `tests/cluster/test_ground.py` shows it when puertollano is avoided. That test once met it because the leader
+avoided a site whose first heartbeat had not come yet, which it no longer does. The search itself is not mended.
+
 ## Where the rest lies
 
 Our first guess was the lines, and they are only a part. On one slice, on paper with churn and with bookable antennas, the tail was 51.0. Lines

@@ -112,7 +112,8 @@ These are of `7e066b6`, with the wider margins:
 | `narrow` | 42.7 / 72.4 / 97.4 | 12 | 0 | 2,248 | 3,907 | 92.0% |
 | `narrow --as-mean` | 40.6 / 68.5 / 94.5 | 10 | 0 | 2,087 | 3,534 | 91.8% |
 | `varied` on real processes, at speed 92 of the 100 asked for, which is too slow to count | 46.2 / 79.8 / 111.3 | 14 | 2 | 2,500 | 4,391 | 88.5% |
+| the same at `d5aeb95` and speed 75, which it held | 45.5 / 78.3 / 107.7 | 14 | 1 | 2,441 | 4,282 | 90.3% |
 
-Two aims were missed. The varied day's p95 is 1.27 to 1.29 times the main job's, and the aim was 1.2; on a slice, a world that is merely as slow as the mean already has 1.13. And ranges
+Two aims were missed. The varied day's p95 is 1.25 to 1.29 times the main job's, and the aim was 1.2; on a slice, a world that is merely as slow as the mean already has 1.13. And ranges
 that were not used in tuning should have stayed within 1.15 times their mean's world. `narrow` does, at 1.06. `wide` does not, at 1.54. New plans are 1.6 times the main job's, and with
 variation alone 7.8% of jobs are planned again. Twice the load does not jam, but 0.8% of its jobs are late.

@@ -173,3 +173,34 @@ see the end of `overload.md`.
 - At most 1% refused on other maps: 1.5 to 2.0%. On such maps the hottest place gets more captures than its cameras can take.
 - No job re-planned that did not depend on a missed window: the check counts two.
 - At ten times Kestrel, a median plan of at most twice Kestrel's: 2.4 times in one run, and 1.5 in the next.
+
+## After variation, ground processing and flight limits
+
+The three busiest hours on real processes, `094abe9` and `4b75acf` in turn on a machine that ran nothing else. The check held on all six.
+
+| | p95, min | refused | planning p50, ms | CPU, s | speed, of 120 |
+|---|---|---|---|---|---|
+| `094abe9` | 66.9, 66.6, 68.7 | 2, 2, 4 | 45, 42, 41 | 3,102, 2,996, 2,886 | 116.9, 118.4, 117.8 |
+| `4b75acf` | 70.4, 66.8, 66.9 | 2, 3, 2 | 47, 43, 45 | 3,233, 2,874, 2,896 | 113.9, 118.5, 117.3 |
+
+The first new run was too slow to count. There is no clear difference, except that the new code took a fifth more memory in each pair. Neither has speed to spare at the peak.
+The whole main job was simulated, with a p95 of 62.4 min and 11 refusals at `7e066b6`, and has not been run again on real processes.
+
+The swarm played 179,760 new ordinary seeds: 26,880 at `d4dd9b3`, 64,560 at `7e066b6` and 88,320 at `bb6d2f2`. Six failed.
+
+| seeds | what broke | |
+|---|---|---|
+| 22115090 | promise 5: a new leader did not know which station had lost a command of an earlier revision | mended: those carriers are now in the records |
+| 24104487, 24352522 | promise 5: on old news of an outage, a plan that would have held was given up for a late one | mended: such a repair must be on time |
+| 23816069 | promise 2: a product's piece was on one site for 2.05 hours while messages were being lost | mended: stations forward again every half hour, and not every hour |
+| 23104355 | promise 1: a product had one copy for 3.4 hours | open; it passes now, but only because the run has changed |
+| 23006594 | the invariant that bounds repairs: seven plans for one fault | open, and not traced |
+
+In 23104355 the fleet has one control site and two other stations. For two of those hours both were down, which the check does not allow for. In the 84 minutes before, messages were
+being lost, and the scrubber came to that product only once. We guessed that it had passed over a station which was unheard for a moment, and a rule for that changed nothing.
+
+Of some 9,000 seeds with overload, variation, ground processors, flight limits or cloud, these remain. 60710227 and 45710135 broke the bound on repairs, and the second passes now for a reason
+that we did not trace. In 60710325 a job that waits for daylight was admitted late, after an outage, and began only after the run's limit.
+
+An independent client and judge, written from the contract, recorded 631,000 calls under 882 faults in 15 runs on real processes, the last and shortest at `b480224`. No promise was broken.
+They found that a satellite sent pieces which it had released, which is mended.

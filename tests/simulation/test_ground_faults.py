@@ -10,7 +10,7 @@ from overfly.ground.network.messages import Forward
 from overfly.ground.products.scrubber import ROUND_S
 from overfly.ground.products.store import output_of
 from overfly.ground.site import SiteCore
-from overfly.ground.station import FORWARD_AGAIN_S
+from overfly.ground.station import FORWARD_AGAIN_S, StationCore
 from overfly.model.future import spawn
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.noise import Noise
@@ -269,3 +269,15 @@ def test_a_site_is_silent_only_once_it_has_had_time_to_speak(
     stage = Stage(tmp_path, chain())
     stage.run(1000)
     assert len(stage.all("failure", kind="station_silent")) == is_silent
+
+
+def test_no_plan_avoids_a_site_whose_first_heartbeat_may_still_come(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    late, send = "singapore", StationCore.send_heartbeat
+    monkeypatch.setattr(StationCore, "send_heartbeat", lambda core: core.host.name == late or send(core))
+    stage = Stage(tmp_path, chain())
+    stage.run(40)
+    assert late not in stage.ground_control.state.to_avoid()
+    stage.run(300)
+    assert late in stage.ground_control.state.to_avoid()

@@ -80,6 +80,8 @@ class FleetState:
 
     def unreachable_stations(self) -> set[str]:
         """Return the stations whose heartbeats are missing, and were already when this site surely still led."""
+        if self.now_s < self.wall(SILENT_WALL_S):
+            return set()  # The fleet has only just started, and a first heartbeat may still be on its way.
         led_s, heard_s = self.term.confirmed_s - self.wall(2 * BEAT_WALL_S), self.membership.heard_s
         silent = {station for station in self.membership.silent() if heard_s(station) <= led_s}
         if self.now_s - self.term.since_s < self.wall(SILENT_WALL_S):

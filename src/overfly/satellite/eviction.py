@@ -32,7 +32,7 @@ def evictable(
         (assignment, output)
         for assignment in assignments.values()
         for output in assignment.made
-        if has_never_left(output, assignment, store, custody)
+        if is_only_here(output, assignment, store, custody)
     ]
     for assignment in assignments.values():
         yield from assignment.unneeded_inputs()
@@ -41,11 +41,10 @@ def evictable(
         yield from (output for assignment, output in only_here if assignment.is_off_plan)
 
 
-def has_never_left(output: Output, assignment: Assignment, store: Store, custody: Custody) -> bool:
-    """Return whether `output` was made here and has never been sent, so that it has had no second holder."""
+def is_only_here(output: Output, assignment: Assignment, store: Store, custody: Custody) -> bool:
+    """Return whether `output` has never left, and no spare of it has been sent or is waiting to be."""
     return (
-        output in assignment.made
+        assignment.has_never_left(output)
         and not custody.has_copied(output)
-        and all(transfer.output != output for transfer in assignment.launched)
         and not any(held.source_routes for held in store.pieces(output).values())
     )

@@ -39,7 +39,7 @@ from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery, Supply
 from overfly.satellite.booked_order import Execution
-from overfly.satellite.eviction import evictable, has_never_left
+from overfly.satellite.eviction import evictable, is_only_here
 from overfly.satellite.payload import Processor, TaskOutput
 from overfly.satellite.processors import Processors
 from overfly.satellite.unit import Unit
@@ -288,9 +288,7 @@ class Worker(Agent):
         self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)
         assignment.cloudy[source] = percent
         assignment.dropped.add(task.output)
-        if percent >= limit.keep_below_percent and has_never_left(
-            source, assignment, self.store, self.custody
-        ):
+        if percent >= limit.keep_below_percent and is_only_here(source, assignment, self.store, self.custody):
             self._free([source])
         self.report_setback(job)
         return False

@@ -72,3 +72,27 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [RPC](rpc.md) | one typed way for processes to call each other, and why it is not gRPC |
 | [benchmarks](benchmarks.md) | which are kept, and the commit that has the rest |
 | [simulation speed](simulation-speed.md) | how a simulation is spread over cores, what limits it, and what did not help |
+
+## Bugs
+
+One page for each: how it showed, its cause, the fix, the test that shows it, and what the fix cost.
+
+### Lost data
+
+| | |
+|---|---|
+
+### Wrong answers
+
+| | |
+|---|---|
+
+### Security holes, crashes and hangs
+
+| | |
+|---|---|
+
+### Other broken promises
+
+| | |
+|---|---|

@@ -96,3 +96,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |

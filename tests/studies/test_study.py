@@ -54,7 +54,9 @@ def test_a_run_gives_what_overfly_simulate_does_and_is_checked(tmp_path):
 def test_after_ctrl_c_the_same_command_does_only_the_runs_that_are_missing(tmp_path):
     options = (*SHORT, "--quick", "--seeds", 2, "--variant", "faster: op.*.mb_per_s *= 2", "--out", tmp_path)
     command = [sys.executable, "-m", "overfly", "study", *map(str, options), "--cores", "1"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as first:
+    # A command at a terminal hears Ctrl-C. One that a background shell starts would inherit that shell's deafness.
+    at_a_terminal = ["env", "--default-signal=INT"]
+    with subprocess.Popen([*at_a_terminal, *command], stderr=subprocess.PIPE, text=True) as first:
         next(line for line in first.stderr if "1/4 runs done" in line)
         first.send_signal(signal.SIGINT)
         said = first.stderr.read()

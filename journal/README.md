@@ -91,6 +91,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [a data folder with outputs of an earlier form was accepted](bug-old-outputs-accepted.md) | format 2, and when a folder in format 1 is taken over |
 
 ### Other broken promises
 

@@ -5,9 +5,14 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec import msgpack
 
+from overfly.dtn.store import Held, cut
 from overfly.model.errors import InputError
-from overfly.runtime.data_format import check_format
+from overfly.model.plan import Output
+from overfly.model.ports import PIECES
+from overfly.runtime.data_format import FORMAT, check_format
+from overfly.runtime.durable import write_with_spare
 from overfly.runtime.launch.up import up
 from overfly.runtime.layout import Folders
 from overfly.runtime.node.disk import SqliteDisk
@@ -42,3 +47,27 @@ def test_a_missing_or_damaged_format_file_is_mended_and_a_later_format_is_refuse
     (tmp_path / "format").write_text("99\n")
     with pytest.raises(InputError, match="is in format 99"):
         check_format(tmp_path, folders)
+
+
+def in_format_1(data: Path, *, is_product: bool) -> Folders:
+    """Make a folder in which one node holds a piece."""
+    folders = Folders(data / "disks", data / "events", data / "logs")
+    ((piece, content),) = cut(Output("a", "cap", 1), b"pixels", 1, 1, {}, 9000, is_product=is_product)
+    with closing(SqliteDisk(folders.node("a-000"))) as disk:
+        disk.put(PIECES, "1", msgpack.encode(Held("1", piece, True, [])), content)
+        disk.sync()
+    write_with_spare(data / "format", b"1\n")
+    return folders
+
+
+def test_a_folder_with_outputs_of_an_earlier_form_is_refused_untouched(tmp_path: Path) -> None:
+    folders = in_format_1(tmp_path, is_product=False)
+    before = contents(tmp_path)
+    with pytest.raises(InputError, match=r"is in format 1,.* on a-000.* let its jobs end"):
+        check_format(tmp_path, folders)
+    assert before.items() <= contents(tmp_path).items()
+
+
+def test_a_folder_in_format_1_with_only_products_is_taken_over(tmp_path: Path) -> None:
+    check_format(tmp_path, in_format_1(tmp_path, is_product=True))
+    assert (tmp_path / "format").read_bytes() == FORMAT

@@ -54,6 +54,11 @@ _SCRUB_BYTES = 8_000_000
 _NO_PIECES: dict[int, Held] = {}
 
 
+def is_of_product(label: bytes) -> bool:
+    """Return whether the piece that has `label` on a disk says that it belongs to a product."""
+    return _decode(label).piece.is_product
+
+
 def is_intact(piece: Piece, data: bytes) -> bool:
     return bool(google_crc32c.value(data) == piece.crc32c)
 

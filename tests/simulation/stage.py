@@ -8,6 +8,7 @@ from overfly.ground.network.messages import Downlinked
 from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
 from overfly.model.messages import Telemetry
+from overfly.model.plan import Output
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
 from overfly.workloads.faults import Fault, Kind
@@ -46,6 +47,14 @@ def slow_join() -> Json:
     waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"))
     waits["steps"][1] |= {"lat": 5, "lon": 160, "min_sun_elevation_deg": 60}
     return waits | {"deadline_s": 30000}
+
+
+def early_and_late_capture(until: str) -> Json:
+    """The first capture can be taken only `until` that time of day, and then waits for the second for hours."""
+    waits = job("a", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), size_mb=200)
+    waits["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", f"2027-01-04T{until}:00Z"]}
+    waits["steps"][1] |= {"lon": 40, "window": ["2027-01-04T07:00:00Z", "2027-01-04T09:00:00Z"]}
+    return waits | {"deadline_s": 12 * 3600}
 
 
 class Stage(Trial):
@@ -119,6 +128,11 @@ class Stage(Trial):
             for held in machine.core.store.of_job(key)
             if held.piece.output.step == step and (held.resting or held.source_routes)
         }
+
+    def holders_by_piece(self, output: Output, count: int) -> list[set[str]]:
+        """The living nodes that have each of the `count` pieces of `output`, in a relay's trail or otherwise."""
+        stores = {name: machine.core.store for name, machine in self.world.machines.items() if machine.alive}
+        return [{name for name, store in stores.items() if i in store.pieces(output)} for i in range(count)]
 
     def keeps_every_promise(self) -> Outcome:
         outcome = self.judge()

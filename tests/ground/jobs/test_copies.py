@@ -1,5 +1,6 @@
 """Which copies of one job's capture ground control has deleted. `one_job.py` has the plan, put off for some hours."""
 
+from functools import partial
 from itertools import combinations
 
 from msgspec.structs import replace
@@ -9,7 +10,8 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.model.messages import Holding, Sending
-from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, PLAN, PRODUCT, Ground
+from tests.ground.jobs.transcript import recapture
+from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, OTHER, PLAN, PRODUCT, Ground
 
 SLOW = replace(PLAN, delivery_s=20_000)
 OTHERS = FLEET.names[5:10]
@@ -80,3 +82,17 @@ def test_every_copy_of_an_output_goes_once_its_reader_is_saved() -> None:
     assert not ground.frees()
     ground.hears(MERGER, saved=(PRODUCT,))
     assert ground.frees() == {CAMERA, MERGER}
+
+
+def test_an_attempt_is_not_superseded_by_one_that_was_saved_and_has_lost_a_holder_since() -> None:
+    ground, again = Owner(), recapture(2, 600)
+    attempts, capture = Attempts(ground.state, ground.telemetry), again.tasks[0].output
+    attempts.replaced.add(CAPTURE)
+    ground.at(750)
+    for holder in (OTHER, OTHERS[0]):
+        ground.telemetry.add(*ground.report(holder, holds=(Holding(capture, (0, 1)),), saved=(capture,)))
+    ground.goes_down(OTHERS[0])
+    assert not attempts.supersede(again, partial(ground.copies.is_safe, again))
+    ground.at(760)
+    ground.state.detector.hear(OTHERS[0], 0, 760)
+    assert attempts.supersede(again, partial(ground.copies.is_safe, again))

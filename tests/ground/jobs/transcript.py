@@ -60,7 +60,11 @@ class Transcript(Ground):
         return Awaited(self.clock.now_s + ROUND_TRIP_S, frozenset({way.station}))
 
     def on(self, event: events.Event) -> list[str]:
-        self.actions = self.controller.handle(event)
+        self.actions = [
+            action
+            for given in self.controller.handle(event)
+            for action in (given.actions if isinstance(given, act.IfStillLeading) else [given])
+        ]
         self.timer = next((action for action in self.actions if isinstance(action, act.SetTimer)), self.timer)
         writes = (a for a in self.actions if isinstance(a, act.Save | act.SaveEnd | act.MarkLogged))
         self.write = next(writes, self.write)

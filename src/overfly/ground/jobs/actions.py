@@ -37,6 +37,15 @@ class SendToStation(Struct):
     message: Message
 
 
+class IfStillLeading(Struct):
+    """Carry out these actions once the records have confirmed that this site still leads, and otherwise never.
+
+    They follow from no write, so nothing else would stop a deposed leader that acts on a plan which has been replaced.
+    """
+
+    actions: tuple["Action", ...]
+
+
 class SetTimer(Struct):
     """Send the controller a `TimerFired` event with this `serial` at the time `at_s`."""
 
@@ -96,6 +105,7 @@ Action = (
     | LogFailure
     | SendToSatellite
     | SendToStation
+    | IfStillLeading
     | SetTimer
     | AnswerCancellations
     | RequestPlan

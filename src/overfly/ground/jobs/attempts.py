@@ -1,5 +1,7 @@
 """Tracks the step attempts that repairs have replaced, until each is superseded."""
 
+from collections.abc import Callable
+
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Log
@@ -27,20 +29,21 @@ class Attempts:
         self.revival.given_up(replaced)
         return any(map(self._may_have_run, replaced))
 
-    def supersede(self, plan: Plan) -> list[Log]:
+    def supersede(self, plan: Plan, is_safe: Callable[[Output], bool]) -> list[Log]:
         """Mark a replaced attempt as superseded once the step's new attempt is saved, and return the events to log.
 
         Until then, the replaced attempt may be the step's only saved result. One that may yet be revived is kept too,
-        and so is a cloudy capture, for which the job may yet settle.
+        and so is a cloudy capture, for which the job may yet settle. `is_safe` tells whether a new attempt that was
+        once saved has lost no holder since.
         """
         if not self.replaced:
             return []
         chosen = {task.output for task in plan.tasks}
-        saved = {output.step for output in chosen if output in self._telemetry.saved}
+        saved = {output.step: output for output in chosen if output in self._telemetry.saved}
         outputs = sorted(
             o
             for o in self.replaced - chosen - self._telemetry.cloudy.keys()
-            if o.step in saved and not self.revival.is_awaited(o)
+            if o.step in saved and not self.revival.is_awaited(o) and is_safe(saved[o.step])
         )
         self.replaced.difference_update(outputs)
         self.superseded.update(outputs)
@@ -48,8 +51,11 @@ class Attempts:
         return [Log("superseded", {"step": output.step, "attempt": output.attempt}) for output in outputs]
 
     def reported(self, report: Report, plan: Plan) -> None:
-        """Take note of attempts that an earlier leader replaced. Only their holders' reports tell of those."""
-        held = {holding.output for holding in report.held} - self.superseded
+        """Take note of attempts that an earlier leader replaced. Only their holders' reports tell of those.
+
+        An attempt has the number of the revision that planned it. So one beyond this plan's is a later leader's.
+        """
+        held = {h.output for h in report.held if h.output.attempt <= plan.revision} - self.superseded
         self.replaced |= held.difference(task.output for task in plan.tasks)
 
     def _may_have_run(self, task: Task) -> bool:

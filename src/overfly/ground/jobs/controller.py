@@ -2,14 +2,17 @@
 
 `handle` takes one event and returns the actions to carry out. The controller does no I/O itself, so a test can drive
 it line by line. It is the only writer of its job's records and has one write or plan under way at a time. Nothing is
-said to a satellite, a station or a client before the records have it.
+said to a satellite, a station or a client before the records have it. An order that follows from no write, such as
+one to delete data, waits until the records have confirmed that this site still leads.
 
 Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from enum import Enum, auto
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -201,6 +204,14 @@ class JobController:
         self.state = state
         self._actions += actions
 
+    @contextmanager
+    def _if_still_leading(self) -> Iterator[None]:
+        """Put the actions that are added within this context behind the fence."""
+        first = len(self._actions)
+        yield
+        if fenced := tuple(self._actions[first:]):
+            self._actions[first:] = [act.IfStillLeading(fenced)]
+
     def _start(self, *, is_inherited: bool) -> None:
         if self.record.ended:
             return self._announce_end()
@@ -276,7 +287,8 @@ class JobController:
         plan, request = self.live.plan, None
         self._collection.pursue(plan)
         if plan.sites:
-            self._commands.send_due()
+            with self._if_still_leading():
+                self._commands.send_due()
             if self._fleet_state.now_s >= self._replanner.next_review_s(plan):
                 request = self._replanner.review_lines(self.record, self.live)
         return self._decide(request) if request else self._wait()
@@ -391,10 +403,12 @@ class JobController:
 
     def _follow(self) -> None:
         """Carry on with the plan: repeat unanswered commands, free surplus copies, and update the job's status."""
-        self._commands.send_due()
-        self._actions += self._attempts.supersede(self.live.plan)
-        for node, order in self._copies.release_orders(self.live.plan).items():
-            self._commands.send(node, order)
+        plan = self.live.plan
+        with self._if_still_leading():
+            self._commands.send_due()
+            self._actions += self._attempts.supersede(plan, partial(self._copies.is_safe, plan))
+            for node, order in self._copies.release_orders(plan).items():
+                self._commands.send(node, order)
         status = self._reported_status()
         if UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status):
             self._enter(

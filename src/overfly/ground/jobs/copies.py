@@ -123,6 +123,15 @@ class Copies:
 
     # Too many
 
+    def is_safe(self, plan: Plan, output: Output) -> bool:
+        """Return whether one of the plan's outputs, which was once saved, still has two holders or needs none."""
+        [task] = (task for task in plan.tasks if task.output == output)
+        nodes = {task.node, *self._telemetry.satellites, *(t.destination for t in plan.transfers)}
+        was_out = (self._state.detector.was_out(node, task.start_s, self._state.now_s) for node in nodes)
+        if not any(was_out) or output in self._unneeded(plan):
+            return True
+        return JobEstimate(self._state, plan, self._telemetry).fewest_holders(output) >= 2
+
     def release_orders(self, plan: Plan) -> dict[str, Telecommand]:
         """Return, by satellite, the orders to delete pieces that are not needed or have too many holders.
 

@@ -10,6 +10,7 @@ from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.dependents import Dependents
+from overfly.ground.jobs.fence import OrderFence
 from overfly.ground.jobs.movable import MovableJobs
 from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.pass_schedule import PassSchedule
@@ -47,6 +48,7 @@ class JobRunner:
         self.vacating = Vacating(host, state, writer, committer, uplinks)
         self.movable = MovableJobs(self.controllers)
         self._dependents = Dependents()
+        self._fence = OrderFence(state, writer)
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
@@ -105,7 +107,10 @@ class JobRunner:
         return self._endings[key]
 
     def handle(self, controller: JobController, event: events.Event) -> None:
-        for action in controller.handle(event):
+        self._perform_all(controller, controller.handle(event))
+
+    def _perform_all(self, controller: JobController, actions: Iterable[act.Action]) -> None:
+        for action in actions:
             self._perform(controller, action)
 
     def _perform(self, controller: JobController, action: act.Action) -> None:
@@ -117,6 +122,8 @@ class JobRunner:
                 self._uplinks.send(action.satellite, action.telecommand, action.way)
             case act.SendToStation():
                 self._uplinks.tell(action.station, action.message)
+            case act.IfStillLeading():
+                self._fence.add(partial(self._perform_all, controller, action.actions))
             case act.Log():
                 self._host.log(action.event, job=key, **action.fields)
             case act.LogFailure():

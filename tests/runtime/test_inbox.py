@@ -16,13 +16,13 @@ def test_a_flood_of_telemetry_delays_neither_heartbeats_nor_confirmations(
     async def scenario() -> None:
         handled: list[msg.Message] = []
         now_s = 0.0
-        box = inbox.Inbox(handled.append, lambda: now_s)
+        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: now_s)
         for message in flood:
-            box.hear(msg.encode(message))
+            box.hear("troll", msg.encode(message))
         await asyncio.sleep(0)
         now_s = 30
-        box.hear(msg.encode(report))
-        box.hear(msg.encode(beat))
+        box.hear("troll", msg.encode(report))
+        box.hear("troll", msg.encode(beat))
         assert box.backlog_s == 30
         for _ in range(12):
             await asyncio.sleep(0)

@@ -210,7 +210,7 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
 
     async def scenario(held: ExitStack) -> None:
         addresses = lay_out_locally(fleet, held).addresses("terrestrial")
-        heard, rejected = asyncio.Queue[bytes](), asyncio.Queue[str]()
+        heard, rejected = asyncio.Queue[tuple[str, bytes]](), asyncio.Queue[str]()
         reject = Rejections(lambda _, why, **__: rejected.put_nowait(why))
         senders: list[str] = []
 
@@ -222,7 +222,7 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
             return Terrestrial(name, addresses, cut, Identity(folder, name, reject))
 
         oregon = station("oregon", keys)
-        oregon.start(heard.put_nowait)
+        oregon.start(lambda *said: heard.put_nowait(said))
         _, stranger = await asyncio.open_connection(*addresses["oregon"])
         stranger.write(frame(b"svalbard") + frame(b"from a stranger"))
         assert (await rejected.get()).startswith("TLS")
@@ -233,10 +233,10 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
         assert await rejected.get() == "a-000 has no business here"
 
         station("svalbard", posing(keys, "singapore", "svalbard")).tell("oregon", bytes(3_000_000))
-        assert await heard.get() == bytes(3_000_000)
+        assert await heard.get() == ("singapore", bytes(3_000_000))
         assert senders[-1] == "singapore"
 
-        station("svalbard", satellites).start(heard.put_nowait)
+        station("svalbard", satellites).start(lambda *said: heard.put_nowait(said))
         oregon.tell("svalbard", b"not for a satellite")
         assert await rejected.get() == "a-000 answered for svalbard"
         assert heard.empty()

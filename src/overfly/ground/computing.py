@@ -37,6 +37,11 @@ class ComputingStation(StationCore, Worker):
         self.custody.sequence = round(1000 * self.boot_s) << 20
         self._unreported: set[str] = set()
 
+    def awaits(self, sender: str, message: msg.Message) -> bool:
+        if isinstance(message, msg.TurnAnswer):
+            return self.line.awaits(message.turn_id, sender)
+        return super().awaits(sender, message)
+
     def handle(self, message: msg.Message) -> None:
         match message:
             case msg.Order():

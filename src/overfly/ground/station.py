@@ -12,6 +12,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.store import Held, is_intact
 from overfly.ground.network import messages as msg
+from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.products.large_transfer import LargeProductTransfer
@@ -23,6 +24,7 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
+from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
@@ -59,8 +61,22 @@ class StationCore(Agent):
     def tell(self, station: str, message: msg.Message) -> None:
         self.host.tell(station, msg.encode(message))
 
-    def hear(self, message: bytes) -> None:
-        self.handle(msg.decode(message))
+    def hear(self, sender: str, encoded: bytes) -> None:
+        if (message := self.read(sender, encoded)) is not None:
+            self.handle(message)
+
+    def read(self, sender: str, encoded: bytes) -> msg.Message | None:
+        """Decode a message from the station `sender`. Return None if it is rejected, or is an answer to nothing."""
+        try:
+            message = vetted(self.fleet, sender, encoded, self.host.now())
+        except Implausible as error:
+            self.host.reject("terrestrial", sender, str(error))
+            return None
+        return message if self.awaits(sender, message) else None
+
+    def awaits(self, sender: str, message: msg.Message) -> bool:
+        """Return False for an answer unless it is from the station that was asked. Other messages come unasked."""
+        return not isinstance(message, msg.Reply) or self.calls.awaits(message.call_id, sender)
 
     def handle(self, message: msg.Message) -> None:
         match message:

@@ -26,7 +26,7 @@ class Terrestrial:
         if not self.connected(sender, station):
             return
         machine = self._machines[station]
-        hear = partial(cast(StationCore, machine.core).hear, message)
+        hear = partial(cast(StationCore, machine.core).hear, sender, message)
         delays_s = self._randomness.delays_s()
         for delay_s in (0.0,) if delays_s is None else delays_s:
             arrival_s = (

@@ -17,7 +17,7 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
             Terrestrial(name, addresses, lambda a, b: cut, identity_of(name))
             for name in ("oregon", "svalbard")
         )
-        oregon.start(heard.put_nowait)
+        oregon.start(lambda _, message: heard.put_nowait(message))
 
         async def first_heard_of_many(message: bytes) -> bytes:
             while heard.empty():
@@ -34,7 +34,7 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
         assert heard.empty()
         assert await heard.get() == b"to itself"
 
-        svalbard.start(heard.put_nowait)
+        svalbard.start(lambda _, message: heard.put_nowait(message))
         await first_heard_of_many(b"up")
         messages = [b"", bytes(3_000_000), *(b"%d" % i for i in range(500))]
         for message in messages:

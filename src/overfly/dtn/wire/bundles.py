@@ -11,8 +11,6 @@ the destination of the whole route are in a private extension block.
 """
 
 import itertools
-import math
-from collections.abc import Iterable
 from datetime import UTC, datetime
 from functools import lru_cache
 from urllib.parse import quote
@@ -25,8 +23,15 @@ from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
 from overfly.dtn.wire.errors import WireError as WireError
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.plan import Route
+from overfly.model.fleet import Fleet
+from overfly.model.vetting import (
+    Implausible,
+    check_nodes,
+    check_piece,
+    check_route,
+    check_source_route,
+    check_times,
+)
 
 LABEL_BLOCK = 192
 ENVELOPE_BLOCK = 193
@@ -51,7 +56,7 @@ class Codec:
         self._custody_block = fleet.settings.custody_block
         if self._custody_block in (0, PAYLOAD, LABEL_BLOCK, ENVELOPE_BLOCK):
             raise InputError(f"[overfly] custody_block: type {self._custody_block} is taken; try 13 or 194")
-        self._names = fleet.index
+        self._fleet = fleet
         self._epoch_s = fleet.epoch.timestamp() - _DTN_EPOCH.timestamp()
         self._source = _endpoint(node)
         self._mine = (self._source, _endpoint(node, _SERVICE))
@@ -108,37 +113,23 @@ class Codec:
 
     def _control_bundle(self, envelope: bytes, body: bytes) -> ControlBundle:
         bundle = blocks.read(envelope, ControlBundle, "envelope")
-        self._check(
-            "envelope", bundle.route, (bundle.source, bundle.destination, *bundle.avoid), [bundle.expires_s]
-        )
+        try:
+            check_nodes(self._fleet, (bundle.source, bundle.destination, *bundle.avoid), or_ground=True)
+            check_route(self._fleet, bundle.route)
+            check_times(bundle.expires_s, or_never=True)
+        except Implausible as error:
+            raise WireError(f"envelope: {error}") from None
         return replace(bundle, body=body)
 
     def _data_bundle(self, label: bytes, request: bytes, data: bytes) -> DataBundle:
         sequence = blocks.read(request, custody.CustodyRequest, "custody block").sequence
         content = blocks.read(label, _Label, "label")
-        piece, source_route = content.piece, content.source_route
-        names = (source_route.origin, source_route.destination, *source_route.avoid)
-        times_s = [piece.expires_s, source_route.needed_s, source_route.issued_s]
-        self._check("label", source_route.route, names, times_s)
-        if not (0 <= piece.index < piece.count and 0 <= piece.output_mb < math.inf):
-            raise WireError(
-                f"label: there is no piece {piece.index} of {piece.count} in {piece.output_mb} MB"
-            )
-        counts = piece.count, piece.crc32c, piece.output.attempt, source_route.detours
-        if max(map(abs, (*counts, *piece.lineage.values()))) >= 2**63:
-            raise WireError("label: a number is out of range")
-        if not source_route.route:
-            raise WireError("label: the route is empty")
-        return DataBundle(piece, source_route, data, sequence)
-
-    def _check(self, place: str, route: Route, names: Iterable[str], times_s: list[float]) -> None:
-        for name in (*names, *(hop.to for hop in route)):
-            if name not in self._names and name != GROUND:
-                raise WireError(f"{place}: no node is called {name[:80]!r}")
-        for hop in route:
-            times_s += (hop.opens_s, hop.start_s, hop.end_s, hop.booked_until_s)
-        if any(map(math.isnan, times_s)):
-            raise WireError(f"{place}: a time is not a number")
+        try:
+            check_piece(content.piece)
+            check_source_route(self._fleet, content.source_route)
+        except Implausible as error:
+            raise WireError(f"label: {error}") from None
+        return DataBundle(content.piece, content.source_route, data, sequence)
 
 
 def overhead_bytes(bundle: Bundle) -> int:

@@ -35,6 +35,7 @@ from overfly.model.job import Answer
 from overfly.model.messages import MissedContact, Telecommand, Telemetry
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.trail import TOPICS, count_key
+from overfly.model.vetting import Implausible, check_telemetry
 
 JOBS_PER_READ = 250
 """How many live jobs a new leader loads in one read of the records.
@@ -141,7 +142,7 @@ class Leader:
     def handle(self, message: msg.Message) -> None:
         match message:
             case msg.Downlinked():
-                if (telemetry := self._uplinks.signer.open_telemetry(message.body)) is not None:
+                if (telemetry := self._read_telemetry(message.body)) is not None:
                     self._take_telemetry(telemetry)
             case msg.StationTelemetry():
                 self._take_station_telemetry(message.telemetry)
@@ -207,6 +208,16 @@ class Leader:
         return answer_cancel(record)
 
     # Telemetry
+
+    def _read_telemetry(self, body: bytes) -> Telemetry | None:
+        """Return a satellite's telemetry, or None unless it is signed and can be true."""
+        if (telemetry := self._uplinks.signer.open_telemetry(body)) is not None:
+            try:
+                check_telemetry(self.state.fleet, telemetry, self._host.now())
+            except Implausible as error:
+                self._host.reject("control_bundle", telemetry.node, str(error))
+                return None
+        return telemetry
 
     def _take_telemetry(self, telemetry: Telemetry) -> None:
         node, self._telemetry_s = telemetry.node, self._host.now()

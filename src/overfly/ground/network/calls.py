@@ -59,6 +59,10 @@ class Calls:
     def reply(self, request: Request, answer: Answer) -> None:
         self._tell(request.caller, Reply(request.call_id, answer))
 
+    def awaits(self, call_id: str, station: str) -> bool:
+        """Return whether `station` has been asked in that call, and has yet to answer."""
+        return call_id in self.pending and self.pending[call_id][0] == station
+
     def replied(self, reply: Reply) -> None:
         if reply.call_id in self.pending:
             self.pending.pop(reply.call_id)[1].resolve(reply.answer)

@@ -21,14 +21,12 @@ from itertools import count
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import SILENT_WALL_S
-from overfly.ground.network.messages import Slot
+from overfly.ground.network.messages import TURN_S, Slot
 from overfly.model.bundles import DataBundle
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import Host
 
-TURN_S = 2.0
-"""The longest turn."""
 IDLE_WAIT_S = 0.5
 """How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
 CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
@@ -107,6 +105,10 @@ class Line:
         ready_s = max(now_s, slot.start_s) if slot else now_s
         self.queue.append(_Queued(crossing, slot, ready_s, duration_s, duration_s))
         self._advance()
+
+    def awaits(self, turn_id: str, station: str) -> bool:
+        """Return whether `station` has been asked for that turn, and has yet to answer."""
+        return turn_id in self._turns and self._turns[turn_id].queued.crossing.peer == station
 
     def answered(self, answer: msg.TurnAnswer) -> DataBundle | None:
         """Take the answer to a turn. If it says that the receiver has the piece already, return that."""

@@ -1,4 +1,7 @@
-"""The messages that stations send each other over the terrestrial network. Any of them may be lost."""
+"""The messages that stations send each other over the terrestrial network. Any of them may be lost.
+
+`border.py` says who may send which.
+"""
 
 from typing import Literal
 
@@ -98,6 +101,10 @@ class Slot(Struct, frozen=True, array_like=True):
         if other is None:
             return True
         return self.issued_s > other.issued_s and self.start_s < other.end_s and other.start_s < self.end_s
+
+
+TURN_S = 2.0
+"""The longest turn on a line."""
 
 
 class AskTurn(_Message, frozen=True):

@@ -17,10 +17,15 @@ TURN_WALL_S = 0.01
 
 
 class Inbox:
-    """Decodes the messages that come over the terrestrial network, and passes them to `handle`."""
+    """Passes the messages that come over the terrestrial network to `handle`, if `read` lets them in."""
 
-    def __init__(self, handle: Callable[[msg.Message], None], now: Callable[[], float]) -> None:
-        self._handle, self._now = handle, now
+    def __init__(
+        self,
+        read: Callable[[str, bytes], msg.Message | None],
+        handle: Callable[[msg.Message], None],
+        now: Callable[[], float],
+    ) -> None:
+        self._read, self._handle, self._now = read, handle, now
         self._from_stations: deque[tuple[float, msg.Message]] = deque()
         self._telemetry: deque[tuple[float, msg.Message]] = deque()
         self._is_due = False
@@ -31,8 +36,10 @@ class Inbox:
         queues = (self._from_stations, self._telemetry)
         return max((self._now() - queue[0][0] for queue in queues if queue), default=0)
 
-    def hear(self, encoded: bytes) -> None:
-        match message := msg.decode(encoded):
+    def hear(self, sender: str, encoded: bytes) -> None:
+        match message := self._read(sender, encoded):
+            case None:
+                return None
             case msg.StationReport():
                 self._from_stations.append((self._now(), message))
             case msg.Downlinked() | msg.StationTelemetry():

@@ -177,7 +177,7 @@ class NodeProcess:
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, count, on_ground=on_ground)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
-            self._inbox = Inbox(core.handle, host.now)
+            self._inbox = Inbox(core.read, core.handle, host.now)
             host.network.start(self._inbox.hear)
         core.start()
         await host.radio.start(core)

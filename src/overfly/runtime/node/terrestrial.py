@@ -52,8 +52,8 @@ class Terrestrial:
         self._peers = {station: _Peer() for station in addresses}
         self.on_stream: Handler | None = None
 
-    def start(self, hear: Callable[[bytes], None]) -> None:
-        """Start listening for other stations. `hear` is called with each message, but never before this returns."""
+    def start(self, hear: Callable[[str, bytes], None]) -> None:
+        """Start listening for other stations. `hear` gets each sender and message, but never before this returns."""
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
         self._server = asyncio.create_task(
@@ -63,7 +63,7 @@ class Terrestrial:
     def tell(self, station: str, message: bytes) -> None:
         peer = self._peers[station]
         if station == self._name:
-            asyncio.get_running_loop().call_soon(self._hear, message)
+            asyncio.get_running_loop().call_soon(self._hear, station, message)
         elif self._cut(self._name, station):
             peer.waiting.clear()
             if peer.writer is not None:
@@ -113,4 +113,4 @@ class Terrestrial:
                     await self.on_stream(sender, reader, writer)
                 return
             # Deliver in a loop callback, so that an exception in the core crashes the node and not just this task.
-            asyncio.get_running_loop().call_soon(self._hear, message)
+            asyncio.get_running_loop().call_soon(self._hear, sender, message)

@@ -1,0 +1,61 @@
+"""A plain station that has been taken over says what only others may say."""
+
+from pathlib import Path
+
+from overfly.ground.network import messages as msg
+from overfly.model.job import Answer, Delivery
+from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
+from overfly.model.plan import Output
+from tests.simulation.stage import Stage, chain
+
+PRODUCT = Delivery("ortho", {"ortho": 1}, "0" * 64, 1)
+
+
+def under_way(folder: Path, shape: str = "five-sites") -> tuple[Stage, str]:
+    """Return a fleet with one job under way, and a station that is no control site."""
+    stage = Stage(folder, chain(), shape=shape)
+    stage.until("booked")
+    return stage, next(station.name for station in stage.world.fleet.stations if not station.control)
+
+
+def say(stage: Stage, sender: str, to: str, message: msg.Message | bytes) -> None:
+    stage.world.terrestrial.tell(sender, to, message if isinstance(message, bytes) else msg.encode(message))
+
+
+def test_a_plain_station_is_not_believed_in_anothers_name_or_role(tmp_path: Path) -> None:
+    stage, plain = under_way(tmp_path)
+    leader, task, now_s = stage.leader(), stage.plan("a").tasks[-1], stage.now_s
+    site = next(site for site in stage.world.fleet.sites if site != leader)
+    failed = Report("a", 1, False, (), (), (), (), (), (StepError(task.output, "made up"),))
+    lies = [
+        b"\xc1",
+        msg.Cancel(site, "1", "a", "bo"),
+        msg.Cancel(plain, "2", "a", "bo"),
+        msg.SetPause(plain, "3", "forged", "bo"),
+        msg.Fetch(plain, "4", "a", PRODUCT),
+        msg.FetchPiece(plain, "5", task.output, 0),
+        msg.FetchSegment("nobody", "6", 0),
+        msg.Heartbeat(site, now_s, now_s),
+        msg.Heartbeat(plain, 0, now_s, term=10**6, claim=10**6),
+        msg.StationTelemetry(Telemetry(task.node, 0, now_s, (failed,), ())),
+        msg.StationReport(plain, "a", now_s, (msg.Arrival(Output("a", "ortho", 1), (0,), 1, PRODUCT),)),
+        msg.Alarm(plain, "product_lost", [], ["a"], now_s),
+        msg.Ended("a", None),
+        msg.BookedPasses((10**6, 0), ()),
+        msg.Order(Telecommand(Command("a", 10**9, (), (), {}, "ortho", 10**9, {}))),
+    ]
+    for lie in lies:
+        say(stage, plain, leader, lie)
+    stage.keeps_every_promise()
+    assert len(stage.all("rejected", service="terrestrial", caller=plain)) == len(lies)
+    assert stage.record("a").status == "delivered"
+
+
+def test_a_call_is_answered_only_by_the_station_that_was_asked(tmp_path: Path) -> None:
+    stage, plain = under_way(tmp_path)
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    calls = stage.world.machines[site].core.calls
+    answer = calls.ask(stage.leader(), 4, msg.AskRuns, "a")
+    stage.world.machines[site].core.hear(plain, msg.encode(msg.Reply([*calls.pending][-1], Answer(418))))
+    stage.run(5)
+    assert answer.result().code == 200

@@ -82,6 +82,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | | |
 |---|---|
 | [deposed leader deleted data](bug-deposed-leader-deleted-data.md) | orders that follow from no write had no fence |
+| [one control site](bug-one-control-site.md) | a job was acknowledged on one disk |
 
 ### Wrong answers
 

@@ -197,3 +197,11 @@ def test_an_element_file_gives_titles_by_which_variants_may_name_satellites(tmp_
 def test_a_fleet_without_a_crosslink_table_has_no_terminals():
     fleet = parse_fleet(re.sub(r"(?s)\[crosslink\].*?\n\n", "", TEXT), KESTREL.parent)
     assert fleet.most_terminals == 0 and fleet.settings == kestrel().settings
+
+
+def test_a_fleet_with_one_control_site_is_refused() -> None:
+    """It would acknowledge a job that is on one disk."""
+    two, one = (TEXT.replace(", control = true", "", fewer) for fewer in (3, 4))
+    assert len(parse_fleet(two, KESTREL.parent).sites) == 2
+    with pytest.raises(InputError, match=r"only one station .* add `control = true`"):
+        parse_fleet(one, KESTREL.parent)

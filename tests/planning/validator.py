@@ -54,9 +54,7 @@ class Validator:
             self._check_pass(plan, booked)
         product = chosen[job.product]
         places = plan.sites if self.fleet.ground else [GROUND]
-        assert len(set(plan.sites) & set(self.fleet.product_sites) - request.avoid) == 2 * bool(
-            self.fleet.ground
-        )
+        assert len(set(plan.sites) & set(self.fleet.sites) - request.avoid) == 2 * bool(self.fleet.ground)
         down_s = max(resting[product.output, i][place] for i in self.pieces(product) for place in places)
         assert math.isclose(plan.delivery_s, down_s, abs_tol=1)
         assert plan.delivery_s <= request.due_s - (0 if progress else 60)

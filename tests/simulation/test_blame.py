@@ -344,7 +344,7 @@ def test_product_sites_that_are_blamed_for_a_delivery_are_asked_once_more(
     whole = Arrival(controller.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
 
     def product_sites_say_so(at_s: float) -> bool:
-        for product_site in stage.world.fleet.product_sites[:2]:
+        for product_site in stage.world.fleet.sites[:2]:
             stage.ground_control.handle(StationReport(product_site, "a", at_s, (whole,)))
         stage.run(5)
         return stage.record("a").ended
@@ -364,7 +364,7 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     controller.live = replace(controller.live, plan=replace(plan, is_repaired=True))
     arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)
     whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
-    for product_site in stage.world.fleet.product_sites[:2]:
+    for product_site in stage.world.fleet.sites[:2]:
         stage.ground_control.handle(StationReport(product_site, "a", stage.now_s, (whole,)))
     stage.until("delivered")
     assert arrival_s > stage.now_s + 10

@@ -100,7 +100,7 @@ def test_stations_on_both_sides_of_a_partition_receive_the_product(tmp_path: Pat
     assert len({event["sha256"] for event in stage.all("delivered")}) == 1
 
 
-@pytest.mark.parametrize("shape", ["five-sites", "one-site"])
+@pytest.mark.parametrize("shape", ["five-sites", "sites-only"])
 @pytest.mark.parametrize("kind", ["dropout", "corrupt"])
 def test_a_lost_copy_of_a_product_is_made_again(tmp_path: Path, shape: str, kind: Kind) -> None:
     stage = Stage(tmp_path, chain(), shape=shape)

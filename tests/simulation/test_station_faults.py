@@ -1,7 +1,11 @@
 """Stations that are cut off or lost while orders go up and products come down."""
 
 from pathlib import Path
+from typing import Any
 
+import pytest
+
+from overfly.dtn.store import Held, Store
 from overfly.workloads.faults import Fault
 from tests.simulation.stage import Stage, chain, job
 
@@ -22,12 +26,23 @@ def test_a_new_leader_sends_no_order_through_a_site_that_has_long_been_silent(tm
         assert silent not in stage.plan(f"at{lon}").nodes()
 
 
-def test_a_job_whose_product_is_down_but_can_get_no_second_copy_fails_in_the_end(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain(), shape="one-site")
+def test_a_job_whose_product_is_down_but_can_get_no_second_copy_fails_in_the_end(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Every site but the leader has a disk that takes no piece, and antennas that hear nothing."""
+    stage = Stage(tmp_path, chain(), shape="sites-only")
     stage.until("captured")
-    site, *others = (station.name for station in stage.world.fleet.stations)
-    stage.strike("dropout", *others)
+    site, take = stage.leader(), Store.take
+    others = [other for other in stage.world.fleet.sites if other != site]
+
+    def take_unless_at_another_site(store: Store, *piece: Any) -> Held | None:
+        is_refused = any(store is stage.world.machines[other].core.store for other in others)
+        return None if is_refused else take(store, *piece)
+
+    monkeypatch.setattr(Store, "take", take_unless_at_another_site)
+    stage.strike("blackout", *others)
     stage.until("stored", node=site, step="ortho")
+    stage.strike("blackout", site)
     stage.keeps_every_promise()
     assert stage.record("a").status == "failed"
 

@@ -106,7 +106,7 @@ SHAPES = {
     "sparse": Shape(8, 2, sites=3, stations=3, terminals=1, range_km=6500),
     "tight": Shape(15, 5, sites=3, stations=3, storage_mb=4000),
     "slow": Shape(12, 3, sites=3, stations=4, crosslink_mbps=25, down_mbps=40),
-    "one-site": Shape(16, 4, sites=1, stations=3),
+    "sites-only": Shape(16, 4, sites=3, stations=3),
 }
 BOOKING_SHAPES = {
     "crowded": Shape(48, 6, sites=3, stations=4, bookable=1),
@@ -117,7 +117,9 @@ GROUND_SHAPES = {
     "ground": SHAPES["five-sites"]._replace(processors=(2, 2, 2, 2, 2)),
     "ground-slow-lines": SHAPES["dense"]._replace(processors=(1, 3, 1), backhaul_mbps=60),
     "ground-outpost": SHAPES["slow"]._replace(processors=(0, 0, 0, 2), speedup=3, backhaul_mbps=300),
-    "ground-one-site": SHAPES["one-site"]._replace(processors=(1, 1, 4), speedup=50, backhaul_mbps=10_000),
+    "ground-sites-only": SHAPES["sites-only"]._replace(
+        processors=(1, 1, 4), speedup=50, backhaul_mbps=10_000
+    ),
     "ground-crowded": BOOKING_SHAPES["crowded"]._replace(processors=(2, 2, 2), backhaul_mbps=400),
     "ground-sparse": SHAPES["sparse"]._replace(processors=(1, 1, 1), speedup=1, backhaul_mbps=200),
     "ground-lines-only": SHAPES["tight"]._replace(processors=(0,), backhaul_mbps=100),
@@ -167,7 +169,7 @@ FLIGHT_SHAPES = {
     "flight": SHAPES["five-sites"]._replace(slew=_slew(1.8, 2), tables=_power(280, 100)),
     "sluggish": SHAPES["dense"]._replace(slew=_slew(0.25, 20)),
     "small-battery": SHAPES["dense"]._replace(slew=_slew(1, 5), tables=_power(400, 100, work_w=200)),
-    "weak-array": SHAPES["one-site"]._replace(tables=_power(190, 600, work_w=150)),
+    "weak-array": SHAPES["sites-only"]._replace(tables=_power(190, 600, work_w=150)),
     "costly-passes": BOOKING_SHAPES["crowded"]._replace(tables=_power(330, 100, work_w=120, downlink_w=300)),
     "mixed": BOOKING_SHAPES["crowded"]._replace(slew=_slew(1.8, 2), tables=_power(280, 100) + _VARIANTS),
     "mixed-sparse": SHAPES["five-sites"]._replace(tables=_VARIANTS.replace("array_w", "# array_w")),

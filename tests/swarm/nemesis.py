@@ -229,11 +229,11 @@ class Nemesis:
             return
         if node in self._fleet.sites and self._would_strand_the_records(fault):
             return
-        if node in self._fleet.product_sites and (for_good or kind in (*WIPES, "corrupt")):
+        if node in self._fleet.sites and (for_good or kind in (*WIPES, "corrupt")):
             if not self._may_harm_site(fault):
                 return
             self._site_harmed_until_s = fault.at + (for_s or 0) + REPAIR_S
-            if node in self._fleet.sites and kind in WIPES:
+            if kind in WIPES:
                 self._wiped.add(node)
                 self._world.timeline.at(fault.at + POLL_S, lambda: self._await_repair(node))
         if for_good:
@@ -265,8 +265,8 @@ class Nemesis:
         return wipes and 2 * len(self._wiped | {fault.node}) > len(sites)
 
     def _may_harm_site(self, fault: Fault) -> bool:
-        machines, sites = self._world.machines, self._fleet.product_sites
-        if self._fleet.sites == (fault.node,) or self._trial.now_s < self._site_harmed_until_s:
+        machines, sites = self._world.machines, self._fleet.sites
+        if self._trial.now_s < self._site_harmed_until_s:
             return False
         if len(set(sites) - self._gone - {fault.node}) < 2 or self._would_wipe_most_sites(fault):
             return False

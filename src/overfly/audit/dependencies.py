@@ -138,7 +138,7 @@ class Dependencies:
             waits.append(Span(self.left_orbit_s, log.ended_s))
         if log.ending == "failed":
             waits += [Span(*spell) for spell in audit.outages.without_control if spell[1] > log.submitted_s]
-        for station in audit.fleet.product_sites:
+        for station in audit.fleet.sites:
             self._served[station] += waits
         plans = log.all(Booked)
         for plan, following in zip(plans, [*plans[1:], None], strict=False):

@@ -98,7 +98,7 @@ class Products:
     def _wrong_copies(
         self, parts: list[Part], decided_s: float, delivered_s: float, acceptor: str
     ) -> str | None:
-        audit, wanted = self._audit, min(2, len(self._audit.stations))
+        audit, wanted = self._audit, 2
         remade_s: dict[tuple[str, float], float] = {}
         for part in parts:
             sites = assumed_holders(audit, part, decided_s, acceptor) | part.holders(delivered_s - SKEW_S)

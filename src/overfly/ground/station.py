@@ -143,7 +143,7 @@ class StationCore(Agent):
         self.store.release(self.store.of_job(job))
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:
-        if self.host.name in self.fleet.product_sites:
+        if self.host.name in self.fleet.sites:
             self.products.accept(job, delivery)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
@@ -226,7 +226,7 @@ class StationCore(Agent):
     def _whole(self, output: Output) -> Delivery | None:
         """Return the `Delivery` for `output` if this is a product site with all its pieces, or else None."""
         label = self.store.label(output)
-        if label is None or self.host.name not in self.fleet.product_sites:
+        if label is None or self.host.name not in self.fleet.sites:
             return None
         if self.fleet.settings.is_large(label.output_mb):
             return self._large.whole(output, lambda: self._report_holdings(output.job))
@@ -272,7 +272,7 @@ class StationCore(Agent):
 
     def send_heartbeat(self) -> None:
         beat = self.heartbeat()
-        if self.host.name in self.fleet.product_sites:
+        if self.host.name in self.fleet.sites:
             # Only a control site can become the leader, so only control sites get the list of nodes that are down.
             whole, brief = msg.encode(beat), msg.encode(replace(beat, down={}, suspicions=()))
             for station in self.fleet.stations:

@@ -440,13 +440,8 @@ class Fleet(Struct, frozen=True, dict=True):
 
     @cached_property
     def sites(self) -> tuple[str, ...]:
-        """The control sites."""
+        """The control sites, which hold the job records and the delivered products. There are at least two."""
         return tuple(s.name for s in self.stations if s.control)
-
-    @cached_property
-    def product_sites(self) -> tuple[str, ...]:
-        """The stations that store delivered products: the control sites, or all stations if there is only one site."""
-        return self.sites if len(self.sites) > 1 else tuple(s.name for s in self.stations)
 
     @property
     def margin_s(self) -> float:

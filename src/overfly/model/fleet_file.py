@@ -97,9 +97,10 @@ class _FleetFile(Table, frozen=True, kw_only=True):
             raise ValueError(
                 'give the satellites in exactly one way: as `shell = [...]` or as `elements = "FILE"`'
             )
-        if not any(station.control for station in self.stations):
+        if (sites := sum(station.control for station in self.stations)) < 2:
             raise ValueError(
-                "no station holds the job records; add `control = true` to one, three or five of them"
+                f"{'only one' if sites else 'no'} station holds the job records, but a job must be on two disks "
+                "before it is acknowledged; add `control = true` to three or five stations"
             )
         if self.ground is None and (station := next((s for s in self.stations if s.processors), None)):
             raise ValueError(

@@ -85,9 +85,8 @@ class FleetState:
         led_s, heard_s = self.term.confirmed_s - self.wall(2 * BEAT_WALL_S), self.membership.heard_s
         silent = {station for station in self.membership.silent() if heard_s(station) <= led_s}
         if self.now_s - self.term.since_s < self.wall(SILENT_WALL_S):
-            silent.intersection_update(
-                self.fleet.product_sites
-            )  # Other stations send heartbeats only once they know the new leader.
+            # Other stations send heartbeats only once they know the new leader.
+            silent.intersection_update(self.fleet.sites)
         return silent
 
     def silent_since_s(self) -> dict[str, float]:

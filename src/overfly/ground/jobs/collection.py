@@ -57,7 +57,7 @@ class Collection:
         confirmed = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
         for _, delivery in confirmed:
             sites = tuple(site for site, other in confirmed if other == delivery)
-            if len(sites) >= min(2, len(state.fleet.product_sites)):
+            if len(sites) >= 2:
                 return replace(delivery, sites=sites) if state.fleet.ground else delivery
         return None
 

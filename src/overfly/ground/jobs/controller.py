@@ -374,7 +374,7 @@ class JobController:
 
     def _issue_commands(self, *, use_reserved_routes: bool) -> None:
         plan, fleet = self.live.plan, self._fleet_state.fleet
-        nodes = sorted(plan.nodes() | set(fleet.product_sites) - set(fleet.sites))
+        nodes = sorted(plan.nodes())
         fields: dict[str, object] = {
             "nodes": nodes,
             "revision": plan.revision,

@@ -28,7 +28,7 @@ class FirstTries:
 
     def __init__(self, host: Host, fleet: Fleet, hears: Callable[[str], bool]) -> None:
         self._host = host
-        self._product_sites = fleet.product_sites
+        self._sites = fleet.sites
         self._hears = hears
         self._troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
         """When each station was last found to have been unable to serve."""
@@ -71,8 +71,8 @@ class FirstTries:
         If a product site is unreachable, this station is included, since it may be the one that is cut off.
         """
         troubled = {name for name, at_s in self._troubled_s.items() if at_s >= time_s}
-        unreachable = {site for site in self._product_sites if not self._hears(site)}
-        ours = {name for name in troubled if name in nodes or name in self._product_sites}
+        unreachable = {site for site in self._sites if not self._hears(site)}
+        ours = {name for name in troubled if name in nodes or name in self._sites}
         return ours | unreachable | ({self._host.name} if unreachable else set())
 
     def _earliest_s(self, time_s: float) -> float:

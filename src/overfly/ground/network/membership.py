@@ -23,7 +23,6 @@ class Membership:
     def __init__(self, host: Host, fleet: Fleet) -> None:
         self._host = host
         self._sites = fleet.sites
-        self._product_sites = fleet.product_sites
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
@@ -37,7 +36,7 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
-        is_known_site = beat.station in self._boot_s and beat.station in self._product_sites
+        is_known_site = beat.station in self._boot_s and beat.station in self._sites
         if is_known_site and not self.hears(beat.station):
             self.missed(beat.station)
         if beat.boot_s > self._boot_s.get(beat.station, 0):
@@ -84,7 +83,7 @@ class Membership:
 
     def live_product_sites(self) -> dict[str, float]:
         """Return the product sites that are up, and when each started."""
-        return {site: self._boot_s[site] for site in self._product_sites if self.hears(site)}
+        return {site: self._boot_s[site] for site in self._sites if self.hears(site)}
 
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
@@ -110,8 +109,8 @@ def product_sites_in_order(
     sync for every piece.
     """
 
-    def rank(product_site: str) -> tuple[bool, bool, bool, bytes]:
+    def rank(product_site: str) -> tuple[bool, bool, bytes]:
         weight = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
-        return product_site not in chosen, product_site not in sites, product_site == sites[0], weight
+        return product_site not in chosen, product_site == sites[0], weight
 
     return sorted(product_sites, key=rank)

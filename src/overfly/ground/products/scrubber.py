@@ -3,8 +3,7 @@
 A product belongs at the first two product sites that are up, in an order that is hashed from its job's key.
 Where lines are limited, the sites to which it was delivered come first, so that it need not move. Each
 control site verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced
-without any list of copies to maintain. A fleet's only control site also does this for the plain stations, which cannot
-read the records.
+without any list of copies to maintain.
 
 The work of a routine round does not grow with history. It reads the products of the jobs that are still in the
 records, and those of the next few thousand jobs in the archive. The whole archive is checked only when a product
@@ -211,11 +210,10 @@ class Scrubber:
             True,
         )
         was_here = self._products.has(key)
-        for site in product_sites:
-            if site not in self._fleet.sites or (site == name and (reading or not was_here)):
-                secured &= await self._products.secure_at(site, key, delivery)
+        if name in product_sites and (reading or not was_here):
+            secured = await self._products.ensure_copy(key, delivery)
         self._fetched += not was_here and self._products.has(key)
-        if secured and len(product_sites) == min(2, len(self._fleet.product_sites)):
+        if secured and len(product_sites) == 2:
             self.short_of_a_copy.discard(key)
         else:
             self.short_of_a_copy.add(key)
@@ -237,4 +235,4 @@ class Scrubber:
 
     def _usual_sites(self, key: str, delivery: Delivery) -> list[str]:
         """Return the two sites at which the product of job `key` belongs while all are up."""
-        return product_sites_in_order(key, self._fleet.product_sites, self._fleet.sites, delivery.sites)[:2]
+        return product_sites_in_order(key, self._fleet.sites, self._fleet.sites, delivery.sites)[:2]

@@ -178,7 +178,7 @@ class ProductStore:
         for answer in [self._calls.ask(site, FETCH_WALL_S, Fetch, key, delivery) for site in sites]:
             if (await answer).code != 404:
                 return None
-        return Absence(tuple(site for site in self._fleet.product_sites if site not in sites))
+        return Absence(tuple(site for site in self._fleet.sites if site not in sites))
 
     async def ensure_copy(self, key: str, delivery: Delivery) -> bool:
         """Make sure that this station has an intact copy of the product, and return whether it does.
@@ -220,7 +220,7 @@ class ProductStore:
         """
         sites = self._membership.product_sites(key, delivery.sites)[:2]
         kept = [await self.secure_at(site, key, delivery) for site in sites]
-        return sum(kept) >= min(2, len(self._fleet.product_sites))
+        return sum(kept) >= 2
 
     async def _secure_large(self, key: str, delivery: Delivery, parts: range) -> bool:
         """Verify or fetch a large product, and return whether it is intact here. Concurrent calls share one result."""

@@ -26,7 +26,7 @@ def deliver(draft: Draft, by_s: int) -> int:
     if not problem.stations.lanes:
         down_s = draft.bring(product, problem.ground, 0, by_s)
         return down_s - problem.hop_guard_s if down_s < NEVER else NEVER
-    while len(sites := draft.brought_to(product)) < min(2, len(problem.fleet.product_sites)):
+    while len(sites := draft.brought_to(product)) < 2:
         artifact = draft.artifact(product)
         if (site := _next_site(draft, artifact, list(sites), by_s)) is None:
             return NEVER

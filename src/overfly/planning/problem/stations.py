@@ -53,7 +53,7 @@ def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], has_pr
     processors = resources.count[PROCESSOR] * usable
     if fleet.ground is None:
         return Stations(0, 0.0, 1, 0, False, resources.speedup, processors, is_site)
-    is_site[[fleet.index[site] for site in fleet.product_sites]] = True
+    is_site[[fleet.index[site] for site in fleet.sites]] = True
     lanes, can_process = int(resources.count[LINE_IN, -1]), bool(processors[len(fleet.satellites) :].any())
     lane_mb_per_s = fleet.ground.backhaul_mbps / 8 / lanes
     batch_s = math.ceil(fleet.batch_mb / lane_mb_per_s)

@@ -127,8 +127,11 @@ class Copies:
         """Return whether one of the plan's outputs, which was once saved, still has two holders or needs none."""
         [task] = (task for task in plan.tasks if task.output == output)
         nodes = {task.node, *self._telemetry.satellites, *(t.destination for t in plan.transfers)}
-        was_out = (self._state.detector.was_out(node, task.start_s, self._state.now_s) for node in nodes)
-        if not any(was_out) or output in self._unneeded(plan):
+        detector, now_s = self._state.detector, self._state.now_s
+        may_have_had_it = (node for node in nodes if detector.down.get(node, math.inf) > task.start_s)
+        if not any(
+            detector.was_out(node, task.start_s, now_s) for node in may_have_had_it
+        ) or output in self._unneeded(plan):
             return True
         return JobEstimate(self._state, plan, self._telemetry).fewest_holders(output) >= 2
 

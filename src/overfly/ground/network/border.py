@@ -44,7 +44,7 @@ def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Messa
         raise Implausible("its message cannot be read") from None
     require(_stated_sender(message, sender) == sender, "it writes in another's name")
     if sender not in fleet.sites:
-        _check_rights(message, sender, keeps_products=sender in fleet.product_sites)
+        _check_rights(message, sender, keeps_products=sender in fleet.sites)
         _check_content(fleet, sender, message, now_s)
     return message
 

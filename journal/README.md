@@ -88,6 +88,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [a stopped step process failed its job, and a plug-in was blamed](bug-stopped-step-process.md) | the watchdog of a station's step processes |
 
 ### Security holes, crashes and hangs
 

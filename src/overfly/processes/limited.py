@@ -85,6 +85,10 @@ class LimitedProcess:
         """Return a descriptor that becomes readable once `result` would not block."""
         return self._line.fileno()
 
+    def wake(self) -> None:
+        """Let the monitor go on if a signal has stopped it. No limit is enforced while it stands."""
+        os.kill(self._pid, signal.SIGCONT)
+
     def cancel(self) -> None:
         """Ask the process to end soon. `result` must still be called."""
         with contextlib.suppress(OSError):

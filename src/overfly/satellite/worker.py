@@ -16,6 +16,7 @@ from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import cloud_in
+from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.fleet import Fleet
 from overfly.model.messages import (
@@ -509,7 +510,8 @@ class Worker(Agent):
             task = execution.task
             if self.host.now() > max(self._last_useful_s(task.output.job), execution.end_s + MIN_OVERRUN_S):
                 unit.abandon(execution)
-                self.failed(task, f"the plug-in for {task.op} was still running hours after the deadline")
+                what = f"the step {task.op}" if task.op in BUILT_IN else f"the plug-in for {task.op}"
+                self.failed(task, f"{what} was still running hours after the deadline")
 
     def _last_useful_s(self, job: str) -> float:
         """Return the latest time at which a step of `job` can end and leave ground control time to replan the job.

@@ -36,6 +36,12 @@ class ForkedPlugIns:
             loop.call_later(RETRY_WALL_S, self._start, call, output)
         else:
             loop.add_reader(process.fileno(), self._collect, output)
+            self._keep_awake(output)
+
+    def _keep_awake(self, output: Future[bytes]) -> None:
+        if output in self._running:
+            self._running[output].wake()
+            asyncio.get_running_loop().call_later(RETRY_WALL_S, self._keep_awake, output)
 
     def _collect(self, output: Future[bytes]) -> None:
         process = self._running.pop(output)

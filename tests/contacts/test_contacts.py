@@ -1,5 +1,8 @@
 """The contract's rules for contacts, checked again each second on positions straight from SGP4."""
 
+import multiprocessing
+import os
+import signal
 from collections import defaultdict
 from functools import cache
 from itertools import pairwise
@@ -226,6 +229,27 @@ def test_a_fleet_that_was_sent_to_another_process_finds_the_same_cache(tmp_path,
     monkeypatch.setattr(BlockPlanner, "plan", None)
     received = msgpack.decode(msgpack.encode(small()), type=Fleet)
     assert ContactPlan(received, tmp_path).of("a-000", 0, 3000) == expected
+
+
+def test_a_process_that_is_paused_while_it_caches_a_table_holds_up_no_other(tmp_path):
+    ContactPlan(small()).near(0)  # This loads the kernels for both children.
+
+    def read(*, pauses):
+        if pauses:
+            os.fsync = lambda _: os.kill(os.getpid(), signal.SIGSTOP)
+        ContactPlan(small(), tmp_path).near(0)
+
+    fork = multiprocessing.get_context("fork").Process
+    paused, other = (fork(target=read, kwargs={"pauses": pauses}) for pauses in (True, False))
+    paused.start()
+    assert os.WIFSTOPPED(os.waitpid(paused.pid, os.WUNTRACED)[1])
+    other.start()
+    other.join(60)
+    code = other.exitcode
+    for child in (paused, other):
+        child.kill()
+        child.join()
+    assert code == 0
 
 
 def test_plans_that_differ_can_share_a_cache_folder(tmp_path):

@@ -9,9 +9,11 @@ import fcntl
 import hashlib
 import json
 import math
+import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache
-from itertools import permutations
+from itertools import count, permutations
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,6 +35,7 @@ __all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
 
 MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
+_FIRST_WAIT_WALL_S, _POLL_WALL_S = 1.0, 0.01
 
 _Span = tuple[int, int]
 """A range of the contact plan's time blocks, as the numbers of the first and the last."""
@@ -189,9 +192,7 @@ class ContactPlan:
                 return map_table(path)
             except FileNotFoundError:
                 self._folder.mkdir(parents=True, exist_ok=True)
-                # The lock only saves work: whoever writes the file writes the same bytes.
-                with path.with_suffix(".lock").open("w") as lock:
-                    fcntl.flock(lock, fcntl.LOCK_EX)
+                with _turn_to_write(path):
                     if not path.exists():
                         write_table(self._make(span), path)
 
@@ -204,6 +205,31 @@ class ContactPlan:
         if first == last:
             return self._planner.plan(first)
         return join([self._block(block) for block in range(first, last + 1)])
+
+
+@contextmanager
+def _turn_to_write(path: Path) -> Iterator[None]:
+    """Wait until the file at `path` exists, or until it is this process's turn to write it.
+
+    The lock only saves work, since whoever writes the file writes the same bytes. Its holder may be paused, so those
+    that have waited in vain go on to another lock, and wait twice as long for that.
+    """
+    for turn in count():
+        with path.with_suffix(f".lock{turn}").open("w") as lock:
+            give_up_s = time.monotonic() + _FIRST_WAIT_WALL_S * 2**turn
+            while time.monotonic() < give_up_s:
+                if path.exists() or _has_locked(lock.fileno()):
+                    yield
+                    return
+                time.sleep(_POLL_WALL_S)
+
+
+def _has_locked(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:

@@ -11,6 +11,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -215,14 +216,16 @@ class Injector:
 def _still_runs(pid: int | None, *, children: bool) -> bool:
     """Return whether any thread of the process `pid` has yet to stop after SIGSTOP. A thread first finishes any write.
 
-    Child processes, such as etcd, are checked only if `children` is set, because finding them is slow.
+    Child processes, such as etcd, are checked only if `children` is set, because finding them is slow. Those in another
+    process group, as a plug-in's are, did not get the signal and do not write to the node's disk.
     """
     if pid is None:
         return False
     try:
         node = psutil.Process(pid)
         family = [node, *node.children(recursive=True)] if children else [node]
+        family = [process for process in family if os.getpgid(process.pid) == pid]
         threads = [thread for process in family for thread in process.threads()]
         return any(psutil.Process(thread.id).status() not in ("stopped", "zombie") for thread in threads)
-    except psutil.NoSuchProcess:
+    except (psutil.NoSuchProcess, ProcessLookupError):
         return True

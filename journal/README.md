@@ -94,6 +94,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [one short write made a record unreadable](bug-short-write-in-a-record.md) | an event is written whole, or its writer is told |
 | [a run never ended if a station ran a plug-in when its disk was copied](bug-rollback-waits-for-plug-in.md) | the injector waits only for the processes that it has stopped |
 | [a node that was paused while it cached contacts hung its host](bug-paused-contact-cache.md) | a lock that only saves work is not waited for without end |
 | [a data folder with outputs of an earlier form was accepted](bug-old-outputs-accepted.md) | format 2, and when a folder in format 1 is taken over |

@@ -1,5 +1,7 @@
 import json
 import math
+import multiprocessing
+import resource
 
 import numpy as np
 import pytest
@@ -82,3 +84,22 @@ def test_percentiles_are_by_nearest_rank():
     assert [nearest_rank(range(1, 21), percent) for percent in (50, 95, 99)] == [10, 19, 20]
     assert nearest_rank([1, math.inf], 95) is None
     assert nearest_rank([], 50) is None
+
+
+def test_an_event_that_a_full_disk_cut_short_is_an_error_and_spoils_no_later_one(tmp_path):
+    """A limit on the size of files stands in for the disk. It is set in a child, since it holds for a whole process."""
+    path = tmp_path / "a-000.jsonl"
+
+    def write():
+        log, usual = EventLog(path), resource.getrlimit(resource.RLIMIT_FSIZE)
+        log.write(1, "a-000", "started", {})
+        resource.setrlimit(resource.RLIMIT_FSIZE, (path.stat().st_size + 20, usual[1]))
+        with pytest.raises(OSError):
+            log.write(2, "a-000", "started", {})
+        resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+        log.write(3, "a-000", "started", {})
+
+    child = multiprocessing.get_context("fork").Process(target=write)
+    child.start()
+    child.join()
+    assert [json.loads(line)["t"] for line in path.read_text().splitlines()] == [1, 3]

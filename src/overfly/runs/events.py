@@ -28,6 +28,8 @@ class EventLog:
     Unless the log is `buffered`, an event has reached the kernel when `write` returns, and so survives a kill. If it is
     `synced`, the event survives a power cut too. If the folder `archive` is given, the file is moved there whenever it
     exceeds `ROLL_BYTES`, and a new file is started.
+
+    A `write` that fails, as on a full disk, raises `OSError` and leaves no part of its line before the next.
     """
 
     def __init__(
@@ -35,12 +37,21 @@ class EventLog:
     ) -> None:
         self.path, self._buffered, self._synced, self._archive = path, buffered, synced, archive
         path.parent.mkdir(parents=True, exist_ok=True)
-        _drop_torn_line(path)
         self._open()
 
     def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
         line = encode_event({"t": round(t, 3), "node": node, "event": event, **fields}) + b"\n"
-        self._bytes += self._file.write(line)
+        if self._file.closed:
+            self._open()
+        try:
+            while (
+                line
+            ):  # A disk that is filling up may take a part of the line, and report no error until the rest.
+                written = self._file.write(line)
+                self._bytes, line = self._bytes + written, line[written:]
+        except OSError:
+            self.close()
+            raise
         if self._archive is not None and self._bytes > ROLL_BYTES:
             self._archive.mkdir(parents=True, exist_ok=True)
             self.close()
@@ -51,6 +62,7 @@ class EventLog:
         self._file.close()
 
     def _open(self) -> None:
+        _drop_torn_line(self.path)
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (os.O_DSYNC if self._synced else 0)
         self._file = os.fdopen(os.open(self.path, flags, 0o666), "ab", _BUFFER_BYTES if self._buffered else 0)
         self._bytes = self._file.tell()

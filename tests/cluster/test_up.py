@@ -173,6 +173,25 @@ def test_it_outlasts_odd_jobs_and_the_death_of_its_processes(tmp_path: Path) -> 
         assert [event["node"] for event in events(tmp_path / "data", "started")].count("a-001") == 2
 
 
+def test_it_stays_up_while_its_launcher_cannot_write(tmp_path: Path) -> None:
+    """A folder in the place of a file's draft stands in for a full disk."""
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+
+        def has_blocked() -> bool:
+            with suppress(FileExistsError):
+                (data / "resume_s.spare.new").mkdir()
+                return True
+            return False
+
+        eventually(has_blocked, fleet.launcher)
+        eventually(lambda: "cannot_write" in (data / "overfly.log").read_text(), fleet.launcher)
+        assert fleet.ask("POST", "", JOB).status_code in (200, 201)
+        saved_s = float((data / "resume_s").read_text())
+        (data / "resume_s.spare.new").rmdir()
+        eventually(lambda: float((data / "resume_s").read_text()) > saved_s, fleet.launcher)
+
+
 def test_a_site_whose_api_process_dies_starts_again_with_its_jobs(tmp_path: Path) -> None:
     with up(three_site_fleet(tmp_path), tmp_path / "data") as fleet:
         assert fleet.ask("POST", "", JOB).status_code in (200, 201)

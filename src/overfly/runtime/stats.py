@@ -33,7 +33,12 @@ class NodeStats:
         size = len(fleet.names) * len(Stat) * 8
         with path.open("a+b") as file:
             file.truncate(size)
-            self._numbers = memoryview(mmap.mmap(file.fileno(), size)).cast("d")
+            self._page = mmap.mmap(file.fileno(), size)
+        self._numbers = memoryview(self._page).cast("d")
+
+    def sync(self) -> None:
+        """Make the numbers survive a power cut. They are written in place, so this needs no free space."""
+        self._page.flush()
 
     def __getitem__(self, at: tuple[str, Stat]) -> float:
         return self._numbers[self._index[at[0]] * len(Stat) + at[1]]

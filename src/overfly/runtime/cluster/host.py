@@ -173,13 +173,14 @@ class _HostRun:
             async with supervisor.started(founding=False) as tasks:
                 self._usage.start_sampling()
                 tasks.create_task(injector.play())
-                tasks.create_task(rotate_for_ever(supervisor.deployment.folders, keep_mb))
+                tasks.create_task(rotate_for_ever(supervisor, keep_mb))
                 tasks.create_task(self._log_usage())
                 on_ready(self._status())
                 while True:
                     await asyncio.sleep(_STATUS_WALL_S)
                     status = msgspec.json.encode(self._status()) + b"\n"
-                    await asyncio.to_thread(write_with_spare, self._data / STATUS, status)
+                    with supervisor.trying_to_write(str(self._data / STATUS)):
+                        await asyncio.to_thread(write_with_spare, self._data / STATUS, status)
 
     def _status(self) -> Status:
         supervisor, stats = self._supervisor, self._supervisor.stats
@@ -202,6 +203,7 @@ class _HostRun:
         while True:
             cpu_s = max(before_s, await asyncio.to_thread(live_cpu_s))
             used = {"cpu_s": round(cpu_s - before_s, 2), "peak_memory_mb": round(self._usage.peak_memory_mb)}
-            self._events.write(supervisor.clock.now(), name, "usage", used)
-            before_s = cpu_s
+            with supervisor.trying_to_write(str(self._events.path)):
+                self._events.write(supervisor.clock.now(), name, "usage", used)
+                before_s = cpu_s
             await asyncio.sleep(_USAGE_WALL_S)

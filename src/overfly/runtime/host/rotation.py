@@ -20,7 +20,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.runs.events import ROLL_BYTES
-from overfly.runtime.layout import ARCHIVE, Folders
+from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.layout import ARCHIVE
 from overfly.workloads.lines import read_plain
 
 KEEP_MB = 2000.0
@@ -28,16 +29,24 @@ _ROUND_WALL_S = 60.0
 _DRAFT = "draft"
 
 
-async def rotate_for_ever(folders: Folders, keep_mb: float = KEEP_MB) -> None:
-    assert folders.record is not None
+async def rotate_for_ever(supervisor: Supervisor, keep_mb: float = KEEP_MB) -> None:
+    record = supervisor.deployment.folders.record
+    assert record is not None
     while True:
-        await asyncio.to_thread(rotate, folders.record, keep_mb)
+        with supervisor.trying_to_write(str(record / ARCHIVE)):
+            await asyncio.to_thread(rotate, record, keep_mb)
         await asyncio.sleep(_ROUND_WALL_S)
 
 
 def rotate(record: Path, keep_mb: float) -> None:
     """Archive the files that have grown large, and delete the oldest archived ones beyond `keep_mb`."""
-    archive = record / ARCHIVE
+    try:
+        _archive(record, record / ARCHIVE)
+    finally:  # If the disk is too full for that, deleting matters all the more.
+        _trim(record / ARCHIVE, keep_mb)
+
+
+def _archive(record: Path, archive: Path) -> None:
     for kind in ("logs", "meters"):
         for path in (record / kind).glob("*"):
             if path.stat().st_size > ROLL_BYTES:
@@ -46,6 +55,11 @@ def rotate(record: Path, keep_mb: float) -> None:
     for path in list(archive.glob("events/*@*[0-9]")):
         _pack(path, path.with_name(f"{path.name}.gz"))
         path.unlink()
+
+
+def _trim(archive: Path, keep_mb: float) -> None:
+    for draft in archive.glob(f"*/{_DRAFT}"):
+        draft.unlink()
     room_bytes = keep_mb * 1e6
     for path in sorted(archive.glob("*/*@*.gz"), key=_stamp, reverse=True):
         room_bytes -= path.stat().st_size

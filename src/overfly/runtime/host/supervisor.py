@@ -3,6 +3,7 @@
 - A node that crashes is restarted, with exponential backoff while it keeps crashing.
 - If a node cannot start, a fleet that has run before starts without it. That node is reported, and retried for ever.
 - The clock stands still until every node is ready, and is slowed while the host cannot keep up.
+- A disk that cannot be written, as when it is full, raises an alarm and does not end the host.
 - No process that the supervisor started outlives it, even if the supervisor is killed.
 """
 
@@ -15,7 +16,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
 from overfly.model.errors import OverflyError
@@ -70,6 +71,7 @@ class Supervisor:
         self._forking = asyncio.Lock()
         self._started: asyncio.Queue[Started] = asyncio.Queue()
         self._launched = False
+        self._unwritten: set[str] = set()
 
     @contextlib.asynccontextmanager
     async def started(self, *, founding: bool) -> AsyncIterator[asyncio.TaskGroup]:
@@ -131,10 +133,23 @@ class Supervisor:
 
     def alarm(self, kind: str, about: list[str], reason: str) -> None:
         """Tell the operator of a failure that no node can report."""
-        print(reason, file=sys.stderr, flush=True)
+        with contextlib.suppress(OSError):
+            print(reason, file=sys.stderr, flush=True)
         if (record := self.deployment.folders.record) is not None:
             fields = {"kind": kind, "about": about, "jobs": [], "reason": reason}
             OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).append("failure", fields)
+
+    @contextlib.contextmanager
+    def trying_to_write(self, what: str) -> Iterator[None]:
+        """Turn an `OSError` in the `with` block into an alarm, which is raised once until `what` is written again."""
+        try:
+            yield
+        except OSError as error:
+            if what not in self._unwritten:
+                self._unwritten.add(what)
+                self.alarm("cannot_write", [], f"{what} cannot be written ({error}). This is tried again.")
+        else:
+            self._unwritten.discard(what)
 
     def pid(self, name: str) -> int | None:
         """Return the id of a node's process and process group, or None while it is down."""

@@ -1,7 +1,7 @@
 """`overfly up`: runs a fleet that stays up, and that resumes where it stopped when started on the same folder.
 
 - Mission time never goes back. The folder always holds a time a little ahead of the clock, and the next start resumes
-  from there.
+  from there. While that cannot be written, the times that the nodes publish stand in for it.
 - The fleet is initialised once. If its first start is interrupted, it has accepted no job yet, so the next start begins
   afresh.
 - Every start must be in the world of the first. `same_world.py` says what may change.
@@ -13,7 +13,7 @@ import shutil
 import statistics
 import sys
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -132,31 +132,42 @@ async def _stay_up(
     def resume_from(time_s: float) -> None:
         write_with_spare(data / _RESUME, repr(time_s).encode())
 
+    def keep_ahead() -> None:
+        try:
+            resume_from(clock.now() + _LEAD_WALL_S * speed)
+        except OSError:
+            supervisor.stats.sync()
+            raise
+
     resume_from(clock.now())
     try:
         async with supervisor.started(founding=founding) as tasks:
-            tasks.create_task(rotate_for_ever(deployment.folders))
+            tasks.create_task(rotate_for_ever(supervisor))
             if founding:
                 _save_state(data, deployment, world)
-            resume_from(clock.now() + _LEAD_WALL_S * speed)
+            keep_ahead()
             supervisor.run_clock()
             announced = warned = False
             while True:
                 await asyncio.sleep(_RENEW_WALL_S)
-                resume_from(clock.now() + _LEAD_WALL_S * speed)
+                with supervisor.trying_to_write(str(data / _RESUME)):
+                    keep_ahead()
                 sites = [site for site in deployment.fleet.sites if not supervisor.cannot_start(site)]
                 serving = sites and all(supervisor.stats[site, Stat.SERVING] for site in sites)
                 lost = any(supervisor.stats.of_all(Stat.RECORDS_LOST))
                 # The operator needs the endpoints to accept a loss.
                 if not announced and (serving or lost):
-                    on_ready(write_endpoints(deployment, data))
-                    announced = True
+                    with supervisor.trying_to_write(str(data / ENDPOINTS)):
+                        on_ready(write_endpoints(deployment, data))
+                        announced = True
                 if lost and not warned:
-                    print(_LOST.format(data=data), file=sys.stderr, flush=True)
-                    warned = True
+                    with suppress(OSError):
+                        print(_LOST.format(data=data), file=sys.stderr, flush=True)
+                        warned = True
     finally:
-        resume_from(clock.now())
-        deployment.folders.stats.unlink()
+        with supervisor.trying_to_write(str(data / _RESUME)):
+            resume_from(clock.now())
+            deployment.folders.stats.unlink()
 
 
 def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:

@@ -37,7 +37,15 @@ _LEVELS = {
     **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted"), "warning"),
     **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
 }
-_ERROR_KINDS = ("crash", "product_lost", "archive_lost", "records_lost", "damaged", "cannot_start")
+_ERROR_KINDS = (
+    "crash",
+    "product_lost",
+    "archive_lost",
+    "records_lost",
+    "damaged",
+    "cannot_start",
+    "cannot_write",
+)
 _TOLD_BY_INCIDENTS = (
     "missed_contact",
     "node_down",

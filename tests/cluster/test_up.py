@@ -4,6 +4,7 @@ import json
 import random
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -17,6 +18,7 @@ from overfly.client import Client
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import UNDER_WAY
 from overfly.model.listing import Query
+from overfly.runtime.clock import MissionClock
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
     events,
@@ -190,6 +192,21 @@ def test_it_stays_up_while_its_launcher_cannot_write(tmp_path: Path) -> None:
         saved_s = float((data / "resume_s").read_text())
         (data / "resume_s.spare.new").rmdir()
         eventually(lambda: float((data / "resume_s").read_text()) > saved_s, fleet.launcher)
+
+
+def test_mission_time_stands_while_the_whole_host_is_frozen(tmp_path: Path) -> None:
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        assert fleet.ask("POST", "", JOB).status_code in (200, 201)
+        clock = MissionClock.open(data / "disks" / "clock")
+        processes = [psutil.Process(fleet.launcher.pid), *family(fleet.launcher)]
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            for process in processes:
+                with suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+            stands = number == signal.SIGSTOP
+            eventually(lambda stands=stands: (clock.now() == (time.sleep(0.1) or clock.now())) == stands)
+        assert fleet.product("rotterdam").startswith(b"II")
 
 
 def test_a_site_whose_api_process_dies_starts_again_with_its_jobs(tmp_path: Path) -> None:

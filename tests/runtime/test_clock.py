@@ -5,6 +5,7 @@ import sys
 import time
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -128,3 +129,24 @@ def test_a_process_counts_all_the_time_that_it_was_frozen(
                 node.send_signal(signal.SIGCONT)
             lost_s = float(node.stdout.readline()) - before_s
             assert lost_s >= 120 * away_wall_s if is_frozen else lost_s == 0
+
+
+def test_it_stands_while_nobody_renews_its_lease_and_then_goes_on_from_there(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wall_s = [1000.0]
+    monkeypatch.setattr("overfly.runtime.clock.time", SimpleNamespace(monotonic=lambda: wall_s[0]))
+    launcher = MissionClock.create(tmp_path / "clock", 100, start_s=0)
+    site = MissionClock.open(tmp_path / "clock")
+
+    def after(more_wall_s: float) -> float:
+        wall_s[0] += more_wall_s
+        site.extend(0)
+        return site.now() + 100 * NOTICE_WALL_S
+
+    launcher.renew()
+    launcher.run()
+    assert [after(0.5) for _ in range(10)][-1] == pytest.approx(500), "only the launcher is paused"
+    assert (after(70), after(0.5)) == pytest.approx((600, 600)), "the whole host was frozen"
+    launcher.renew()
+    assert (after(0), after(0.5)) == pytest.approx((600, 650))

@@ -57,6 +57,16 @@ def test_the_clock_is_back_from_a_crawl_sooner_than_it_got_there() -> None:
     assert chosen[-1] == 120
 
 
+def test_a_speed_far_beyond_the_host_is_never_tried() -> None:
+    """All nodes lag above speed 500. Two seconds at the speed that was asked for would be eleven hours."""
+    governor, lagged, chosen = Governor(20_000, 100), 0, []
+    for _ in range(200):
+        chosen.append(governor.speed)
+        lagged += governor.speed > 500
+        governor.round([lagged] * 100)
+    assert 500 < max(chosen) < 600
+
+
 def test_a_node_that_stalls_for_seconds_at_a_time_slows_the_clock() -> None:
     governor, lagged = Governor(120, 100), 0
     for number in range(1, 13):

@@ -37,6 +37,7 @@ class EventLog:
     ) -> None:
         self.path, self._buffered, self._synced, self._archive = path, buffered, synced, archive
         path.parent.mkdir(parents=True, exist_ok=True)
+        self._bytes = 0
         self._open()
 
     def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:

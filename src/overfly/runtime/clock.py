@@ -4,6 +4,8 @@
   then follows the host's monotonic clock.
 - One process may slow it, stop it and restart it. Each change takes effect after a short notice, so that time never
   jumps and every sleeping process sees the change in time.
+- That process and the control sites may hold the clock on a *lease*, which any of them renews. If they all fail to, as
+  when the whole host is frozen, the clock stands until that process lets it go on.
 - In a cluster of several hosts, that process keeps the clock aligned with the wall clock instead. Mission time then
   does jump if the wall clock steps forward.
 - Timers fire in order of time, and then in the order in which they were set. They never fire early and never busy-wait:
@@ -31,12 +33,20 @@ NOTICE_WALL_S = 0.025
 """The wall time from announcing a change of the clock's speed until the change takes effect."""
 STALL_S, STALL_WALL_S = 2.0, 0.25
 """The mission time and wall time that a stall must both exceed to count as a freeze, and not as mere slowness."""
+LEASE_WALL_S = 1.0
+"""How long the clock runs on after its lease was last renewed."""
 
 _HEAD = struct.Struct("ddB7x")
 """The header of the clock's file: the full speed, the start time, and which of the two rate records is current."""
 _IN_FORCE = 16
 _RATE = struct.Struct("dddd")
 """A rate record: the monotonic and mission time of the latest change of speed, and the speed before and after it."""
+_NUMBER = struct.Struct("d")
+_PACE_AT = _HEAD.size + 2 * _RATE.size
+"""Where the file has the speed at which the clock runs, or will run once it is no longer stopped."""
+_HOLDERS = 8
+_LEASES, _LEASES_AT = struct.Struct(f"{_HOLDERS}d"), _PACE_AT + _NUMBER.size
+"""The monotonic time until which each holder has let the clock run. The first is the process that controls it."""
 
 
 def hold_sigcont() -> None:
@@ -49,7 +59,8 @@ def hold_sigcont() -> None:
 
 
 def _standing(speed: float, start_s: float) -> bytes:
-    return _HEAD.pack(speed, start_s, 0) + 2 * _RATE.pack(0, start_s, 0, 0)
+    rates, leases = 2 * _RATE.pack(0, start_s, 0, 0), _LEASES.pack(math.inf, *[0] * (_HOLDERS - 1))
+    return _HEAD.pack(speed, start_s, 0) + rates + _NUMBER.pack(speed) + leases
 
 
 class MissionClock:
@@ -63,6 +74,8 @@ class MissionClock:
         self._full_speed = speed
         self._page = page or bytearray(_standing(speed, start_s))
         self._latest_s = start_s
+        self._leased_wall_s = -math.inf
+        """The clock is known to run until this monotonic time, without another look at the leases."""
         self._frozen_s = 0.0
         self._min_gap_s = self._max_gap_s = math.inf
         self._woken_s = -math.inf
@@ -89,6 +102,7 @@ class MissionClock:
     def run(self, speed: float | None = None) -> None:
         """Run the clock at `speed`, which defaults to its full speed and is capped there. Speed 0 stops the clock."""
         speed = self._full_speed if speed is None else min(speed, self._full_speed)
+        self._resume_if_lapsed()
         change_wall_s, change_s, before, after = self._rate()
         if speed == after:
             return
@@ -97,6 +111,19 @@ class MissionClock:
             change_s += (wall_s + NOTICE_WALL_S - change_wall_s) * after
             change_wall_s, before = wall_s + NOTICE_WALL_S, after
         self._set_rate(change_wall_s, change_s, before, speed)
+
+    def set_pace(self, speed: float) -> None:
+        """Say at what speed the clock will go on, so that a wait which begins while it stands has the right length."""
+        self._store(_PACE_AT, speed)
+
+    def renew(self) -> None:
+        """Let the clock run for `LEASE_WALL_S` from now. Only the process that controls the clock calls this."""
+        self._store(_LEASES_AT, self._resume_if_lapsed() + LEASE_WALL_S)
+
+    def extend(self, site: int) -> None:
+        """Renew a lease that has not lapsed, for the control site with this number."""
+        if site + 1 < _HOLDERS and (wall_s := time.monotonic()) < self._lease_wall_s():
+            self._store(_LEASES_AT + (site + 1) * _NUMBER.size, wall_s + LEASE_WALL_S)
 
     def align(self, reference: Callable[[], float]) -> None:
         """Run at full speed in step with the clock `reference`: jump forward if that is ahead, or wait if behind."""
@@ -115,8 +142,12 @@ class MissionClock:
 
     @property
     def speed(self) -> float:
-        """The present speed, or the full speed while the clock is stopped."""
-        return self._rate()[3] or self._full_speed
+        """The present speed, or while the clock is stopped, the speed at which it will go on."""
+        return self._rate()[3] or _NUMBER.unpack_from(self._page, _PACE_AT)[0]
+
+    @property
+    def full_speed(self) -> float:
+        return self._full_speed
 
     def now(self) -> float:
         now_s = self._read()
@@ -153,9 +184,30 @@ class MissionClock:
         self._tolerance_s, self._on_late = tolerance_s, on_late
 
     def _read(self) -> float:
+        # The leases are read before the rate, since `renew` writes them in the other order.
+        if (wall_s := time.monotonic()) > self._leased_wall_s:
+            self._leased_wall_s = min(self._lease_wall_s(), wall_s + LEASE_WALL_S)
+            wall_s = min(wall_s, self._leased_wall_s)
+        return self._at_wall(wall_s)
+
+    def _at_wall(self, wall_s: float) -> float:
         change_wall_s, change_s, before, after = self._rate()
-        wall_s = time.monotonic() - change_wall_s
+        wall_s -= change_wall_s
         return change_s + wall_s * (after if wall_s > 0 else before)
+
+    def _lease_wall_s(self) -> float:
+        return float(max(_LEASES.unpack_from(self._page, _LEASES_AT)))
+
+    def _resume_if_lapsed(self) -> float:
+        """If the lease has lapsed, have the clock go on from where it stands. Return the time of this check."""
+        if (lapsed_s := self._lease_wall_s()) < (wall_s := time.monotonic()):
+            self._set_rate(wall_s, self._at_wall(lapsed_s), 0, self._rate()[3])
+            self._store(_LEASES_AT, wall_s + LEASE_WALL_S)
+        return wall_s
+
+    def _store(self, offset: int, number: float) -> None:
+        # `pack_into` would clear the bytes first, and readers take no lock.
+        memoryview(self._page)[offset : offset + _NUMBER.size].cast("d")[0] = number
 
     def _cross_gap(self, now_s: float) -> None:
         if stopped := signal.SIGCONT in signal.sigpending():

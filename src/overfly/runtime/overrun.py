@@ -4,6 +4,8 @@
   not count, since that is a fault and not a slow host.
 - A brief lag costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for longer.
   Once they keep up again, it speeds up in growing steps.
+- Slowing takes seconds, which are hours at a speed far beyond the host. So the clock starts no faster than
+  `GUARDED_SPEED`, and rises above that only in small steps.
 - A leader's work comes in bursts, and it has no access window to miss. So a station's overrun is reported like any
   other, but slows the clock only if it is longer than `ground_tolerance_s`.
 - A queue makes no timer late, so a site also lags while a job has waited for a planner, or a report to be read, for
@@ -119,7 +121,7 @@ class Governor:
     """Slows the clock while nodes lag behind it, and speeds it up once they keep up. It runs every `ROUND_WALL_S`."""
 
     def __init__(self, full_speed: float, nodes: int) -> None:
-        self.speed = self._full_speed = full_speed
+        self.speed, self._full_speed = min(full_speed, GUARDED_SPEED), full_speed
         self._lags: Sequence[float] = [0] * nodes
         self._rounds: deque[set[int]] = deque(maxlen=ROUNDS)
         """The nodes that lagged in each of the latest rounds."""
@@ -143,8 +145,9 @@ class Governor:
         if (len(lagging) >= many and of_many >= MANY_ROUNDS) or any(
             of_each[n] >= ONE_ROUNDS for n in lagging
         ):
-            self.speed = max(self.speed * SLOWER, self._full_speed * SLOWEST_SHARE)
+            self.speed = max(self.speed * SLOWER, min(self._full_speed, GUARDED_SPEED) * SLOWEST_SHARE)
         elif len(lagging) < many and all(of_each[node] < MANY_ROUNDS for node in lagging):
             self._step = min(step * FASTER, FASTEST)
-            self.speed = min(self.speed * self._step, self._full_speed)
+            cautious = max(GUARDED_SPEED, self.speed * FASTER)
+            self.speed = min(self.speed * self._step, cautious, self._full_speed)
         return self.speed

@@ -36,7 +36,7 @@ class ForkServer:
         # Build the contact plan before the guard times are scaled, so that it does not depend on the clock's speed.
         self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
         self._contacts.discard_damaged()
-        fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).speed)
+        fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).full_speed)
         self._deployment = replace(deployment, fleet=fleet)
         self._planner = Proposer(fleet, self._contacts)
         self._warm_up()

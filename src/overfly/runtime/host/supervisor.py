@@ -2,7 +2,8 @@
 
 - A node that crashes is restarted, with exponential backoff while it keeps crashing.
 - If a node cannot start, a fleet that has run before starts without it. That node is reported, and retried for ever.
-- The clock stands still until every node is ready, and is slowed while the host cannot keep up.
+- The clock stands still until every node is ready, and is slowed while the host cannot keep up. It also stands while
+  the whole host is frozen.
 - A disk that cannot be written, as when it is full, raises an alarm and does not end the host.
 - No process that the supervisor started outlives it, even if the supervisor is killed.
 """
@@ -31,6 +32,7 @@ from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, s
 READY_WALL_S = 180
 FIRST_RESTART_WALL_S = 0.05
 LAST_RESTART_WALL_S = 10.0
+RENEW_WALL_S = 0.1
 STARTS_AWAITED = 4
 """The fleet stops waiting for a node that has exited this many times before it was ready."""
 
@@ -99,8 +101,14 @@ class Supervisor:
         finally:
             self._close_fork_server(connection)
 
+    def will_govern(self) -> None:
+        """Say, before any node starts, that `run_clock` will be called. The clock then begins at a cautious speed."""
+        self.clock.set_pace(self._governor.speed)
+
     def run_clock(self) -> None:
-        self.clock.run()
+        self.clock.renew()
+        self.clock.run(self._governor.speed)
+        self._tasks.create_task(self._renew_lease())
         self._tasks.create_task(self._govern())
 
     @contextlib.asynccontextmanager
@@ -260,10 +268,16 @@ class Supervisor:
                 await asyncio.sleep(0.02)
         self._launched = True
 
+    async def _renew_lease(self) -> None:
+        while True:
+            await asyncio.sleep(RENEW_WALL_S)
+            self.clock.renew()
+
     async def _govern(self) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
             speed = self._governor.round(self.stats.of_all(Stat.LAGS))
+            self.clock.set_pace(speed)
             if not self._holds:
                 self.clock.run(speed)
 

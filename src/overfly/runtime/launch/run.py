@@ -80,6 +80,7 @@ class _Run:
         renew_credentials(deployment)
 
         self._supervisor = Supervisor(deployment, fleet.names, speed, 0.0)
+        self._supervisor.will_govern()
         self._injector = Injector(self._supervisor, faults, self._record.events("_injector"))
         self._clients = Clients(deployment, workload, self._record, scenario.products)
         self._note = "starting the fleet"

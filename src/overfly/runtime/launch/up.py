@@ -30,6 +30,7 @@ from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.overrun import FASTEST
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.security.tokens import new_token
@@ -89,6 +90,7 @@ def up(
             copy_fleet(fleet_path, data)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
+        supervisor.will_govern()
         for path in filter(Path.exists, authority):
             write_with_spare(path, path.read_bytes())
         for path in mended:
@@ -134,7 +136,7 @@ async def _stay_up(
 
     def keep_ahead() -> None:
         try:
-            resume_from(clock.now() + _LEAD_WALL_S * speed)
+            resume_from(clock.now() + _LEAD_WALL_S * min(speed, FASTEST * clock.speed))
         except OSError:
             supervisor.stats.sync()
             raise

@@ -189,6 +189,8 @@ class NodeProcess:
         # Stagger the nodes' scrubs by their index, since a scrub syncs the disk and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
             await asyncio.sleep(BEAT_WALL_S)
+            if name in self._fleet.sites:
+                host.clock.extend(self._fleet.sites.index(name))
             host.disk.sync()
             if beat % round(scrub_wall_s / BEAT_WALL_S) == 0:
                 host.disk.scrub()

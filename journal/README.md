@@ -83,6 +83,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 |---|---|
 | [deposed leader deleted data](bug-deposed-leader-deleted-data.md) | orders that follow from no write had no fence |
 | [one control site](bug-one-control-site.md) | a job was acknowledged on one disk |
+| [files written over](bug-files-written-over.md) | `demo`, `up` and others replaced or deleted files that were not theirs |
 
 ### Wrong answers
 
@@ -100,6 +101,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a run never ended if a station ran a plug-in when its disk was copied](bug-rollback-waits-for-plug-in.md) | the injector waits only for the processes that it has stopped |
 | [a node that was paused while it cached contacts hung its host](bug-paused-contact-cache.md) | a lock that only saves work is not waited for without end |
 | [a data folder with outputs of an earlier form was accepted](bug-old-outputs-accepted.md) | format 2, and when a folder in format 1 is taken over |
+| [imagery not copied](bug-imagery-not-copied.md) | `run` and `simulate` failed with `imagery`, and copies lost a scene's sidecars |
 
 ### Other broken promises
 

@@ -38,6 +38,7 @@ from overfly.model.job import ErrorBody, JobRecord, Quote
 from overfly.model.job_format import GEOJSON, GEOTIFF, job_to_json, product_file, product_type
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
+from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
 from overfly.model.pause import AdmissionStatus, PauseRequest
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
@@ -89,10 +90,13 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
             f"{product.parent}: cannot be made a folder ({error.strerror}); name another"
         ) from None
     # An area or a job file is often named after the key, as the STAC item is.
-    if files.stac.exists() and b'"stac_version"' not in files.stac.read_bytes():
+    if is_foreign(files.stac, b'"stac_version"'):
         raise InputError(f"{files.stac}: the STAC item would overwrite it; download to another folder")
-    if media_type == GEOJSON and product.exists() and b'"overfly:provenance"' not in product.read_bytes():
+    is_named = product == to and media_type == GEOTIFF
+    if not is_named and is_foreign(product, PRODUCT_SIGNS[media_type]):
         raise InputError(f"{product}: the product would overwrite it; download to another folder")
+    if files.quicklook.exists() and not (product.exists() or files.stac.exists()):
+        raise InputError(f"{files.quicklook}: the quick look would overwrite it; download to another folder")
     return files
 
 

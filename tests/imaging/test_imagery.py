@@ -1,5 +1,6 @@
 """The user's own scenes."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
 from overfly.orders.recipes import write_job
+from overfly.runs.record import Record
 from tests.fleets import EXAMPLES
 from tests.imaging.scenes import FARMLAND
 
@@ -148,3 +150,20 @@ def test_an_unusable_scene_is_found_before_the_run(tmp_path, name, colour, dtype
 def test_an_impossible_path_to_imagery_is_an_error_in_the_fleet_file(tmp_path, name):
     with pytest.raises(InputError, match=r"`imagery` names .* which is not a file"):
         fleet_of(tmp_path, name)
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+@pytest.mark.parametrize("imagery", ["scenes", "scenes/own.tiff"])
+def test_a_record_keeps_the_scenes_and_the_files_that_say_where_they_lie(tmp_path, imagery):
+    (tmp_path / "scenes").mkdir()
+    shape = {"width": 100, "height": 100, "count": 4, "dtype": "uint16"}
+    with rasterio.open(tmp_path / "scenes/own.tiff", "w", **shape) as file:
+        file.write(np.full((4, 100, 100), 1500, np.uint16))
+    (tmp_path / "scenes/own.TFW").write_text("0.001\n0\n0\n-0.001\n4.15\n45.05\n")
+    (tmp_path / "scenes/own.tiff.aux.xml").write_text("<PAMDataset><SRS>EPSG:4326</SRS></PAMDataset>")
+    fleet_of(tmp_path, imagery)
+    (tmp_path / "day.jsonl").touch()
+    for fleet_path in (tmp_path / "own.toml", tmp_path / "out/fleet.toml"):
+        Record.create(tmp_path / "out", fleet_path, tmp_path / "day.jsonl", None).close()
+    shutil.rmtree(tmp_path / "scenes")
+    assert sampled(picture(load_fleet(tmp_path / "out/fleet.toml")), NORTH) == [pytest.approx([0.15] * 4)]

@@ -3,6 +3,7 @@
 Most of its jobs are random, and so lie mostly at sea. A dozen are orders of real coasts, and those get pictures.
 """
 
+import hashlib
 import os
 import sys
 import tomllib
@@ -14,12 +15,16 @@ import typer
 
 from overfly.cli.fleet import check, play
 from overfly.cli.options import AsJson, Seed
+from overfly.model.errors import InputError
+from overfly.model.own_files import refuse_taken
 
 if TYPE_CHECKING:
     from overfly.workloads.workload import Submission
 
 FLEETS = Path(__file__).with_name("fleets")
 """Links to the example fleets, which a wheel holds as copies."""
+_MARK = "demo.sha256"
+"""This file marks a folder as the demo's, and has the checksum of the fleet file that the demo wrote there."""
 KESTREL_CORES = 16
 KESTREL_MEMORY_GB = 16
 CANDIDATES = 20
@@ -109,6 +114,7 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     from overfly.workloads.workload import write_workload
 
     preset = SMALL if (_machine_is_small() if small is None else small) else KESTREL
+    _take_over(out)
     fleet_path = _write_fleet(preset, out)
     fleet = load_fleet(fleet_path)
     workload_path, faults_path, products = out / "workload.jsonl", out / "churn.jsonl", out / "products"
@@ -124,8 +130,6 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     faults = make_churn(fleet, seed, preset.hours + CHURN_TAIL_HOURS)
     write_workload(workload_path, sorted(workload + _sightseeing(preset), key=lambda line: line.at_s))
     write_faults(faults_path, faults)
-    for earlier in (*products.glob("*.tif"), *products.glob("*.png")):
-        earlier.unlink()
 
     print(
         f"{fleet.name}: {len(fleet.satellites)} satellites and {len(fleet.stations)} stations, "
@@ -141,6 +145,28 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
     return scenario.out
 
 
+def _take_over(out: Path) -> None:
+    """Delete the products of an earlier demo in `out`. Raise `InputError` if the user's files are in the demo's way."""
+    from overfly.model.job_format import key_of, product_file
+    from overfly.workloads.workload import read_workload
+
+    fleet_path, workload_path = out / "fleet.toml", out / "workload.jsonl"
+    if not (out / _MARK).is_file():
+        names = fleet_path.name, workload_path.name, "churn.jsonl", "products", "record"
+        return refuse_taken(out, names, "demo", "--out")
+    if fleet_path.exists() and _checksum(fleet_path) != (out / _MARK).read_text():
+        raise InputError(
+            f"{fleet_path}: has been changed since the demo wrote it; move it, or give --out a new folder"
+        )
+    keys = [key_of(line.job) for line in read_workload(workload_path)] if workload_path.exists() else []
+    for name in (*map(product_file, filter(None, keys)), *(f"{key}.png" for key in (*SIGHTS, "all"))):
+        (out / "products" / name).unlink(missing_ok=True)
+
+
+def _checksum(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
 def _write_fleet(preset: Preset, out: Path) -> Path:
     import tomli_w
 
@@ -148,6 +174,7 @@ def _write_fleet(preset: Preset, out: Path) -> Path:
     fleet.setdefault("overfly", {})["byte_scale"] = preset.byte_scale
     out.mkdir(parents=True, exist_ok=True)
     (out / "fleet.toml").write_text(tomli_w.dumps(fleet))
+    (out / _MARK).write_text(_checksum(out / "fleet.toml"))
     return out / "fleet.toml"
 
 

@@ -39,6 +39,7 @@ def run(
     from overfly.workloads.scenario import Scenario
 
     _warn_of_stand_ins(fleet)
+    _check_products(products, workload)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
     suggest_check(out)
@@ -62,6 +63,7 @@ def simulate(
     from overfly.workloads.scenario import Scenario
 
     _warn_of_stand_ins(fleet)
+    _check_products(products, workload)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_status: drive(scenario, seed, on_status, cores), as_json=as_json)
     suggest_check(out)
@@ -116,6 +118,17 @@ def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_jso
     with display.progress() as on_status:
         summary = driver(on_status)
     show(summary.to_json(), display.summary_text(summary), as_json)
+
+
+def _check_products(products: Path | None, workload: Path) -> None:
+    from overfly.model.job_format import key_of
+    from overfly.model.own_files import refuse_foreign_products
+    from overfly.workloads.workload import read_workload
+
+    if products is not None:
+        refuse_foreign_products(
+            products, filter(None, (key_of(line.job) for line in read_workload(workload)))
+        )
 
 
 def _warn_of_stand_ins(fleet: Path) -> None:

@@ -10,6 +10,9 @@ from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
 from overfly.model.errors import InputError, NotFound
+from overfly.model.own_files import is_foreign
+
+_REPORT = Path("report.html")
 
 
 def explain(
@@ -50,12 +53,14 @@ def explain(
 
 def report(
     folders: Annotated[list[Path], typer.Argument(help="The --out folder of a run, or several to compare.")],
-    out: Annotated[Path, typer.Option("--out", "-o", help="The page to write.")] = Path("report.html"),
+    out: Annotated[Path, typer.Option("--out", "-o", help="The page to write.")] = _REPORT,
     as_json: AsJson = False,
 ) -> None:
     """Turn runs into one HTML page of plots: latency, where the time went, use of the fleet, faults."""
     from overfly.reports.report import measure_all, page
 
+    if out == _REPORT and is_foreign(out, b"<title>Overfly report"):
+        raise InputError(f"{out}: is not a report of Overfly's; move it, or name another file with --out")
     runs = measure_all(folders)
     out.parent.mkdir(parents=True, exist_ok=True)
     out.write_text(page(runs), encoding="utf-8")

@@ -4,12 +4,12 @@ import json
 import math
 import os
 import re
-import zlib
+import shutil
 from collections import Counter
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta, field
 from msgspec.structs import asdict, replace
@@ -38,6 +38,7 @@ from overfly.model.fleet import (
 )
 from overfly.model.job import CAPTURE, DOWNLINK
 from overfly.model.policy import Policy
+from overfly.model.scene_files import gather_scenes, scenes_at
 
 _ONE_OR_MORE = Meta(min_length=1, max_length=100_000)
 _WGS72_RADIUS_KM = 6378.135
@@ -122,28 +123,43 @@ def parse_fleet(text: str, folder: Path) -> Fleet:
     return _parse(text, folder, "fleet file")
 
 
-def copy_fleet(path: Path, folder: Path) -> Path:
-    """Copy the fleet file at `path`, with the files that it names, into `folder`. Return the copy's path."""
-    text = read_text(path)
+class FleetCopy(NamedTuple):
+    """What makes a copy of a fleet file that works in any folder."""
+
+    text: str
+    sources: dict[str, Path]
+    """The files that the text names, by their paths in the copy's folder."""
+
+
+def plan_copy(path: Path) -> FleetCopy:
+    """Return what `copy_fleet` would write for the fleet file at `path`."""
+    text, sources = read_text(path), {}
     fleet = _parse(text, path.parent, str(path))
-    folder.mkdir(parents=True, exist_ok=True)
     if elements := decode_toml(text).get("elements"):
         name = Path(elements).name
-        (folder / name).write_bytes((path.parent / elements).read_bytes())
+        sources[name] = path.parent / elements
         if name != elements:
             line = f"elements = {json.dumps(name, ensure_ascii=False)}"
             text = re.sub(r"""(?m)^[ \t]*["']?elements["']?[ \t]*=.*$""", lambda _: line, text, count=1)
     if fleet.scenes:
-        # The scenes keep their names, which may hold their dates, in a folder that no other set of scenes has used.
-        scenes = [Path(scene) for scene in fleet.scenes]
-        name = f"imagery-{zlib.crc32(os.fsencode('/'.join(scene.name for scene in scenes))):08x}"
-        (folder / name).mkdir(exist_ok=True)
-        for scene in scenes:
-            (folder / name / f"{scene.stem}.tif").write_bytes(scene.read_bytes())
-        text = re.sub(r"""(\bimagery["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", rf'\1"{name}"', text)
+        name, files = gather_scenes([Path(scene) for scene in fleet.scenes])
+        sources |= files
+        value = json.dumps(name, ensure_ascii=False)
+        text = re.sub(r"""(\bimagery["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", lambda key: key[1] + value, text)
     if fleet.weather and fleet.weather.grib:
-        (folder / "weather.grib").write_bytes(Path(fleet.weather.grib).read_bytes())
+        sources["weather.grib"] = Path(fleet.weather.grib)
         text = re.sub(r"""(\bgrib["']?[ \t]*=[ \t]*)("[^"]*"|'[^']*')""", r'\1"weather.grib"', text)
+    return FleetCopy(text, sources)
+
+
+def copy_fleet(path: Path, folder: Path) -> Path:
+    """Copy the fleet file at `path`, with the files that it names, into `folder`. Return the copy's path."""
+    text, sources = plan_copy(path)
+    folder.mkdir(parents=True, exist_ok=True)
+    for name, source in sources.items():
+        (folder / name).parent.mkdir(exist_ok=True)
+        with suppress(shutil.SameFileError):
+            shutil.copyfile(source, folder / name)
     copy = folder / "fleet.toml"
     copy.write_text(text, encoding="utf-8")
     return copy
@@ -253,18 +269,6 @@ def _walker_delta(shell: _Shell, epoch: datetime) -> list[Elements]:
         name, raan_deg = f"{shell.name}-{i:03d}", 360 * plane / planes
         satellites.append(Elements(name, epoch, shell.inclination_deg, raan_deg, anomaly_deg, rev_per_day))
     return satellites
-
-
-def scenes_at(path: Path, place: str) -> list[Path]:
-    """Return the GeoTIFF at `path`, or those in that folder."""
-    if os.path.isfile(path):  # noqa: PTH113 (`Path.is_file` raises if the name is too long)
-        return [path]
-    with suppress(OSError, ValueError):
-        if scenes := sorted(file for file in path.iterdir() if file.suffix.lower() in (".tif", ".tiff")):
-            return scenes
-    raise InputError(
-        f"{place}: `imagery` names {path}, which is not a file, nor a folder of .tif files; check the path"
-    )
 
 
 def _check_crosslink(link: Crosslink, settings: Settings, place: str) -> None:

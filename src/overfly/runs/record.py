@@ -73,11 +73,14 @@ class Record:
             write_plain(inputs / FAULTS, read_plain(faults_path) if faults_path else b"")
             shutil.rmtree(out / EVENTS_FOLDER, ignore_errors=True)
             (out / EVENTS_FOLDER).mkdir(parents=True)
-            for name in (HISTORY, CONTACTS, SUMMARY, VARIATION):
+            (out / HISTORY).write_bytes(b"")
+            for name in (CONTACTS, SUMMARY, VARIATION):
                 (out / name).unlink(missing_ok=True)
+            for name in (HISTORY, CONTACTS, SUMMARY, VARIATION):
                 (out / f"{name}.gz").unlink(missing_ok=True)
-            for path in inputs.iterdir():
-                shutil.copyfile(path, out / path.name)
+            copy_fleet(inputs / FLEET, out)
+            for name in (WORKLOAD, FAULTS):
+                shutil.copyfile(inputs / name, out / name)
         return cls(out, buffered=buffered)
 
     def events_path(self, name: str) -> Path:
@@ -190,6 +193,7 @@ def _refuse_foreign(out: Path) -> None:
         return
     if not out.is_dir():
         raise InputError(f"{out}: is a file; give --out a new or empty folder")
-    is_record = (out / WORKLOAD).is_file() and (out / EVENTS_FOLDER).is_dir()
+    has_history = (out / HISTORY).is_file() or (out / f"{HISTORY}.gz").is_file()
+    is_record = has_history and (out / WORKLOAD).is_file() and (out / EVENTS_FOLDER).is_dir()
     if not is_record and any(out.iterdir()):
         raise InputError(f"{out}: holds files that are not a run's record; give --out a new or empty folder")

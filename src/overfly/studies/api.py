@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import pandas as pd
 
 from overfly.model.errors import InputError
-from overfly.studies.output import FORMATS, write_results
+from overfly.studies.output import FORMATS, claim_folder, write_results
 from overfly.studies.progress import show_progress
 from overfly.studies.results import Results
 from overfly.studies.runner import Progress, Runner
@@ -64,6 +64,7 @@ def carry_out(
     if table_format not in FORMATS:
         raise InputError(f"`format` is {table_format!r}; make it {' or '.join(FORMATS)}")
     variants = make_variants(study)
+    claim_folder(out)
     runner, began_s = Runner(study, out, scheduler, cores), time.monotonic()
     with show_progress(searching=bool(study.target_min), quiet=quiet) as on_progress:
         series = runner.run(variants, study.seed_range, on_progress)

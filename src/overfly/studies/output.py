@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from html import escape
 from pathlib import Path
 
+from overfly.model.own_files import refuse_taken
 from overfly.studies.child import Failure
 from overfly.studies.plots import plots
 from overfly.studies.results import Results
@@ -12,6 +13,7 @@ from overfly.studies.table import rows
 
 PAGE = "study.html"
 FORMATS = ("csv", "parquet")
+_MARK = "made-by-overfly-study"
 
 _CSS = """
 body { font: 15px/1.45 system-ui, sans-serif; color: #222; background: #fff; max-width: 1000px; margin: auto;
@@ -28,6 +30,15 @@ _KEY = (
     "In the plots, a large dot is a mean, a bar is its interval, and a small dot is one seed. "
     "A triangle on the top edge stands for infinity."
 )
+
+
+def claim_folder(out: Path) -> None:
+    """Mark the folder `out` as a study's. Raise `InputError` if a first study would replace a file there."""
+    if not (out / _MARK).exists() and not any(out.glob(f"runs/{'[0-9a-f]' * 24}.json")):
+        tables = (f"{name}.{suffix}" for name in ("summary", "runs") for suffix in FORMATS)
+        refuse_taken(out, (*tables, PAGE, "plots", "problems"), "study", "--out")
+    out.mkdir(parents=True, exist_ok=True)
+    (out / _MARK).touch()
 
 
 def write_results(results: Results, out: Path, table_format: str) -> list[str]:

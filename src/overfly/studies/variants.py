@@ -14,8 +14,9 @@ from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.model.fields import convert
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, parse_fleet, scenes_at
+from overfly.model.fleet_file import load_fleet, parse_fleet
 from overfly.model.job_format import parse_job
+from overfly.model.scene_files import gather_scenes, scenes_at
 from overfly.model.variation import EXACT, Variation
 from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
 from overfly.studies.inputs import FAULTS, FLEET, WORKLOAD, Inputs, first_hours, valid_jobs
@@ -214,8 +215,8 @@ class _Source:
             paths[document["elements"]] = str(path)
         if "imagery" in (settings := document.get("overfly", {})):
             scenes = scenes_at(self._folder / settings["imagery"], "[overfly]")
-            paths |= {f"imagery/{scene.stem}.tif": str(scene) for scene in scenes}
-            settings["imagery"] = "imagery"
+            settings["imagery"], sources = gather_scenes(scenes)
+            paths |= {name: str(source) for name, source in sources.items()}
         if "grib" in (weather := document.get("weather", {})):
             paths["weather.grib"], weather["grib"] = str(self._folder / weather["grib"]), "weather.grib"
         files = {name: self._read(Path(path)) for name, path in paths.items() if path}

@@ -5,6 +5,7 @@
 - The fleet is initialised once. If its first start is interrupted, it has accepted no job yet, so the next start begins
   afresh.
 - Every start must be in the world of the first. `same_world.py` says what may change.
+- A first start takes no name that is in use in the folder, and a fleet file of the user's there is never written over.
 - The few files that a start needs have spare copies, so damage to any one of them does not keep the fleet down.
 """
 
@@ -23,13 +24,15 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy
+from overfly.model.own_files import refuse_taken
 from overfly.runtime.data_format import check_format, mark_format
 from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
-from overfly.runtime.layout import Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import NodeStats, Stat
@@ -39,6 +42,8 @@ from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 _STATE = "state.json"
 _FLEET = "fleet.toml"
 _RESUME = "resume_s"
+_USERS_FLEET = "fleet.toml.not-a-copy"
+"""This file says that the fleet has been started from the folder's own fleet file, which is therefore the user's."""
 _LOST = (
     "Most control sites have lost their job records, so clients get 503: see {data}/overfly.log. Bring those disks "
     "back, restore a backup, or run `overfly accept-loss --data {data}`."
@@ -68,6 +73,8 @@ def up(
     fleet = load_fleet(fleet_path)
     data = data.absolute()
     folders = _folders(data)
+    is_in_place = fleet_path.resolve() == (data / _FLEET).resolve()
+    _refuse_foreign(data, folders, fleet_path, is_in_place=is_in_place)
     with ExitStack() as held:
         claim(data, folders, held)
         check_format(data, folders)
@@ -77,6 +84,8 @@ def up(
         mend_from_spare(data / _RESUME)
         world = describe_world(fleet)
         state = _earlier_state(data, world, fleet_path)
+        if is_in_place:
+            write_durably(data / _USERS_FLEET, b"")
         (data / ENDPOINTS).unlink(missing_ok=True)
         held.callback((data / ENDPOINTS).unlink, missing_ok=True)
         if state is None:
@@ -86,7 +95,7 @@ def up(
             deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
             start_s = _resume_s(data, folders, fleet)
             _save_state(data, deployment, world)
-        if fleet_path.resolve() != (data / _FLEET).resolve():
+        if not (data / _USERS_FLEET).exists():
             copy_fleet(fleet_path, data)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
@@ -203,15 +212,22 @@ def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _St
     return state
 
 
-def _clear(data: Path, folders: Folders) -> None:
-    """Delete the disks and event logs left by an interrupted first start.
+def _refuse_foreign(data: Path, folders: Folders, fleet_path: Path, *, is_in_place: bool) -> None:
+    """Raise `InputError` if no fleet has been started in `data`, and a start would write over something there."""
+    if any((data / f"{name}{spare}").exists() for name in (_STATE, _RESUME) for spare in ("", ".spare")):
+        return
+    names = [ENDPOINTS, OPERATOR_LOG, ARCHIVE]
+    names += [folder.name for folder in (folders.work, folders.events, folders.logs, folders.meters)]
+    if not is_in_place:
+        sources = plan_copy(fleet_path).sources
+        names += [_FLEET, *(name for name in sources if sources[name].resolve() != (data / name).resolve())]
+    refuse_taken(data, names, "up", "--data")
 
-    Raises `InputError` instead if `overfly up` did not create those folders.
-    """
+
+def _clear(data: Path, folders: Folders) -> None:
+    """Delete the disks and event logs left by an interrupted first start."""
     for folder in (folders.work, folders.events):
         if folder.exists():
-            if not (data / _RESUME).exists():
-                raise InputError(f"{folder}: was not made by `overfly up`; give --data a new or empty folder")
             shutil.rmtree(folder)
     write_with_spare(data / _RESUME, b"0")
 

@@ -1,0 +1,18 @@
+# Commands wrote over the user's files
+
+**How it showed** (L16). `overfly demo --out out` deleted the tutorial's downloads in `out/products` and replaced `fleet.toml`.
+`overfly up --data DIR` replaced a `fleet.toml` there. Reading every place that writes or deletes showed more: `up` deleted a
+cluster's `endpoints.json`, `study` replaced `summary.csv`, `report` replaced any `report.html`, a download and `--products`
+replaced a scene that was named after the key, and `run` took any folder with `workload.jsonl.gz` and `events/` for a record.
+
+**Cause.** Each command chose names inside a folder, and took whatever lay under them for its own.
+
+**Fix.** A file that the user names as an output is replaced, as by any tool. Where Overfly chooses the name, it must know that
+the file is its own (`model/own_files.py`): by a mark in the folder, or a sign in the file. A second demo deletes only the
+products of the first one's workload, and refuses a fleet file that has been edited. `up` never again copies over a fleet file
+that it was started from. A record must also have its history.
+
+**Test.** `tests/cli/test_own_files.py`.
+
+**Cost.** A folder of an earlier demo has no mark, so it is refused once, and must be deleted or left for another. Data folders,
+records and studies go on as they are. Three small marker files are new.

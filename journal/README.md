@@ -89,12 +89,21 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |
+| [change from the future](bug-change-from-the-future.md) | a `--since` after the capture reported losses as gains |
+| [alpha ignored](bug-alpha-ignored.md) | a capture showed the colour under a transparent part |
+| [cloud of one layer](bug-cloud-of-one-layer.md) | the cloud of one pressure level was taken for the total |
+| [narrow areas vanished](bug-narrow-areas-vanished.md) | a road kept a fifth of the pixels that it touches |
+| [change by night](bug-change-by-night.md) | a dark capture looked like bare ground |
+| [change against a neighbour](bug-change-against-a-neighbour.md) | no change was found where two scenes of one day overlap |
 | [a stopped step process failed its job, and a plug-in was blamed](bug-stopped-step-process.md) | the watchdog of a station's step processes |
 
 ### Security holes, crashes and hangs
 
 | | |
 |---|---|
+| [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
+| [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
 | [the clock ran on without a frozen or slow host](bug-clock-runs-without-its-host.md) | the clock's lease, and its slow start |
 | [two seconds of a full disk ended `overfly up`](bug-full-disk-ends-the-launcher.md) | what a launcher does when it cannot write |
 | [one short write made a record unreadable](bug-short-write-in-a-record.md) | an event is written whole, or its writer is told |
@@ -107,4 +116,6 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |
+| [plug in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |

@@ -7,6 +7,7 @@ import shapely
 from msgspec.structs import replace
 from rasterio.features import geometry_mask
 from rio_cogeo import cog_validate
+from shapely.affinity import translate
 
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import describe
@@ -94,3 +95,19 @@ def test_change_can_go_back_to_a_given_time():
         return (abs(ndvi_change) >= 0.125).mean()
 
     assert 3 * changed_share(-3600) < changed_share(None) < changed_share(-200 * 86400) / 2
+
+
+ROAD = shapely.LineString([(9.7, 49.7), (10.26, 49.7), (10.26, 50.24)]).buffer(0.00045)
+
+
+@pytest.mark.parametrize("recipe", ["mosaic", "change"])
+@pytest.mark.parametrize("turn_deg", [0, 170], ids=["inland", "across the antimeridian"])
+def test_a_product_keeps_every_pixel_that_an_area_narrower_than_a_pixel_touches(recipe, turn_deg):
+    road = translate(ROAD, turn_deg)
+    halves = [translate(road & shapely.box(west, 0, west + 180, 90), -2 * west) for west in (0, 180)]
+    with (
+        rasterio.MemoryFile(product_of(shapely.union_all(halves), recipe, fleet=small())[0]) as memory,
+        memory.open() as file,
+    ):
+        touched = ~geometry_mask([road], file.shape, file.transform, all_touched=True)
+        assert file.res[1] > 0.002 and file.read().any(axis=0)[touched].all()

@@ -50,6 +50,10 @@ def _at(x, y):
     import shapely
     return {"type": "Feature", "geometry": shapely.Point(x, y), "properties": {"score": np.float32(0.5)}}
 
+def wide_pixels(inputs, context):
+    grid = context.grid_over(inputs[0].area, bytes_per_pixel=16)
+    return Layers(np.ones((grid.height, grid.width, 4), np.float32), grid, tuple(map(Band, "abcd")), 0)
+
 def in_three_bands(inputs, context):
     values = np.nan_to_num(inputs[0].values * 1000, nan=-9999).astype(np.int16).repeat(3, axis=2)
     return Layers(values, inputs[0].grid, tuple(Band(name, 0.001) for name in "abc"), -9999)
@@ -221,3 +225,16 @@ def test_a_job_may_not_give_a_built_in_operation_what_it_cannot_read(
     ]
     with pytest.raises(InputError, match=said) if said else nullcontext():
         parse_job({"key": "k", "steps": steps}, fleet)
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_a_plug_in_may_fill_the_smallest_grid_that_its_context_gives() -> None:
+    assert decode(run("wide_pixels", capture(*FARMLAND), size_mb=100, yields="layers")).has_data.all()
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_detections_across_the_antimeridian_are_cut_in_two() -> None:
+    product = run("water", capture(-30, 179.99), yields="detections", product=True)
+    water = shapely.union_all([shape(feature["geometry"]) for feature in json.loads(product)["features"]])
+    assert water.bounds[::2] == (-180, 180) and 0.01 < water.area < 0.05
+    assert quicklook(product)

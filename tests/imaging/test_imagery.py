@@ -37,9 +37,9 @@ def write_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
     place = {"crs": "EPSG:32631", "transform": Affine(100, 0, x - 5000, 0, -100, y + 5000)}
     path.parent.mkdir(exist_ok=True)
     with rasterio.open(path, "w", width=100, height=100, count=len(north), dtype=dtype, **place) as file:
-        file.write(planes)
         for name, value in metadata.items():
             setattr(file, name, value)
+        file.write(planes)
     return path
 
 
@@ -167,3 +167,42 @@ def test_a_record_keeps_the_scenes_and_the_files_that_say_where_they_lie(tmp_pat
         Record.create(tmp_path / "out", fleet_path, tmp_path / "day.jsonl", None).close()
     shutil.rmtree(tmp_path / "scenes")
     assert sampled(picture(load_fleet(tmp_path / "out/fleet.toml")), NORTH) == [pytest.approx([0.15] * 4)]
+
+
+@pytest.mark.parametrize(
+    "dates",
+    [("20261228", "20261228"), ("20261228", "20261228T230000"), ("20261228T235950", "20261229T000010")],
+)
+def test_a_neighbouring_scene_of_the_same_day_is_not_the_scene_before(tmp_path, dates):
+    write_scene(tmp_path / "scenes" / "2026-06-30.tif", FOREST, FELLED)
+    for name, date in zip(("west", "east"), dates, strict=True):
+        write_scene(tmp_path / "scenes" / f"{name}-{date}.tif", FELLED, FELLED)
+    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([LOSS, 0], abs=0.02)
+
+
+@pytest.mark.parametrize("how", ["alpha", "alpha after infrared", "mask"])
+def test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent(tmp_path, how):
+    write_scene(tmp_path / "scenes" / "2026-06-30.tif", FOREST, FOREST)
+    later, colours = tmp_path / "scenes" / "2026-12-28.tif", 3 if how == "alpha" else 4
+    if how == "mask":
+        with rasterio.open(write_scene(later, FELLED, CLOUD), "r+") as file:
+            file.write_mask(np.tile(np.arange(100)[:, None] < 50, 100))
+    else:
+        meanings = [ColorInterp.gray, *[ColorInterp.undefined] * (colours - 1), ColorInterp.alpha]
+        write_scene(later, (*FELLED[:colours], 65535), (*CLOUD[:colours], 0), colorinterp=meanings)
+    north, south = sampled(picture(fleet_of(tmp_path)), NORTH, SOUTH)
+    assert north[:3] + south == pytest.approx(np.divide(FELLED[:3] + FOREST, 10_000), abs=0.002)
+
+
+def test_change_along_a_narrow_road_is_not_taken_for_a_shifted_edge(tmp_path):
+    write_scene(tmp_path / "scenes" / "2026-06-30.tif", FOREST, FOREST)
+    write_scene(tmp_path / "scenes" / "2026-12-28.tif", FELLED, FOREST)
+    road = (
+        ((4.16, 44.97), (4.16001, 44.97), (4.16001, 45.03), (4.16, 45.03)),
+        ((4.24, 45), (4.2401, 45), (4.24, 45.0001)),
+    )
+    imager = Imager(fleet_of(tmp_path))
+    tile = imager.capture(Shot("a-000", *FARMLAND, 0, 35, 130, road), 3000, product=False)
+    product = imager.compute("change", [tile], 100, product=True)
+    on_road = [(4.160005, 44.97 + 0.06 * share) for share in (0.1, 0.3, 0.7, 0.9)]
+    assert [bands[3] for bands in sampled(product, *on_road)] == pytest.approx([0, 0, LOSS, LOSS], abs=0.02)

@@ -135,3 +135,32 @@ NUMBERS = st.floats() | st.floats(-1, 1) | st.sampled_from([0, 90, -90, 180, -18
 def test_any_coordinates_give_tiles_or_an_explanation(kind, coordinates):
     with suppress(InputError):
         assert shape(footprint(tiles_of({"type": kind, "coordinates": coordinates}))).area > 0
+
+
+def test_a_polygon_with_a_crack_of_a_few_centimetres_is_covered():
+    area = shapely.Polygon(
+        [
+            (179.93704917339764, 0.0380712810613252),
+            (179.98196466743929, -0.019023790448403848),
+            (179.9807280573424, -0.021960139774342965),
+            (179.98067353873526, -0.02196531198536687),
+            (179.9807276271756, -0.02196116121182292),
+            (179.9805361202575, -0.022415897277188523),
+        ]
+    )
+    assert shape(footprint(tiles_of(mapping(area)))).covers(area)
+
+
+def test_the_footprint_of_a_winding_river_is_the_river():
+    along = np.linspace(0, 1, 400)
+    river = shapely.LineString(np.c_[10 + along, 50 + 0.07 * np.sin(60 * along)]).buffer(0.003, quad_segs=2)
+    ground = shape(footprint(tiles_of(mapping(river))))
+    assert ground.covers(river) and ground.area < 1.2 * river.area
+
+
+def test_an_outline_that_crosses_itself_covers_what_its_product_does_unless_it_is_a_tangle():
+    bow_tie = Tile(0, 0, (((-0.05, -0.05), (0.05, 0.05), (0.05, -0.05), (-0.05, 0.05)),))
+    assert shape(footprint([bow_tie])).area == pytest.approx(0.005)
+    scribbles = np.random.default_rng(1).uniform(-0.09, 0.09, (25, 256, 2)).tolist()
+    tangle = footprint([Tile(0, 0, (tuple(map(tuple, ring)),)) for ring in scribbles])
+    assert len(shapely.get_coordinates(shape(tangle))) < 1000

@@ -90,3 +90,10 @@ def test_a_capture_waits_for_a_view_that_is_steep_enough(tmp_path: Path) -> None
 def test_a_refusal_names_the_terms_that_cannot_be_met(tmp_path: Path, terms: Json, reason: str) -> None:
     stage = Stage(tmp_path, asking(chain(lon=NIGHT_LON), **terms))
     assert reason in stage.until("refused")["reason"]
+
+
+def test_a_change_is_refused_if_it_would_look_back_to_its_own_future(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, asking(chain(), baseline_s=2 * HOUR_S))
+    assert "a change looks back" in stage.until("refused")["reason"]
+    later = asking(chain("b", deadline_s=6 * HOUR_S), baseline_s=2 * HOUR_S, window=window(2, 6))
+    assert stage.ask(stage.leader(), "submit", "b", later).code == 201

@@ -20,8 +20,12 @@ def write_grib(
     percent_by_hour: Mapping[int, ArrayLike],
     bounds: tuple[float, float, float, float] = WORLD,
     field: tuple[int, int] = CLOUD_COVER,
+    level: str = "10 0 0 255 0 0",
 ) -> Path:
-    """Write a forecast from the test fleets' epoch, on 4 rows by 8 columns. A single number fills the whole grid."""
+    """Write a forecast from the test fleets' epoch, on 4 rows by 8 columns. A single number fills the whole grid.
+
+    `level` has the type, scale and value of its two surfaces. By default it is the entire atmosphere.
+    """
     west, south, east, north = bounds
     grid = Affine((east - west) / 8, 0, west, 0, (south - north) / 4, north)
     shape = {"height": 4, "width": 8, "count": len(percent_by_hour), "transform": grid}
@@ -29,7 +33,7 @@ def write_grib(
     with rasterio.open("", "w+", driver="MEM", dtype="float32", crs="EPSG:4326", **shape) as memory:
         for band, (hour, percent) in enumerate(percent_by_hour.items(), 1):
             memory.write(np.broadcast_to(np.asarray(percent, np.float32), (4, 8)), band)
-            template = f"{field[0]} {field[1]} 2 0 96 0 0 1 {hour} 10 0 0 255 0 0"
+            template = f"{field[0]} {field[1]} 2 0 96 0 0 1 {hour} {level}"
             options[f"BAND_{band}_PDS_TEMPLATE_ASSEMBLED_VALUES"] = template
         rasterio.shutil.copy(memory, path, driver="GRIB", **options)
     return path

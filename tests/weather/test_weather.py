@@ -103,3 +103,29 @@ def test_a_grib_file_goes_with_a_copy_of_its_fleet_and_a_wrong_one_is_explained(
         check_ops(load_fleet(path))
     write_grib(tmp_path / "w.grib2", {0: 100, 6: 100})
     assert cloud_in(capture(load_fleet(copy_fleet(path, tmp_path / "copy")), 10, 179.95, 0)) > 99
+
+
+@pytest.mark.parametrize("whole_sky", ["10 0 0 255 0 0", "200 0 0 255 0 0", "1 0 0 255 0 0", "1 0 0 8 0 0"])
+def test_the_cover_of_one_layer_is_not_taken_for_that_of_the_whole_sky(
+    tmp_path: Path, whole_sky: str
+) -> None:
+    path = write_grib(tmp_path / "w.grib2", {0: 0, 6: 0}, level="100 0 5000 255 0 0")
+    with pytest.raises(InputError, match="of the entire atmosphere"):
+        cloud_cover(with_weather(grib=str(path)))
+    path.write_bytes(
+        path.read_bytes() + write_grib(tmp_path / "all.grib2", {0: 90, 6: 90}, level=whole_sky).read_bytes()
+    )
+    assert cloud_cover(with_weather(grib=str(path))).at(LAT[:1], LON[:1], TIME_S[:1]) == pytest.approx([0.9])
+
+
+@pytest.mark.parametrize("dark_h", [0, 5.9], ids=["night", "dawn"])
+def test_change_has_no_data_where_it_was_too_dark_to_tell(dark_h: float) -> None:
+    fleet = with_weather(dark=True)
+    imager, tiles = (
+        Imager(fleet),
+        [capture(fleet, 38, 23, dark_h * HOUR_S), capture(fleet, 38.3, 23, 10 * HOUR_S)],
+    )
+    for inputs in (tiles, [imager.compute("mosaic", tiles, 6000, product=False)]):
+        has_data = decode(imager.compute("change", inputs, 6000, product=False)).has_data
+        north, south = np.array_split(has_data, 2)
+        assert north.any() and not south.any()

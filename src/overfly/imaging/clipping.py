@@ -11,11 +11,9 @@ from numpy.typing import NDArray
 from overfly.imaging.camera import rings_of, window_of
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Shot
+from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import windows
 from overfly.model.job import beside
-
-_LONGEST_EDGE = 1 << 16
-"""A longer edge, in pixels, is traced more coarsely."""
 
 
 def ordered(grid: Grid, shots: Sequence[Shot]) -> NDArray[np.bool_]:
@@ -28,13 +26,13 @@ def ordered(grid: Grid, shots: Sequence[Shot]) -> NDArray[np.bool_]:
         for _, (top, bottom, left, right) in windows(grid, window_of(shot)):
             part = grid.window(top, left, bottom - top, right - left)
             inside[top:bottom, left:right] |= _filled(part, shot) if shot.outline else True
+    inside[rim_of(grid, shots).pixels] = True
     return inside
 
 
 def _filled(grid: Grid, shot: Shot) -> NDArray[np.bool_]:
     """Fill the shot's outline. A pixel is inside it if an odd number of edges cross its row to its left."""
     crossings = np.zeros((grid.height, grid.width + 1), np.bool_)
-    touched = np.zeros((grid.height, grid.width), np.bool_)
     corner, size = (beside(grid.lon, shot.lon), grid.lat), (grid.lon_per_column, grid.lat_per_row)
     centres = np.arange(grid.height) + 0.5
     for ring in rings_of(shot):
@@ -43,10 +41,4 @@ def _filled(grid: Grid, shot: Shot) -> NDArray[np.bool_]:
             [rows] = np.nonzero((centres < y0) != (centres < y1))
             xs = x0 + (centres[rows] - y0) * (x1 - x0) / (y1 - y0)
             crossings[rows, np.ceil(xs - 0.5).clip(0, grid.width).astype(int)] ^= True
-
-            count = 2 * int(min(max(abs(x1 - x0), abs(y1 - y0)), _LONGEST_EDGE)) + 2
-            shares = np.arange(count + 1) / count
-            xs, ys = x0 + shares * (x1 - x0), y0 + shares * (y1 - y0)
-            within = (xs >= 0) & (xs < grid.width) & (ys >= 0) & (ys < grid.height)
-            touched[ys[within].astype(int), xs[within].astype(int)] = True
-    return np.logical_xor.accumulate(crossings[:, :-1], axis=1) | touched
+    return np.logical_xor.accumulate(crossings[:, :-1], axis=1)

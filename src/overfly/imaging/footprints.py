@@ -3,33 +3,82 @@
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 import shapely
 from shapely.affinity import translate
 from shapely.geometry.base import BaseGeometry
 
 from overfly.imaging.camera import Framed, rings_of, window_of
+from overfly.model.job import Outline
 
-_MOST_POSITIONS = 400
-"""Outlines with more positions in all are joined by their convex hulls, as the work can grow with the square."""
+_MOST_NEAR, _MOST_CROSSINGS = 2_000_000, 20_000
+"""How many pairs of edges may lie near each other, and may cross, in outlines that are worked out exactly.
+
+Both can grow with the square of the positions, and the work with them. The outlines of an order stay far below.
+"""
+_EDGES_AT_ONCE = 32
 
 
 def ground_of(capture: Framed) -> BaseGeometry:
     """Return the ground within a capture's outline, or all of its tile, cut in two at the antimeridian."""
-    if capture.outline:
-        lines = shapely.MultiLineString([(*ring, ring[0]) for ring in rings_of(capture)])
-        ground = shapely.build_area(lines) if lines.is_simple else lines.convex_hull
-    else:
-        ground = shapely.box(*(round(edge, 5) for edge in msgspec.structs.astuple(window_of(capture))))
-    if ground.bounds[0] >= -180 and ground.bounds[2] <= 180:
-        return ground
-    halves = [translate(ground, turn) & shapely.box(-180, -90, 180, 90) for turn in (-360, 0, 360)]
-    return shapely.union_all([half for half in halves if half.area])
+    if not capture.outline:
+        box = shapely.box(*(round(edge, 5) for edge in msgspec.structs.astuple(window_of(capture))))
+        return cut_at_antimeridian(box)
+    rings = rings_of(capture)
+    lines = shapely.MultiLineString([(*ring, ring[0]) for ring in rings])
+    if lines.is_simple:
+        return cut_at_antimeridian(shapely.build_area(lines))
+    # Where rings touch or cross, the ground is what lies within an odd number of them, as for the product.
+    parts = shapely.get_parts(shapely.get_parts(shapely.make_valid(shapely.Polygon(rings[0], rings[1:]))))
+    polygons = [part for part in parts if part.area]
+    return cut_at_antimeridian(shapely.MultiPolygon(polygons) if polygons else lines.convex_hull)
+
+
+def cut_at_antimeridian(geometry: BaseGeometry) -> BaseGeometry:
+    """Return a geometry whose longitudes may run on past 180 degrees, with each part on its own side of the Earth."""
+    west, _, east, _ = geometry.bounds
+    for turn in (0, -360, 360):
+        if west + turn >= -180 and east + turn <= 180:
+            return translate(geometry, turn) if turn else geometry
+    halves = [
+        piece
+        for turn in (-360, 0, 360)
+        for part in shapely.get_parts(shapely.make_valid(translate(geometry, turn)))
+        for piece in shapely.get_parts(part & shapely.box(-180, -90, 180, 90))
+        if shapely.get_dimensions(piece) == shapely.get_dimensions(part)
+    ]
+    return shapely.union_all(halves)
 
 
 def footprint(captures: Sequence[Framed]) -> dict[str, object]:
     """Return the ground that these captures cover, as a GeoJSON polygon or multipolygon."""
-    parts = shapely.get_parts([ground_of(capture) for capture in captures])
-    if sum(len(ring) for capture in captures for ring in capture.outline) > _MOST_POSITIONS:
-        parts = shapely.convex_hull(parts)
+    captures = list({(it.lat, it.lon, it.outline): it for it in captures}.values())
+    outlines = [rings_of(capture) for capture in captures]
+    if _is_tangled(outlines):
+        parts = [
+            cut_at_antimeridian(shapely.MultiPoint(np.concatenate(rings)).convex_hull)
+            if rings
+            else ground_of(it)
+            for it, rings in zip(captures, outlines, strict=True)
+        ]
+    else:
+        parts = [ground_of(capture) for capture in captures]
     ground = shapely.orient_polygons(shapely.union_all(parts).simplify(0).normalize())
     return msgspec.json.decode(shapely.to_geojson(ground), type=dict[str, object])
+
+
+def _is_tangled(outlines: Sequence[Outline]) -> bool:
+    """Return whether the outlines are too much work to join. It stops counting as soon as they are."""
+    ends = [(ring[i - 1], ring[i]) for rings in outlines for ring in rings for i in range(len(ring))]
+    if not ends:
+        return False
+    edges = np.asarray(shapely.linestrings(np.array(ends)))
+    tree, near, crossings = shapely.STRtree(edges), 0, 0
+    for first in range(0, len(edges), _EDGES_AT_ONCE):
+        some = edges[first : first + _EDGES_AT_ONCE]
+        near += tree.query(some).shape[1]
+        # Each edge meets itself and its two neighbours.
+        crossings += tree.query(some, "intersects").shape[1] - 3 * len(some)
+        if near > _MOST_NEAR or crossings > _MOST_CROSSINGS:
+            return True
+    return False

@@ -12,7 +12,6 @@ captured, however that ground lies.
 Built-in operations run in the caller's process. A plug-in is imported and run only in a child process.
 """
 
-import math
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
 from typing import Any
@@ -25,8 +24,9 @@ from overfly.imaging.clipping import ordered
 from overfly.imaging.clouds import cloud_percent
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
+from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
-from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, grid_over, union
+from overfly.imaging.grid import grid_over, union
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
 from overfly.imaging.raster import BANDS, Detections, Layers, Raster, Result, Shot, as_pixels, blank, filled
@@ -38,9 +38,6 @@ from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
-
-_SPARSE_FROM = 1.5
-"""An output is stored without its empty parts if its box is this many times the ground that was captured."""
 
 _Work = Callable[[list[Any], Context], Result]
 
@@ -126,8 +123,13 @@ class Imager:
     def _apply(self, work: _Work, op: str, inputs: Sequence[bytes], size_mb: float, product: bool) -> bytes:
         results = [decode(data) for data in inputs]
         shots = _shots_of(results)
-        ground, sparse = _ground_of(shots)
-        result = replace(work(results, Context(self._pixels(size_mb), self._earth, ground)), shots=shots)
+        ground, sparse = extent_of([window_of(shot) for shot in shots])
+        # Where there is weather, only a capture in the dark has no note of its cloud.
+        has_weather = isinstance(self._earth, conditions.Conditions)
+        unlit = frozenset(shot for shot in shots if has_weather and shot.cloud_percent is None)
+        result = replace(
+            work(results, Context(self._pixels(size_mb), self._earth, ground, unlit)), shots=shots
+        )
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
 
     def _photograph(self, shot: Shot, pixels: int) -> Raster:
@@ -224,17 +226,6 @@ def _surface_of(fleet: Fleet) -> Earth:
 
 def _shots_of(results: Sequence[Result]) -> tuple[Shot, ...]:
     return tuple(dict.fromkeys([shot for result in results for shot in result.shots]))
-
-
-def _ground_of(shots: Sequence[Shot]) -> tuple[float | None, bool]:
-    """Return the `Context.ground` of a step with these shots, and whether its output is sparse."""
-    if len(shots) == 1:
-        return None, False
-    areas = list(dict.fromkeys(map(window_of, shots)))
-    box, ground = union(areas), math.fsum(area.ground for area in areas)
-    if max(box.sides_deg) * KM_PER_DEG > 1.25 * MAX_ACROSS_KM:
-        return None, False
-    return ground, box.ground > _SPARSE_FROM * ground
 
 
 def _clipped(image: Raster | Layers) -> Raster | Layers:

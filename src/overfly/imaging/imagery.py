@@ -1,7 +1,8 @@
 """Captures cut from the user's own GeoTIFFs, named by `imagery` in the fleet file's `[overfly]` table.
 
 Each file is a *scene* of one date. A capture shows, at each place, the latest scene that is not in its future, and
-`change` compares that with the scene before. A lone scene needs no date, and is shown at all times.
+`change` compares that with the scene before. Scenes of one day, or of one overflight, are neighbours, and neither is
+before the other. A lone scene needs no date, and is shown at all times.
 
 GDAL does the reprojection: these products are the same bit for bit only under the same version of it.
 """
@@ -32,6 +33,8 @@ _NAMES = ({"red", "b04"}, {"green", "b03"}, {"blue", "b02"}, {NEAR_INFRARED, "ni
 """The descriptions by which a file may name its bands."""
 _USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "float32": 1.0, "float64": 1.0}
 """The reflectance of one count, in a file that gives no scale or offset."""
+_OVERFLIGHT_S = 3600
+"""Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
 _DATE = re.compile(
     r"(?<![0-9a-z])((?:19|20)\d\d)[-:]?(\d\d)[-:]?(\d\d)(?:[T ](\d\d):?(\d\d):?(\d\d))?(?![0-9a-z])"
 )
@@ -49,6 +52,7 @@ class Scene:
             ):
                 self._check(file)
                 self._bands = _bands_of(file)
+                self._alpha = _alpha_of(file, self._bands)
                 usual = _USUAL_SCALES[file.dtypes[0]], 0.0
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
                 self._scaling = [usual if scaling == (1, 0) else scaling for scaling in given]
@@ -83,6 +87,7 @@ class Scene:
                 dst_transform=affine_of(grid),
                 dst_crs="EPSG:4326",
                 src_nodata=self._nodata,
+                src_alpha=self._alpha,
                 dst_nodata=math.nan,
                 resampling=Resampling.bilinear,
             )
@@ -114,6 +119,7 @@ class Imagery:
     def __init__(self, paths: Sequence[str], epoch: datetime) -> None:
         scenes = [Scene(Path(path)) for path in paths]
         dated = [(_seconds(scene, epoch) if len(scenes) > 1 else -math.inf, scene) for scene in scenes]
+        self._epoch_s = epoch.timestamp()
         self._latest_first = sorted(dated, key=lambda entry: -entry[0])
         if (first := self._latest_first[-1])[0] > 0:
             raise InputError(
@@ -123,32 +129,39 @@ class Imagery:
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
-        for layer in self._layers(grid, time_s):
+        for _, layer in self._layers(grid, time_s):
             np.copyto(picture, layer.words, where=picture == 0)
             if picture.all():
                 break
         return picture
 
     def cloudless(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, skipped=0)
+        return self._clear_ground(grid, time_s, before_shown=False)
 
     def earlier(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, skipped=1)
+        return self._clear_ground(grid, time_s, before_shown=True)
 
-    def _clear_ground(self, grid: Grid, time_s: float, skipped: int) -> Words:
-        """Return each pixel from the latest scene in which it is clear, but for the `skipped` latest that have it."""
-        picture, newer = blank(grid), np.zeros((grid.height, grid.width), np.int32)
-        for layer in self._layers(grid, time_s):
-            np.copyto(picture, without_clouds(layer), where=(picture == 0) & (newer >= skipped))
-            newer += layer.has_data
+    def _clear_ground(self, grid: Grid, time_s: float, *, before_shown: bool) -> Words:
+        """Return each pixel from the latest scene in which it is clear.
+
+        With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
+        """
+        picture, before_s = (
+            blank(grid),
+            np.full((grid.height, grid.width), np.nan if before_shown else np.inf),
+        )
+        for date_s, layer in self._layers(grid, time_s):
+            np.copyto(picture, without_clouds(layer), where=(picture == 0) & (date_s < before_s))
+            midnight_s = date_s - (self._epoch_s + date_s) % 86_400
+            before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if picture.all():
                 break
         return picture
 
-    def _layers(self, grid: Grid, time_s: float) -> Iterator[Raster]:
+    def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Raster]]:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
-                yield scene.read(grid)
+                yield date_s, scene.read(grid)
 
 
 def affine_of(grid: Grid) -> Affine:
@@ -164,6 +177,12 @@ def _bands_of(file: rasterio.DatasetReader) -> list[int]:
     if all(named[:3]):
         return [*named[:3], named[3] or named[1]]
     return [1, 2, 3, 4 if file.count > 3 and file.colorinterp[3] != ColorInterp.alpha else 2]
+
+
+def _alpha_of(file: rasterio.DatasetReader, bands: Sequence[int]) -> int:
+    """Return the number of the band that says where the file is transparent, or 0."""
+    meanings = enumerate(file.colorinterp, 1)
+    return next((band for band, meaning in meanings if meaning == ColorInterp.alpha and band not in bands), 0)
 
 
 def _date_in(text: str) -> datetime | None:

@@ -4,18 +4,20 @@ An operation takes one or more rasters, from anywhere on Earth, and returns one.
 check` runs it again, perhaps on another machine, and expects the same bytes.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 from numba import njit
+from numpy.typing import NDArray
 
 from overfly.imaging.camera import Earth, window_of
 from overfly.imaging.clouds import WATER_INFRARED, without_clouds
 from overfly.imaging.grid import Bounds, Grid, grid_over, union
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import BANDS, Raster, Shot, Words, as_pixels, blank
+from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import paint, resample, windows
 
 VEGETATION_CHANGE = "vegetation change"
@@ -36,6 +38,8 @@ class Context(Struct, frozen=True):
     """The source of past imagery: `earth.cloudless(grid, time_s)` returns the ground as it was at that time."""
     ground: float | None = None
     """How much ground was captured, in square degrees of latitude. None stands for all of the output's area."""
+    unlit: frozenset[Shot] = frozenset()
+    """The captures behind the inputs that were too dark to tell cloud or vegetation."""
 
     @property
     def size_bytes(self) -> int:
@@ -52,10 +56,15 @@ Operation = Callable[[Sequence[Raster], Context], Raster]
 
 def mosaic(inputs: Sequence[Raster], context: Context) -> Raster:
     """Put all the inputs on one north-up grid. Later ones lie on top, and earlier ones fill their holes."""
+    return _joined(inputs, inputs, context)
+
+
+def _joined(inputs: Sequence[Raster], pictures: Iterable[Raster], context: Context) -> Raster:
+    """Return the mosaic of `pictures`, one of each input. Only one at a time need be in memory."""
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
     canvas = blank(grid)
-    for raster in inputs:
+    for raster in pictures:
         paint(canvas, grid, raster)
     return replace(inputs[-1], pixels=as_pixels(canvas), grid=grid, area=area)
 
@@ -68,7 +77,7 @@ def orthorectify(inputs: Sequence[Raster], context: Context) -> Raster:
 def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
     """Set cloud pixels and their neighbours to no data. A single input keeps its footprint; several are mosaicked."""
     if len(inputs) > 1:
-        return mosaic([cloud_mask([raster], context) for raster in inputs], context)
+        return _joined(inputs, (cloud_mask([raster], context) for raster in inputs), context)
     [raster] = inputs
     grid = context.grid_over(raster.area) if raster.fits_its_area else raster.grid.resized(context.pixels)
     # Clouds are found first, since resampling blends bright land and blue water into the colour of haze.
@@ -81,19 +90,28 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
 
     At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
     it is compared with past imagery: see `_baseline`. The fourth band is the change of the vegetation index, NDVI.
+    A capture that was too dark counts as having no data, since all of it would look bare.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
-    before = _baseline(grid, [shot for raster in inputs for shot in raster.shots], context.earth)
-    after = blank(grid)
-    paint(after, grid, inputs[0])
-    for raster in inputs[1:]:
+    shots = [shot for raster in inputs for shot in raster.shots]
+    before, after = _baseline(grid, shots, context.earth), blank(grid)
+    for raster in inputs:
         layer = blank(grid)
-        paint(layer, grid, raster)
+        borrowed = paint(layer, grid, raster)
+        if len(borrowed.pixels[0]):
+            # These pixels do not show the ground at their centres, so the past is looked up where they do.
+            past = _baseline(raster.grid, raster.shots, context.earth)[borrowed.sources]
+            before[borrowed.pixels] = np.where(after[borrowed.pixels], before[borrowed.pixels], past)
+        for shot in context.unlit.intersection(raster.shots):
+            for window in _covered_by(shot, grid):
+                layer[window] = 0
         np.copyto(before, after, where=(layer != 0) & (after != 0))
         np.copyto(after, layer, where=layer != 0)
+    rim = np.zeros(after.shape, np.bool_)
+    rim[rim_of(grid, shots).pixels] = True
     return Raster(
-        as_pixels(_compare(before, after)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
+        as_pixels(_compare(before, after, rim)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
     )
 
 
@@ -101,15 +119,30 @@ def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:
     """Return the ground under each shot as it was at the shot's baseline, or else as last seen before the shot."""
     past = blank(grid)
     latest_first = sorted(shots, key=lambda shot: -shot.time_s)
-    for area, shot in {window_of(shot): shot for shot in latest_first}.items():
-        for _, (top, bottom, left, right) in windows(grid, area):
-            part = grid.window(top, left, bottom - top, right - left)
-            past[top:bottom, left:right] = (
+    for shot in {window_of(shot): shot for shot in latest_first}.values():
+        for rows, columns in _covered_by(shot, grid):
+            part = grid.window(
+                rows.start, columns.start, rows.stop - rows.start, columns.stop - columns.start
+            )
+            past[rows, columns] = (
                 earth.earlier(part, shot.time_s)
                 if shot.baseline_s is None
                 else earth.cloudless(part, shot.baseline_s)
             )
     return past
+
+
+def _covered_by(shot: Shot, grid: Grid) -> Iterator[tuple[slice, slice]]:
+    """Yield the rows and columns that a shot has data for, with its rim. A skewed grid is a raw capture's own."""
+    if not grid.is_north_up:
+        yield slice(0, grid.height), slice(0, grid.width)
+        return
+    more = 1 if shot.outline else 0
+    for _, (top, bottom, left, right) in windows(grid, window_of(shot)):
+        yield (
+            slice(max(top - more, 0), min(bottom + more, grid.height)),
+            slice(max(left - more, 0), min(right + more, grid.width)),
+        )
 
 
 @njit(cache=True)
@@ -120,7 +153,7 @@ def _vegetation(word: int) -> int:
 
 
 @njit(cache=True)
-def _compare(before: Words, after: Words) -> Words:
+def _compare(before: Words, after: Words, rim: NDArray[np.bool_]) -> Words:
     height, width = after.shape
     out = np.zeros(after.shape, np.uint32)
     for row in range(height):
@@ -130,7 +163,9 @@ def _compare(before: Words, after: Words) -> Words:
                 continue
             now = _vegetation(word)
             gain = now - _vegetation(before[row, column])
-            if abs(gain) >= CHANGE_THRESHOLD and _only_an_edge(before, after, row, column, gain):
+            if abs(gain) >= CHANGE_THRESHOLD and _only_an_edge(
+                before, after, row, column, gain, rim[row, column]
+            ):
                 gain = 0
             grey = min(72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3), 207)
             is_water = band(word, 3) <= WATER_INFRARED
@@ -145,15 +180,17 @@ def _compare(before: Words, after: Words) -> Words:
 
 
 @njit(cache=True)
-def _only_an_edge(before: Words, after: Words, row: int, column: int, gain: int) -> bool:
+def _only_an_edge(before: Words, after: Words, row: int, column: int, gain: int, on_rim: bool) -> bool:
     """Return whether the vegetation change `gain` at a pixel is probably just an edge that resampling has shifted.
 
-    A change counts as real if at least three neighbouring pixels have changed in the same direction.
+    A change counts as real if at least three neighbouring pixels have changed in the same direction. On the
+    rim of a narrow area there may be fewer, and then all of them must have.
     """
-    agreeing = 0
+    agreeing = compared = 0
     for y in range(max(row - 1, 0), min(row + 2, after.shape[0])):
         for x in range(max(column - 1, 0), min(column + 2, after.shape[1])):
             if after[y, x] and before[y, x]:
                 near = _vegetation(after[y, x]) - _vegetation(before[y, x])
                 agreeing += near * gain > 0 and abs(near) >= CHANGE_THRESHOLD
-    return agreeing < 4
+                compared += 1
+    return agreeing < (min(compared, 4) if on_rim else 4)

@@ -28,6 +28,8 @@ _KINDS = {"raster": Raster, "layers": Layers, "detections": Detections}
 _MIN_SPAN_DEG = 1e-4
 """The minimum extent of a plug-in result's grid or area, about 10 m. Resampling divides by that extent."""
 _MAX_NAME_CHARS = 200
+_FARTHEST_LON = 540
+"""A grid across the antimeridian runs on past 180 degrees, and so does what a plug-in draws on it."""
 
 _T = TypeVar("_T")
 
@@ -65,9 +67,12 @@ def checked(
         if isinstance(plain, Detections):
             size = len(msgspec.json.encode(plain.features))
         else:
-            size = (plain.pixels if isinstance(plain, Raster) else plain.values).nbytes
-            planned = context.grid_over(plain.area)  # This is larger, if there are gaps between the tiles.
-            declared = max(declared, planned.width * planned.height * BANDS)
+            values = plain.pixels if isinstance(plain, Raster) else plain.values
+            size = values.nbytes
+            # The grid that the context gives is larger if there are gaps between the tiles, or it is the smallest.
+            for pixel_bytes in (BANDS, values[0, 0].nbytes):
+                planned = context.grid_over(plain.area, pixel_bytes)
+                declared = max(declared, planned.width * planned.height * pixel_bytes)
         if size > (limit := cost.size_limit or SIZE_LIMIT) * declared:
             raise _Wrong(
                 f"at most {limit:g} times the {declared:,} bytes that its `output_ratio` declares, not {size:,}; "
@@ -136,7 +141,7 @@ def _detections(detections: Detections, shots: Sequence[Shot]) -> Detections:
     """Return the detections that touch the ground that was ordered."""
     import shapely  # Only the plug-in's own process loads GEOS.
 
-    from overfly.imaging.footprints import ground_of
+    from overfly.imaging.footprints import cut_at_antimeridian, ground_of
 
     features = _plain(detections.features, list[dict[str, Any]], "Detections with a list of GeoJSON features")
     ordered = [ground_of(shot) for shot in shots]
@@ -146,8 +151,12 @@ def _detections(detections: Detections, shots: Sequence[Shot]) -> Detections:
             geometry = shapely.from_geojson(msgspec.json.encode(msgspec.convert(feature, _Feature).geometry))
         except (msgspec.ValidationError, shapely.errors.GEOSException, UnicodeError) as error:
             raise _Wrong(f"GeoJSON features, but number {number} is not one ({error})") from None
-        if not (np.abs(shapely.get_coordinates(geometry)) <= (180, 90)).all():
+        positions = np.abs(shapely.get_coordinates(geometry))
+        if not (positions <= (_FARTHEST_LON, 90)).all():
             raise _Wrong(f"positions as [longitude, latitude], but feature {number} is not on Earth")
+        if (positions[:, 0] > 180).any():
+            geometry = cut_at_antimeridian(geometry)
+            feature["geometry"] = msgspec.json.decode(shapely.to_geojson(geometry))
         if shapely.intersects(geometry, ordered).any():
             kept.append({"type": "Feature", "properties": None} | feature)
     return Detections(kept)

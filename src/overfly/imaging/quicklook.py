@@ -100,7 +100,7 @@ def _image(product: bytes, about: Provenance, size: tuple[int, int]) -> _Drawing
     return _Drawing(
         picture.resize(size, Image.Resampling.NEAREST),
         f"{title[:36]}, {float(f'{about.pixel_m:.3g}'):,g} m a pixel",
-        [*keys, (None, "cloud, or not ordered" if len(keys) < 4 else "no data")],
+        [*keys, (None, "cloud, or not ordered" if not keys else "no data")],
     )
 
 

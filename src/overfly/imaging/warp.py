@@ -9,6 +9,7 @@ from numba import njit
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
 from overfly.imaging.raster import Raster, Words, blank
+from overfly.imaging.rims import Borrowed, paint_rim
 
 _ONE = 1 << 24
 """The length of one source pixel, in the fixed-point coordinates that `_warp` uses."""
@@ -22,10 +23,12 @@ def resample(source: Raster, grid: Grid) -> Words:
     """Return `source` resampled onto `grid`. The two grids' origins must be on the same side of the antimeridian."""
     canvas = blank(grid)
     _paint_window(canvas, grid, source, 0.0, (0, grid.height, 0, grid.width))
+    if grid.is_north_up:
+        paint_rim(canvas, grid, source)
     return canvas
 
 
-def paint(canvas: Words, grid: Grid, source: Raster) -> None:
+def paint(canvas: Words, grid: Grid, source: Raster) -> Borrowed:
     """Draw `source`, cropped to its area, onto `canvas`, whose `grid` is north-up. Pixels without data are skipped."""
     area = source.area
     is_speck = area.east - area.west < grid.lon_per_column and area.south - area.north > grid.lat_per_row
@@ -34,6 +37,7 @@ def paint(canvas: Words, grid: Grid, source: Raster) -> None:
             _paint_speck(canvas, source, window)
         else:
             _paint_window(canvas, grid, source, turn_deg, window)
+    return paint_rim(canvas, grid, source)
 
 
 def windows(grid: Grid, area: Bounds) -> Iterator[tuple[float, Window]]:

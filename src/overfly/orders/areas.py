@@ -109,10 +109,10 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int) -> Outl
     wanted, margin_deg = shapely.union_all(shapely.intersection(touching, frame)), _MARGIN_DEG
     while True:
         # The outline is widened by more than it is then simplified, until it is simple enough and not too small.
-        widened = wanted.simplify(margin_deg / 4).buffer(margin_deg, join_style="mitre", mitre_limit=2)
+        widened = _simplified(wanted, margin_deg / 4).buffer(margin_deg, join_style="mitre", mitre_limit=2)
         if widened.covers(frame):
             return ()
-        ground = (widened.simplify(margin_deg / 8) & frame).normalize()
+        ground = (_simplified(widened, margin_deg / 8) & frame).normalize()
         rings = [
             np.round(ring.coords[:-1], 6).tolist() for ring in shapely.get_rings(shapely.get_parts(ground))
         ]
@@ -120,6 +120,12 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int) -> Outl
         if sum(map(len, rings)) <= most_positions and min(spans_deg) > 1.1 * MIN_OUTLINE_DEG:
             return tuple(tuple((round(beside(x, 0), 6), y) for x, y in ring) for ring in rings)
         margin_deg *= 2
+
+
+def _simplified(area: BaseGeometry, tolerance_deg: float) -> BaseGeometry:
+    """Return a valid area with fewer positions. Beside a sliver GEOS may make a ring cross itself, and none then go."""
+    simpler = area.simplify(tolerance_deg)
+    return simpler if simpler.is_valid else shapely.make_valid(area)
 
 
 def _parts(geojson: object, depth: int = 0) -> Iterator[BaseGeometry]:

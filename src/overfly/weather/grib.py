@@ -4,6 +4,7 @@ Cover is interpolated between the file's grid points and between its times. Outs
 outside its times the file repeats, so the weather of any past week will do.
 """
 
+import re
 from datetime import datetime
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ from overfly.orbits.lru import LruCache
 
 _NAMES = ("Total cloud cover", "(prodType 0, cat 6, subcat 192)")
 """How GDAL describes the field. The second is ECMWF's own code for it, in GRIB 2."""
+_WHOLE_SKY = re.compile(r"-(EATM|SFC|NTAT|MSL|MISSING|RESERVED\((10|200)\))$|^0-HTGL$")
+"""How GDAL names the levels at which the field stands for the whole atmosphere. GFS has it for single layers too."""
 _LAYERS_KEPT = 48
 
 
@@ -37,15 +40,19 @@ class GribCover:
         try:
             with rasterio.open(path, driver="GRIB") as file:
                 grid, self._shape, crs = file.transform, file.shape, file.crs
-                for band, tags in ((band, file.tags(band)) for band in file.indexes):
-                    if tags.get("GRIB_COMMENT", "").startswith(_NAMES):
+                tagged = [(band, file.tags(band)) for band in file.indexes]
+                # The cover at a moment, which is template 0, goes before its mean over the hours before.
+                for band, tags in sorted(tagged, key=lambda entry: entry[1].get("GRIB_PDS_PDTN") != "0"):
+                    is_cover = tags.get("GRIB_COMMENT", "").startswith(_NAMES)
+                    if is_cover and _WHOLE_SKY.search(tags["GRIB_SHORT_NAME"]):
                         valid_s = float(tags["GRIB_VALID_TIME"].split()[0]) - epoch.timestamp()
                         fields.setdefault(valid_s, _Field(band, 100 if "%" in tags["GRIB_UNIT"] else 1))
         except RasterioError as error:
             raise self._unfit(f"cannot be read as GRIB ({error})", "download it again") from None
         if len(fields) < 2:
             raise self._unfit(
-                f"has the total cloud cover for {len(fields)} times", "get `tcc` or `TCDC` for two or more"
+                f"has the total cloud cover for {len(fields)} times",
+                "get `tcc`, or `TCDC` of the entire atmosphere, for two or more",
             )
         if crs is None or not crs.is_geographic:
             raise self._unfit(

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from overfly.ground.admission.fair_share import FairShare
 from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
 from overfly.ground.admission.submissions import Submissions
+from overfly.ground.admission.unservable import refusal_unplanned
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.planner_queue import PlannerQueue, Priority
@@ -160,6 +161,8 @@ class Admissions:
         return Answer(200, quote=quote)
 
     async def _plan(self, priority: Priority, job: Job, start_s: float, due_s: float) -> PlanChange | Refusal:
+        if refusal := refusal_unplanned(job, self._state.fleet, start_s):
+            return refusal
         others = self._jobs.movable if job.priority == "urgent" else None
         return await self._planners.plan(
             priority, job, partial(self._request, job, start_s, due_s), others=others

@@ -1,0 +1,11 @@
+# A scene's alpha band was ignored
+
+**How it showed** (W15). A capture showed the colour that a scene has under its transparency, and not the earlier scene.
+
+**Cause.** `Scene.read` told GDAL only of the value for no data.
+
+**Fix.** It also names the alpha band, unless that band is described as near infrared.
+
+**Test.** `test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent` in `tests/imaging/test_imagery.py`.
+
+**Cost.** None.

@@ -1,0 +1,18 @@
+# An area narrower than a pixel vanished
+
+**How it showed** (W13). A product of a road 100 m wide kept 21% of the pixels that the road touches.
+
+**Cause.** Resampling looks at a pixel's centre, which on an outline may lie outside what was captured. Clipping traced outlines
+in steps, and so missed corners.
+
+**Fix.** `imaging/rims.py` finds every pixel that an outline passes through. One that gets no data from its centre takes it from a
+point of the outline. `change` looks up the past at that same point, and on a rim no longer wants more agreeing neighbours than
+there are, which would have hidden every change along a road.
+
+**Test.** `test_a_product_keeps_every_pixel_that_an_area_narrower_than_a_pixel_touches` in
+`tests/imaging/test_areas_of_products.py`, and `test_change_along_a_narrow_road_is_not_taken_for_a_shifted_edge` in
+`test_imagery.py`.
+
+**Cost.** A `change` with outlines draws the past once more, at its input's resolution. Products with outlines have other bytes
+than before, so `overfly check` cannot recompute those of an older record. Jobs without outlines are as they were. Overviews still
+take every second pixel, so a road in a product over 512 pixels across can look broken in its quick look.

@@ -1,0 +1,26 @@
+"""Finds the jobs that no plan could make sound, so that they are refused before they are planned."""
+
+from datetime import timedelta
+
+from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
+from overfly.model.fleet import Fleet
+from overfly.model.job import Job
+from overfly.model.plan import Refusal
+
+
+def refusal_unplanned(job: Job, fleet: Fleet, start_s: float) -> Refusal | None:
+    """Return why a job that starts at `start_s` cannot be served whatever capacity there is, or None."""
+    for step in job.steps:
+        first_s = max(start_s, step.window_s(fleet.epoch)[0])
+        if step.baseline_s is not None and step.baseline_s > first_s:
+            first = (fleet.epoch + timedelta(seconds=int(first_s))).isoformat()
+            return Refusal(
+                f"the `baseline_s` of '{step.id}' may be later than its capture, and a change looks back; "
+                f"give a time before {first}, which is mission second {first_s:.0f}"
+            )
+    if (empty := empty_pixels(job, fleet)) > MAX_EMPTY_PIXELS_OF_A_JOB:
+        return Refusal(
+            f"its steps would go over {empty:,} empty pixels between its tiles, and Overfly allows one job "
+            f"{MAX_EMPTY_PIXELS_OF_A_JOB:,}; join the tiles in one mosaic, after the other steps"
+        )
+    return None

@@ -89,6 +89,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |
 | [change from the future](bug-change-from-the-future.md) | a `--since` after the capture reported losses as gains |
 | [alpha ignored](bug-alpha-ignored.md) | a capture showed the colour under a transparent part |

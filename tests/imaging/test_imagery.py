@@ -197,12 +197,11 @@ def test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent(tm
 def test_change_along_a_narrow_road_is_not_taken_for_a_shifted_edge(tmp_path):
     write_scene(tmp_path / "scenes" / "2026-06-30.tif", FOREST, FOREST)
     write_scene(tmp_path / "scenes" / "2026-12-28.tif", FELLED, FOREST)
-    road = (
-        ((4.16, 44.97), (4.16001, 44.97), (4.16001, 45.03), (4.16, 45.03)),
-        ((4.24, 45), (4.2401, 45), (4.24, 45.0001)),
-    )
+    road = ((4.16, 44.97), (4.1602, 44.97), (4.1602, 45.03), (4.16, 45.03))
+    hut = ((4.24, 45.0), (4.2402, 45.0), (4.24, 45.0002))
     imager = Imager(fleet_of(tmp_path))
-    tile = imager.capture(Shot("a-000", *FARMLAND, 0, 35, 130, road), 3000, product=False)
-    product = imager.compute("change", [tile], 100, product=True)
+    shots = [Shot("a-000", *FARMLAND, 0, 35, 130, (ring,)) for ring in (road, hut)]
+    tiles = [imager.capture(shot, 3000, product=False) for shot in shots]
+    product = imager.compute("change", tiles, 1, product=True)
     on_road = [(4.160005, 44.97 + 0.06 * share) for share in (0.1, 0.3, 0.7, 0.9)]
     assert [bands[3] for bands in sampled(product, *on_road)] == pytest.approx([0, 0, LOSS, LOSS], abs=0.02)

@@ -136,7 +136,8 @@ class _Walk:
     def command(self, capture: Captured) -> None:
         """Add the legs from the job's start to `capture`: the command's uplink, and the wait for the access window.
 
-        If a revised plan asked for the capture, the time between the first plan and that one counts as `repair`.
+        If a revised plan asked for the capture, the time between the first plan and that one counts as `repair`. The
+        time for which commands are held back on purpose, until shortly before the capture, counts as `access`.
         """
         step, node = capture.step, capture.node
         known = self._plans[: bisect_right(self._plans, capture.start, key=lambda plan: plan.t)]
@@ -145,6 +146,9 @@ class _Walk:
         asked_s = asking.t if asking else self._log.start_s
         commands = (o.t for o in self._log.all(Ordered) if o.node == node and o.t >= asked_s - SKEW_S)
         self.back("access", step, node, min(next(commands, asked_s), capture.start))
+        if asking and asking.uplink_s and asking.uplink_s > asked_s:
+            self.back("command", step, node, asking.uplink_s)
+            self.back("access", step, node, asked_s)
         if asking and asking is not known[0]:
             self.back("command", step, node, asked_s)
             self.back("repair", step, node, known[0].t)

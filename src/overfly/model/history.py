@@ -74,7 +74,10 @@ class JobHistory(Struct, frozen=True):
     job: Job
     revisions: tuple[Revision, ...]
     tasks: tuple[PlacedStep, ...]
-    """The steps as the latest plan schedules them. `transfers` is from the same plan."""
+    """The steps as the latest plan schedules them. `transfers` is from the same plan.
+
+    If the product that was delivered came from an earlier plan, its steps are here, without their transfers.
+    """
     transfers: tuple[PlannedTransfer, ...]
 
 

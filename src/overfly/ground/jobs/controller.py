@@ -345,6 +345,7 @@ class JobController:
             looks=self._replanner.retakes.looks(live),
             settled=live.settled | settle,
             revisions=(*live.revisions, revision),
+            replaced=live.replaced_by(plan, self.telemetry.runs(), self._fleet_state.fleet),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,
             unanswered=self.telemetry.unanswered(task.node for task in plan.tasks),

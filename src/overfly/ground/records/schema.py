@@ -21,9 +21,10 @@ import zlib
 from collections.abc import AsyncIterator
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet
-from overfly.model.history import JobHistory, Revision, placed_steps, planned_transfers
+from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import CloudLimit, Run
 from overfly.model.pause import Pause
@@ -55,6 +56,9 @@ entries take under 4 MB, since a request's body and a job's steps are limited, a
 """
 MAX_MOVED_BYTES = 1_500_000
 """The most that the jobs that make way for an urgent one may add to its write."""
+
+_MOST_REPLACED = 200
+"""How many replaced attempts a job remembers. The largest order has about as many steps."""
 
 
 class Look(Struct, frozen=True):
@@ -92,6 +96,8 @@ class LiveJob(Struct, frozen=True):
     """Whether the job's start was put off until its captures would be possible."""
     unanswered: dict[str, frozenset[str]] = {}
     """For each node with a task that had not reported when this plan was made, the carriers of its earlier commands."""
+    replaced: tuple[PlacedStep, ...] = ()
+    """The latest attempts that repairs have replaced, oldest first. Their product may yet arrive and be accepted."""
 
     def booked_s(self, step: str) -> float:
         return self.rebooked_s.get(step, self.revisions[0].at_s)
@@ -112,9 +118,30 @@ class LiveJob(Struct, frozen=True):
         return {node: max(spans.get(node, (0, 0))[1], planned_s) for node in sorted(self.relied_on)}
 
     def history(self, record: JobRecord, since: tuple[Run, ...], fleet: Fleet) -> JobHistory:
-        """Return the job's history. `since` holds the step executions reported after the current plan was made."""
-        tasks = placed_steps(self.plan, self.runs + since, fleet)
-        return JobHistory(record, self.job, self.revisions, tasks, planned_transfers(self.plan, fleet))
+        """Return the job's history. `since` holds the step executions reported after the current plan was made.
+
+        A delivered job shows the attempts that made its product, even if the current plan has replaced them.
+        """
+        accepted = record.delivery.attempts if record.delivery else {}
+        ends_s = {(run.output.step, run.output.attempt): run.end_s for run in since}
+        used = {
+            old.step: replace(old, reported_end_s=ends_s.get((old.step, old.attempt), old.reported_end_s))
+            for old in self.replaced
+            if accepted.get(old.step) == old.attempt
+        }
+        tasks = tuple(
+            task if accepted.get(task.step) == task.attempt else used.get(task.step, task)
+            for task in placed_steps(self.plan, self.runs + since, fleet)
+        )
+        shown = {(task.step, task.attempt) for task in tasks}
+        transfers = tuple(t for t in planned_transfers(self.plan, fleet) if (t.step, t.attempt) in shown)
+        return JobHistory(record, self.job, self.revisions, tasks, transfers)
+
+    def replaced_by(self, plan: Plan, since: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:
+        """Return what `replaced` becomes when `plan` follows the current one."""
+        chosen = {(task.output.step, task.output.attempt) for task in plan.tasks}
+        known = (*self.replaced, *placed_steps(self.plan, self.runs + since, fleet))
+        return tuple(old for old in known if (old.step, old.attempt) not in chosen)[-_MOST_REPLACED:]
 
 
 class Head(Struct, frozen=True):

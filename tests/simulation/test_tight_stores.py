@@ -10,6 +10,7 @@ from overfly.model.plan import Output, Refusal, Reservations, Task
 from overfly.model.policy import RepairPolicy
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
+from overfly.workloads.faults import Fault
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_outages import take_out
 from tests.swarm.jobs import Json
@@ -226,3 +227,21 @@ def test_the_room_of_data_that_a_repair_gave_up_for_lost_stays_reserved_until_it
     stage.until("kept", node=maker)
     assert booked_mb(stage, maker) >= held_mb(stage, maker) > 0
     stage.keeps_every_promise()
+
+
+def test_a_satellite_that_has_emptied_its_store_is_used_again_though_its_report_was_lost(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="tight")
+    maker = stage.until("captured")["node"]
+    stage.run(5)
+    stage.inject(Fault(stage.now_s + 6000, "rollback", maker, for_s=60, age_s=5999))
+    stage.until("kept", node=maker)
+    stage.until("released", node=maker)
+    core = stage.world.machines[maker].core
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(core, "send_to_ground", lambda _: None)
+        stage.run(10)
+    assert not core.store.jobs and maker in stage.ground_control.state.to_avoid()
+    stage.run(3600)
+    assert maker not in stage.ground_control.state.to_avoid()

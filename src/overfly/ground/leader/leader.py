@@ -294,7 +294,7 @@ class Leader:
         self.jobs.tell_dependents(node, NodeChanged(node))
 
     async def _watch_nodes(self) -> None:
-        """Watch for silent stations and for nodes that are overdue, and ask suspected satellites for a sign of life."""
+        """Watch for silent stations and for nodes that are overdue, and ask avoided satellites for a report."""
         state, unreachable, probe_due_s = self.state, set[str](), dict[str, float]()
         # The clock stays at 0 while stations start up. Let one heartbeat timeout pass before calling any of them
         # silent.
@@ -317,7 +317,9 @@ class Leader:
             for node in state.detector.give_up_overdue(now_s):
                 self._node_changed(node)
             self.incidents.tick()
-            satellites = [node for node in state.detector.suspected if not state.fleet.is_station(node)]
+            # A satellite that plans keep off has no reason to report, so it is asked until it is cleared.
+            avoided = (*state.detector.suspected, *sorted(state.stores.overfull))
+            satellites = [node for node in avoided if not state.fleet.is_station(node)]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
             for node, due_s in probe_due_s.items():
                 if due_s <= now_s:

@@ -188,6 +188,8 @@ def test_a_holder_with_many_chances_has_only_two_hours(draft: Draft) -> None:
 def test_a_contact_with_a_lost_peer_is_no_chance(draft: Draft) -> None:
     leave_single(draft, 15_000, (1000, 2000, 6000))
     draft.fault(5000, "dropout", SPARE)
+    draft.breaks(Rule.SECOND_COPY, "had only e-000 until 15000.0 s")
+    draft.contacts[-2][2:4] = 7000, 7200
     draft.passes()
 
 
@@ -201,6 +203,78 @@ def test_a_lack_of_room_is_no_excuse_for_ever(draft: Draft) -> None:
     draft.breaks(Rule.SECOND_COPY, "had only e-000 until 22000.0 s")
 
 
-def test_a_holder_whose_chances_all_came_before_it_could_know_is_not_at_fault(draft: Draft) -> None:
+def test_a_holder_whose_chances_all_came_early_is_at_fault_too(draft: Draft) -> None:
     leave_single(draft, 15_000, (1000, 2000, 3000))
+    draft.breaks(Rule.SECOND_COPY, "had only e-000 until 15000.0 s")
+
+
+def test_a_satellite_must_make_the_second_copy_while_no_site_leads(draft: Draft) -> None:
+    leave_single(draft, 15_000, (1000, 2000, 6000))
+    for site in ("beta", "gamma"):
+        draft.fault(700, "pause", site, 13_000)
+    draft.breaks(Rule.SECOND_COPY, "had only e-000 until 15000.0 s")
+
+
+def test_a_lone_piece_that_moves_on_still_needs_a_second_copy(draft: Draft) -> None:
+    leave_single(draft, 15_000, range(1000, 14_700, 250))
+    draft.stored(250, SPARE, "cap", WORKER)
+    draft.event("released", node=WORKER, step="cap")["t"] = 255
+    draft.piece(15_340, SPARE, "released", "cap")
+    draft.breaks(Rule.SECOND_COPY, "had only e-023 until 15000.0 s")
+
+
+def capture_again(draft: Draft) -> None:
+    draft.output(175, CAMERA, "captured", "cap", attempt=2, start=160)
+    draft.stored(175, CAMERA, "cap", attempt=2)
+
+
+def test_a_saved_attempt_does_not_give_way_to_one_that_is_superseded(draft: Draft) -> None:
+    capture_again(draft)
+    draft.stored(250, WORKER, "cap", CAMERA, attempt=2)
+    draft.output(260, "alpha", "superseded", "cap", attempt=2)
+    for node in (CAMERA, WORKER):
+        draft.piece(270, node, "released", "cap", attempt=2)
     draft.passes()
+    draft.output(280, "beta", "superseded", "cap")
+    draft.breaks(Rule.SUPERSEDED, "cap#1 is saved, and is superseded at 280.0 s")
+
+
+def test_saved_counts_no_copy_that_is_known_to_be_lost(draft: Draft) -> None:
+    erased = "e-002"
+    draft.contacts.append([CAMERA, erased, 50, 500, 200, 0])
+    draft.log(0, erased, "started")
+    capture_again(draft)
+    draft.stored(200, erased, "cap", CAMERA, attempt=2, size_mb=500)
+    draft.fault(205, "dropout", erased)
+    draft.stored(250, WORKER, "cap", CAMERA, attempt=2, offset_mb=500, size_mb=500)
+    draft.piece(340, CAMERA, "released", "cap", attempt=2)
+    draft.piece(340, WORKER, "released", "cap", attempt=2, offset_mb=500, size_mb=500)
+    draft.output(251, CAMERA, "saved", "cap", attempt=2)
+    draft.passes()
+    draft.log(210, CAMERA, "failure", kind="missed_contact", about=[erased, CAMERA], jobs=[])
+    draft.breaks(Rule.SAVED, "MB 0.00 to 500.00 is held by e-001 alone")
+
+
+def test_a_retake_is_needed_though_its_reader_once_had_a_saved_output(draft: Draft) -> None:
+    neighbour = "e-022"
+    draft.events = [event for event in draft.events if event["t"] <= 235]
+    del draft.history[2:]
+    draft.contacts += [[SPARE, "alpha", 540, 620, 400, 0.1], [SPARE, neighbour, 600, 1000, 200, 0]]
+    draft.log(0, neighbour, "started")
+    draft.stored(265, CAMERA, "mask", WORKER)
+    for holder in (CAMERA, WORKER):
+        draft.fault(270, "dropout", holder)
+    draft.log(400, "alpha", "failure", kind="plan_broken", about=[CAMERA, WORKER], jobs=["j"])
+    draft.log(401, "alpha", "replanned", job="j", about=[CAMERA, WORKER], revision=2)
+    draft.log(401, "alpha", "booked", job="j", nodes=[SPARE, neighbour, "alpha"], revision=2)
+    draft.log(541, SPARE, "ordered", job="j", revision=2)
+    draft.output(672, SPARE, "captured", "cap", attempt=2, start=657, off_nadir_deg=5.0, azimuth_deg=90.0)
+    draft.stored(672, SPARE, "cap", attempt=2)
+    draft.stored(720, neighbour, "cap", SPARE, attempt=2)
+    draft.call(800, "cancel", 200)
+    draft.summary |= {"delivered": 0, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
+    for holder in (SPARE, neighbour):
+        draft.piece(900, holder, "released", "cap", attempt=2)
+    draft.passes()
+    draft.event("released", node=SPARE)["t"] = 730
+    draft.breaks(Rule.TWO_HOLDERS, "e-023 released it")

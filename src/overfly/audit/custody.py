@@ -31,8 +31,6 @@ BUSY_LIMIT = (6 * 3600, 3)
 
 That is time enough to reserve room for the copy, so neither traffic nor the size of a piece is an excuse for ever.
 """
-_LEARN_S = 90 * 60
-"""A satellite may not know of a loss for this long. It is at fault only if it lets a later chance go by."""
 _USABLE_SHARE = 0.8
 """The share of a contact that job data can fill. The rest goes to control bundles, and to gaps between booked slots."""
 
@@ -58,14 +56,14 @@ class Custody:
 
     def add(self, log: JobLog, job: Job, traces: Traces) -> None:
         saved_s = {output: trace.saved_s() for output, trace in traces.items()}
-        step_needed_s = _steps_needed_s(log, job, saved_s)
-        needed_s = {output: step_needed_s[output.step] for output in traces}
+        needed_s, standing_s = _needed_s(log, job, traces, saved_s), saved_s.copy()
         for event in log.all(Superseded):
+            standing_s.pop(event.output, None)
             if event.output in traces and event.t < needed_s[event.output]:
-                self._check_superseded(event, traces[event.output], saved_s)
+                self._check_superseded(event, traces[event.output], standing_s)
                 needed_s[event.output] = event.t
         for saved in log.all(Saved):
-            self._check_saved(saved, traces.get(saved.output), saved_s.get(saved.output, math.inf))
+            self._check_saved(saved, traces.get(saved.output))
         for capture in log.all(Captured):
             until_s = min(saved_s[capture.output], needed_s[capture.output], self._audit.record.end_s)
             self.exposures_s.append(max(0.0, until_s - capture.t))
@@ -93,12 +91,10 @@ class Custody:
                 elif taker := _taken_later(trace, part, holding):
                     audit.flag(Rule.CUSTODY, f"{what}, but {taker.node} stored it only at {taker.t:.1f} s")
 
-    def _check_saved(self, event: Saved, trace: Trace | None, saved_s: float) -> None:
-        if saved_s <= event.t + SKEW_S:
-            return
+    def _check_saved(self, event: Saved, trace: Trace | None) -> None:
         for part in trace.parts if trace else [Part(0, 0, [])]:
             holders = assumed_holders(self._audit, part, event.t, event.node)
-            if part.doubled_s() > event.t + SKEW_S and len(holders) < 2:
+            if len(holders) < 2 and not _has_moved_on(part, event):
                 self._audit.flag(
                     Rule.SAVED,
                     f"job {event.job}: {event.node} calls {event.output} saved at {event.t:.1f} s, "
@@ -107,11 +103,10 @@ class Custody:
                 return
 
     def _check_superseded(self, event: Superseded, trace: Trace, saved_s: dict[Output, float]) -> None:
+        """`saved_s` has the attempts that have not been superseded so far, and when each was saved."""
         if not all(len(part.holders(event.t - SKEW_S) & part.holders(event.t)) >= 2 for part in trace.parts):
             return
-        rivals_s = [
-            t for output, t in saved_s.items() if output.step == event.step and output != event.output
-        ]
+        rivals_s = [t for output, t in saved_s.items() if output.step == event.step]
         if min(rivals_s, default=math.inf) > event.t + SKEW_S:
             self._audit.flag(
                 Rule.SUPERSEDED,
@@ -124,21 +119,22 @@ class Custody:
         gone = False
         for part in trace.parts:
             for lost in part.holdings:
-                if lost.end == "destroyed" and part.doubled_s() <= lost.until_s < needed_s:
-                    gone = gone or not part.holders(lost.until_s)
+                # A holder that counts a destroyed copy may pass a lone piece on, and the next then has it alone.
+                if part.doubled_s() <= lost.until_s < needed_s:
+                    gone = gone or (lost.end == "destroyed" and not part.holders(lost.until_s))
                     if gap := gap_after(self._audit, part, lost, needed_s):
                         loss = (lost.node, lost.until_s)
                         longest[loss] = max(longest.get(loss, gap), gap, key=lambda gap: gap.until_s)
         self.saved_outputs_lost += gone and trace.saved_s() < needed_s
         for gap in longest.values():
-            if gap.taker:
+            if gap.taker and gap.lost.end == "destroyed":
                 self.remakes_s.append(gap.until_s - gap.lost.until_s)
             if overdue(self._audit, gap):
                 self._audit.flag(Rule.SECOND_COPY, f"{name} {gap_named(gap)}")
 
 
 def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap | None:
-    """Return the interval for which `part` had a single holder after the copy `lost` was destroyed.
+    """Return the interval for which `part` had a single holder after the copy `lost` had gone.
 
     The interval ends at `needed_s` at the latest. Return None unless the loss left exactly one holder.
     """
@@ -154,24 +150,24 @@ def gap_after(audit: Audit, part: Part, lost: Holding, needed_s: float) -> Gap |
 def overdue(audit: Audit, gap: Gap) -> bool:
     """Return whether `gap`, an interval in which some data had a single holder, lasted longer than is allowed.
 
-    Time does not count while the surviving holder or ground control is down, or while the node that lost its copy
-    cannot know that yet.
+    Time does not count while the surviving holder is down, or while the node that lost its copy cannot know that yet.
+    For a station, it does not count while ground control is down either. A satellite must then act unasked.
     """
     start_s, end_s, outages = gap.lost.until_s, gap.until_s, audit.outages
     if end_s - start_s <= min(SINGLE_LIMITS)[0] or end_s > outages.records_lost_s:
         return False
     excused_s = outages.seconds(gap.survivor, start_s, end_s, NO_CONTACT | {"isolate"})
     excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback", "damage"))
-    excused_s += sum(
-        max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in outages.without_control
-    )
+    if gap.survivor in audit.stations:
+        excused_s += sum(
+            max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in outages.without_control
+        )
     single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
         return single_s - _lines_full_s(audit, gap) > min(SINGLE_LIMITS)[0]
 
     def exceeds(limit: tuple[float, int], contacts: list[Contact]) -> bool:
-        has_let_one_go = any(start_s + _LEARN_S < c.start_s and c.end_s < end_s for c in contacts)
-        return has_let_one_go and single_s > limit[0] and len(contacts) >= limit[1]
+        return single_s > limit[0] and len(contacts) >= limit[1]
 
     working = _working_contacts(audit, gap)
     chances = _with_room(audit, gap, working)
@@ -230,14 +226,43 @@ def gap_named(gap: Gap) -> str:
     )
 
 
+def _has_moved_on(part: Part, event: Saved) -> bool:
+    """Return whether a second holder had taken `part` and released it by the time of `event`.
+
+    The node that logged the event cannot know where the part went from there. The release is checked in its own turn.
+    """
+    return part.doubled_s() <= event.t + SKEW_S and any(
+        h.end == "released" and h.node != event.node and h.until_s <= event.t for h in part.holdings
+    )
+
+
+def _needed_s(log: JobLog, job: Job, traces: Traces, saved_s: dict[Output, float]) -> dict[Output, float]:
+    """Return the time until which each attempt is needed, unless it is superseded.
+
+    A saved output that was gone before an attempt was made does not make that attempt unneeded.
+    """
+    saved_s = saved_s.copy()
+    for event in log.all(Saved):
+        # The node may count a copy that it does not know to be destroyed. A false event is flagged elsewhere.
+        saved_s[event.output] = min(saved_s.get(event.output, math.inf), event.t)
+    needed_s, unless_gone_s = {}, _steps_needed_s(log, job, saved_s)
+    for output, trace in traces.items():
+        made_s = min((event.t for event in trace.events), default=-math.inf)
+        left_s = {
+            other: time_s
+            for other, time_s in saved_s.items()
+            if time_s > made_s or (other in traces and all(p.holders(made_s) for p in traces[other].parts))
+        }
+        steps_s = unless_gone_s if len(left_s) == len(saved_s) else _steps_needed_s(log, job, left_s)
+        needed_s[output] = steps_s[output.step]
+    return needed_s
+
+
 def _steps_needed_s(log: JobLog, job: Job, saved_s: dict[Output, float]) -> dict[str, float]:
-    """Return the time until which each step's output is needed."""
+    """Return the time until which each step's output is needed, given the outputs that count as saved."""
     step_saved_s = dict.fromkeys(job.step, math.inf)
     for output, time_s in saved_s.items():
         step_saved_s[output.step] = min(step_saved_s[output.step], time_s)
-    for event in log.all(Saved):
-        # The node may count a copy that it does not know to be destroyed. A false event is flagged elsewhere.
-        step_saved_s[event.step] = min(step_saved_s[event.step], event.t)
     needed_s: dict[str, float] = {}
     for step in reversed(job.steps):
         readers_s = [min(step_saved_s[reader], needed_s[reader]) for reader in job.readers[step.id]]

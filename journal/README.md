@@ -81,6 +81,10 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [check missed lost copies](bug-check-missed-lost-copies.md) | four holes and two excuses in the check of promise 2 |
+| [no spare beside a station](bug-no-spare-beside-a-station.md) | no spare was made without a leader if one holder was a station |
+| [relays were not told](bug-relays-were-not-told.md) | a piece stayed alone on a relay though its origin's loss was known |
+| [saved counted a lost copy](bug-saved-counted-a-lost-copy.md) | `saved` counted a copy on a node that had failed |
 | [deposed leader deleted data](bug-deposed-leader-deleted-data.md) | orders that follow from no write had no fence |
 | [one control site](bug-one-control-site.md) | a job was acknowledged on one disk |
 | [files written over](bug-files-written-over.md) | `demo`, `up` and others replaced or deleted files that were not theirs |
@@ -89,6 +93,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [empty satellite was avoided](bug-empty-satellite-was-avoided.md) | one lost report kept a satellite out of all plans |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |
 | [change from the future](bug-change-from-the-future.md) | a `--since` after the capture reported losses as gains |
@@ -117,6 +122,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
+| [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |
 | [plug in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |

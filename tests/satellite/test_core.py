@@ -14,7 +14,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Command, Holding, Release
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
-from overfly.satellite.copies import UNDER_WAY_S
+from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
@@ -328,6 +328,20 @@ def test_an_origin_keeps_a_surplus_copy_while_relays_may_count_on_it() -> None:
     assert "released mask" not in b.is_told(release=order)
     b.until(SEND.arrival_s + UNDER_WAY_S + 1)
     assert "released mask" in b.is_told(release=order)
+
+
+def test_an_origin_reports_the_pieces_that_it_must_keep_for_a_transfer_that_a_repair_has_left_out() -> None:
+    b = after_the_usual_job()
+    b.is_confirmed_by(C)
+    b.is_told(replace(USUAL, revision=2, transfers=()))
+    assert b.reports[-1].backing == (Holding(MASK.output, (0,)),)
+
+
+def test_a_command_that_comes_many_hours_after_the_end_of_its_job_is_refused() -> None:
+    b = after_the_usual_job()
+    b.is_told(ended=("port",))
+    b.until(5 * 3600)
+    assert b.is_told(replace(USUAL, expires_s=9 * 3600)) == []
 
 
 def test_a_relay_needs_no_command_and_releases_a_piece_once_the_next_holder_has_it() -> None:

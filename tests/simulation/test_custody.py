@@ -76,6 +76,46 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_once_it_is_back(tmp_path: P
     assert [source_route.destination for source_route in held.source_routes] == [contact.peer]
 
 
+@pytest.mark.parametrize(
+    ("trouble", "wait_s"),
+    [("silence", 9000), ("detour", 9000), ("blame", 9000), ("silence", 900), ("detour", 900), (None, 9000)],
+)
+def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
+    tmp_path: Path, trouble: str | None, wait_s: float
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    relay, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
+    ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
+    route = (Hop("s-007", wait_s, wait_s, wait_s + 10),)
+    source_route = SourceRoute("anchor", "s-007", route, wait_s + 10, 90, detours=int(trouble == "detour"))
+    relay.store.take(piece, data, "anchor", source_route)
+    relay.custody.resume()
+    stage.run(1)
+    if trouble == "silence":
+        relay.links.missed_s["anchor"] = stage.now_s
+    elif trouble == "blame":
+        command = Command("y", 2, (), (), {}, "cap", 9000, {"anchor": stage.now_s})
+        relay.read_control_bundle(encode(Telecommand(command)))
+    stage.run(600)
+    is_in_doubt = trouble is not None and (trouble, wait_s) != ("detour", 900)
+    assert len(stage.holders("a", "cap")) == (2 if is_in_doubt else 1)
+
+
+def test_an_output_is_not_called_saved_for_a_copy_on_a_holder_that_has_failed(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(size_mb=1500), shape="tight")
+    maker = stage.until("computed", step="ortho")["node"]
+    task = stage.plan("a").tasks[-1]
+    neighbour = stage.until("stored", step="ortho", **{"from": maker})["node"]
+    stage.run(1.5)  # The custody signal for that piece comes back.
+    stage.strike("dropout", neighbour, for_s=4 * 3600)
+    assert neighbour in stage.until("failure", node=maker, kind="missed_contact")["about"]
+    assert not stage.all("saved", step="ortho")
+    stage.until("saved", step="ortho", attempt=task.output.attempt)
+    count = stage.world.fleet.artifact(task.size_mb).piece_count
+    assert min(map(len, stage.holders_by_piece(task.output, count))) >= 2
+
+
 def test_a_relay_leaves_a_spare_of_what_has_waited_long_and_still_passes_it_on(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
     stage.until("booked")

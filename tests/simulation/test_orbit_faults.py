@@ -1,6 +1,7 @@
 """Faults in orbit, one story each. Every story ends with the whole record being checked."""
 
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,7 +11,10 @@ from overfly.model.messages import Report, Run, Telemetry
 from overfly.model.policy import RepairPolicy
 from overfly.satellite.payload import Camera
 from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission
 from tests.simulation.stage import Stage, chain, diamond, job, slow_join
+from tests.swarm import fleets
+from tests.swarm.trial import Trial
 
 
 def test_a_missed_window_costs_no_rerun_and_touches_no_other_job(tmp_path: Path) -> None:
@@ -209,3 +213,20 @@ def test_no_repair_or_command_is_routed_over_a_pass_that_has_broken(tmp_path: Pa
     router = CommandRouter(Router(stage.world.fleet, stage.world.contacts), stage.ground_control.state)
     for way in plan.command_routes[first.source], router.route(first.source):
         assert (way.station, way.route[0].to, way.route[0].opens_s) != (down.to, first.source, down.opens_s)
+
+
+def test_the_second_copy_of_a_command_does_not_revive_a_job_that_ended_hours_ago(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The only stations are side by side and see little of the sky, so the way by other relays takes hours."""
+    places = ("west", -29.01, 115.34), ("east", -29.01, 115.35)
+    monkeypatch.setattr(fleets, "_PLACES", places)
+    shape = fleets.SHAPES["slow"]._replace(sites=2, stations=2, crosslink_mbps=200, down_mbps=400)
+    text = shape.text().replace("min_elevation_deg = 10", "min_elevation_deg = 30")
+    monkeypatch.setitem(fleets.ALL_SHAPES, "side-by-side", SimpleNamespace(text=lambda: text))
+    asked = job("a", ("cap", "capture"), size_mb=40, lon=177.989)
+    asked["steps"][0] |= {"lat": -18.465}
+    trial = Trial(tmp_path, "side-by-side", [Submission(4573.8, asked)])
+    trial.busy_until_s = 8 * 3600
+    outcome = trial.judge()
+    assert outcome.figures["delivered"] == 1 and outcome.problems == []

@@ -19,7 +19,8 @@ from overfly.model.plan import Hop, Proposal, Refusal
 from overfly.satellite import copies
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.planners import SimulatedPlanners
-from tests.simulation.stage import Stage, chain, job, slow_join
+from tests.simulation.stage import Stage, chain, early_and_late_capture, job, slow_join
+from tests.swarm.fleets import ALL_SHAPES, SHAPES
 from tests.swarm.jobs import Json
 
 HOUR_S = 3600
@@ -187,6 +188,38 @@ def test_on_the_next_pass_of_a_holder_that_has_lost_touch_with_its_neighbours(
     stage.strike("blackout", *(s.name for s in fleet.satellites if s.name != maker))
     stage.run(first.end_s - stage.now_s)
     assert any(map(fleet.is_station, stage.holders("a", "cap")))
+
+
+def test_of_a_product_whose_maker_is_lost_while_relays_wait_for_their_passes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "slow-passes", SHAPES["dense"]._replace(stations=3, down_mbps=5))
+    asked = job("a", ("cap", "capture"), size_mb=9000, lon=100, deadline_s=30_000)
+    stage = Stage(tmp_path, asked, shape="slow-passes")
+    maker, fleet = stage.until("saved")["node"], stage.world.fleet
+    output = stage.plan("a").tasks[0].output
+    stage.run(60)
+    stage.strike("dropout", maker)
+    stage.run(900)
+    holders = stage.holders_by_piece(output, fleet.artifact(9000).piece_count)
+    assert all(len(nodes) >= 2 for nodes in holders)
+
+
+@pytest.mark.parametrize("survivor", ["satellite", "station"])
+def test_while_no_site_leads_though_one_of_the_holders_is_a_station(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, survivor: str
+) -> None:
+    shape = ALL_SHAPES["ground-slow-lines"]._replace(sites=5, stations=5)
+    monkeypatch.setitem(ALL_SHAPES, "five-sites-slow-lines", shape)
+    stage = Stage(tmp_path, early_and_late_capture("01:30"), shape="five-sites-slow-lines")
+    stage.run(HOUR_S)
+    satellite, station = sorted(stage.holders("a", "cap"), key=stage.world.fleet.is_station)
+    others = [site for site in stage.world.fleet.sites if site != station]
+    stage.strike("reboot", *others[:3], for_s=4 * HOUR_S)
+    stage.run(60)
+    stage.strike("dropout", station if survivor == "satellite" else satellite, for_s=300)
+    stage.run(1.5 * HOUR_S)
+    assert len(stage.holders("a", "cap")) >= 2
 
 
 def keepers(stage: Stage) -> set[str]:

@@ -20,7 +20,7 @@ from abc import abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -31,7 +31,7 @@ from overfly.dtn.store import Held, Store, is_intact
 from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import Detour
+from overfly.model.messages import Detour, Holding
 from overfly.model.plan import Hop, Output, Route
 from overfly.model.ports import PIECES, Host
 
@@ -71,6 +71,10 @@ class CustodyOwner(Protocol):
         """Handle an output whose every piece now has a second holder."""
         return
 
+    def send_spares(self, holdings: tuple[Holding, ...]) -> None:
+        """Send spare copies of the pieces in `holdings`, which may have no other holder."""
+        return
+
     def detoured(self, detour: Detour) -> None:
         """Handle the news that a piece was rerouted, or that no new route was found for it."""
         return
@@ -91,6 +95,13 @@ class Transit:
         return self.source_route.route[0]
 
 
+class _Copy(NamedTuple):
+    """A copy of a piece that a peer has confirmed, and that is now at one of the `nodes` on its route."""
+
+    nodes: tuple[str, ...]
+    at_s: float
+
+
 class Custody:
     def __init__(self, host: Host, fleet: Fleet, links: Links, store: Store, owner: CustodyOwner) -> None:
         self._host = host
@@ -107,7 +118,9 @@ class Custody:
         self._first_opens_s = math.inf
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
-        self._copied: dict[Output, set[int]] = {}
+        self._copied: dict[Output, dict[int, _Copy]] = {}
+        """The latest copy of each piece that this node keeps and has sent."""
+        self._saved: set[Output] = set()
         self.spare_storage = SpareStorage(host, fleet, store, self.doubts)
         self._blamed_s: dict[str, float] = {}
         self._missed: dict[str, set[tuple[str, float]]] = {}
@@ -166,6 +179,16 @@ class Custody:
         """Return whether `node` may have lost data since `since_s`, for all that this node knows or has forgotten."""
         return since_s < max(self._boot_s, self._links.missed_s.get(node, 0.0), self._blamed_s.get(node, 0.0))
 
+    def has_word_of_loss(self, held: Held) -> bool:
+        """Return whether this node has been told of the loss of a node on which it counts for a copy of `held`."""
+        copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
+        if copy is None or copy.at_s < held.other_holder_s:
+            copy = _Copy((held.other_holder,), held.other_holder_s)
+        return any(self._is_blamed(node, copy.at_s) for node in copy.nodes)
+
+    def _is_blamed(self, node: str, since_s: float) -> bool:
+        return since_s < self._blamed_s.get(node, -math.inf)
+
     def has_copied(self, output: Output) -> bool:
         """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
         return output in self._copied
@@ -174,6 +197,7 @@ class Custody:
         self._missed.pop(job, None)
         for output in [output for output in self._copied if output.job == job]:
             del self._copied[output]
+            self._saved.discard(output)
 
     def review(self) -> None:
         """Send or reroute the waiting pieces whose contact has opened or failed."""
@@ -235,7 +259,7 @@ class Custody:
             journey = piece.output, piece.index, detour.destination, detour.issued_s
             self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
         if source_route.origin != self._host.name:
-            held.seen(source_route.origin, self._host.now())
+            self._count_origin(held, source_route, peer)
         self.spare_storage.remove_from_trail(held)
         # A spare that a planned route passes through stays for longer than that route has reserved.
         if self._is_reserved(source_route) and (onward is None or not held.resting):
@@ -247,6 +271,16 @@ class Custody:
         else:
             self.keep_if_needed(held)
             self.forward([self._transit(held, onward)])
+
+    def _count_origin(self, held: Held, source_route: SourceRoute, peer: str) -> None:
+        """Note that the origin has a piece that has just come too, unless it has failed since it sent the piece."""
+        origin, issued_s = source_route.origin, source_route.issued_s
+        if origin != peer and (
+            self._is_blamed(origin, issued_s) or self._links.is_still_unreachable(origin, issued_s)
+        ):
+            held.seen_alone()
+        else:
+            held.seen(origin, self._host.now())
 
     def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
         """Return the route that a repair has since reserved for `piece` from here to the same destination, if any.
@@ -386,7 +420,7 @@ class Custody:
         held.source_routes = [r for r in held.source_routes if r is not source_route and not r.spare]
         held.seen(peer, self._host.now())
         if held.resting:
-            self._count_copy(held)
+            self._count_copy(held, source_route)
         elif source_route.spare:
             return  # The piece is only passing through, and carries on along its route.
         elif not self._origin_holds(source_route, peer):
@@ -411,14 +445,24 @@ class Custody:
         self._host.disk.sync()
         self._owner.arrived(held)
 
-    def _count_copy(self, held: Held) -> None:
+    def _count_copy(self, held: Held, source_route: SourceRoute) -> None:
+        """Count a confirmed copy, and call its output saved if every piece has one that is in no doubt.
+
+        A piece whose copy may have been lost meanwhile gets a spare, and the output is saved once that is confirmed.
+        """
         output = held.piece.output
-        copied = self._copied.setdefault(output, set())
-        if held.piece.index not in copied:
-            copied.add(held.piece.index)
-            if len(copied) == held.piece.count and self._store.label(output) is not None:
-                self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
-                self._owner.saved(output)
+        copied = self._copied.setdefault(output, {})
+        copied[held.piece.index] = _Copy(tuple(hop.to for hop in source_route.route), held.other_holder_s)
+        if output in self._saved or len(copied) < held.piece.count or self._store.label(output) is None:
+            return
+        if lost := [i for i, copy in copied.items() if any(self.doubts(n, copy.at_s) for n in copy.nodes)]:
+            for index in lost:
+                del copied[index]
+            self._owner.send_spares((Holding(output, tuple(lost)),))
+        else:
+            self._saved.add(output)
+            self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
+            self._owner.saved(output)
 
     def _is_worthwhile(self, source_route: SourceRoute, route: Route) -> bool:
         """Return whether a piece should take the detour `route` instead of waiting for ground control to replan.

@@ -38,6 +38,10 @@ class Held(Struct, array_like=True, eq=False):
         if at_s >= self.other_holder_s:
             self.other_holder, self.other_holder_s = holder, at_s
 
+    def seen_alone(self) -> None:
+        """Note that no other node is known to have the piece."""
+        self.other_holder, self.other_holder_s = "", -math.inf
+
     @property
     def is_in_trail(self) -> bool:
         return not self.resting and not self.source_routes

@@ -3,8 +3,9 @@
 It takes commands and sends telemetry as a satellite does, but over the terrestrial network. If it has processors, it
 runs steps. With or without them, it sends pieces to other stations by the same custody transfer, over its `Line`.
 
-Line time is scarce, so a piece goes only where its route, a command or the leader sends it. Storage is not, so a
-station keeps every piece that passes through it until the job has ended, and a repair can start from there.
+Line time is scarce, so a piece goes only where its route, a command or the leader sends it, or where its second
+copy must be made again. Storage is not, so a station keeps every piece that passes through it until the job has
+ended, and a repair can start from there.
 """
 
 from collections.abc import Iterable
@@ -19,11 +20,14 @@ from overfly.ground.network.line import Crossing, Line
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import Fleet
-from overfly.model.messages import REPORT_PIECES_S, Holding, Telemetry
+from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, Holding, Telemetry
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.worker import Worker
+
+LEADERLESS_S = 600
+"""A station that has heard no leader for this long no longer counts on being told of a lost copy."""
 
 
 class ComputingStation(StationCore, Worker):
@@ -46,16 +50,21 @@ class ComputingStation(StationCore, Worker):
         match message:
             case msg.Order():
                 self.obey(message.telecommand)
+            case msg.Heartbeat():
+                self.custody.suspect({message.station: message.boot_s})
+                super().handle(message)
             case msg.AskTurn():
                 self._answer_turn(message)
             case msg.TurnAnswer():
                 if held_there := self.line.answered(message):
+                    self.custody.suspect(self.membership.silent_since_s())
                     peer = held_there.source_route.route[0].to
                     self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
             case msg.LinePiece():
                 bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
                 self._take(message.station, bundle)
             case msg.LineSignal():
+                self.custody.suspect(self.membership.silent_since_s())
                 self.custody.signal(message.station, message.signal)
             case msg.Resend():
                 self._spread(self._product_pieces(message.job), message.sites)
@@ -158,6 +167,20 @@ class ComputingStation(StationCore, Worker):
             ]
             pieces = self.store.pieces(holding.output).items()
             self._spread((held for index, held in pieces if index in holding.pieces), sites[:1])
+
+    def send_spares_unasked(self) -> None:
+        """Send a spare of each piece whose other holder may be lost.
+
+        A leader would say so. While there is none, a station believes in that holder no longer than a satellite does.
+        """
+        self.custody.suspect(self.membership.silent_since_s())
+        now_s = self.host.now()
+        since_s = now_s - LEADERLESS_S
+        is_unled = self.boot_s < since_s and self.membership.is_leaderless_since(since_s)
+        for held in self.store.everything():
+            is_unheard_of = is_unled and held.other_holder_s < now_s - BELIEVE_S
+            if (is_unheard_of or self.custody.has_word_of_loss(held)) and held.job not in self._ended_s:
+                self.send_spares((Holding(held.piece.output, (held.piece.index,)),))
 
     def _spread(self, pieces: Iterable[Held], stations: Iterable[str]) -> None:
         """Send `pieces` to each of `stations` in idle time, unless they are on their way there already."""

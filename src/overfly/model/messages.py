@@ -93,7 +93,9 @@ class Telecommand(Struct, frozen=True, array_like=True):
     release: Release | None = None
     sightings: tuple[Sighting, ...] = ()
     cancelled: tuple[StandingLink, ...] = ()
-    """The crosslinks for which the satellite should not point. It is the last field, and is not sent if empty."""
+    """The crosslinks for which the satellite should not point. This field and the next are not sent if empty."""
+    lost: dict[str, float] = {}
+    """The nodes that may have lost the copies that they took before the time given for each."""
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -173,6 +175,8 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The captures that the mask has found too cloudy here, each with its cloud in per cent."""
     oversize_mb: dict[str, float] = {}
     """The size of each step's output that has turned out larger than declared here, even if it found no room."""
+    backing: tuple[Holding, ...] = ()
+    """The pieces that it will not delete yet, since they left by an earlier plan's route and relays count on them."""
 
 
 class MissedContact(Struct, frozen=True, array_like=True):
@@ -226,8 +230,8 @@ decode_telemetry = msgpack.Decoder(Telemetry).decode
 
 
 def encode(message: Telecommand | Telemetry) -> bytes:
-    is_short = isinstance(message, Telecommand) and not message.cancelled
-    plain = msgpack.encode(structs.astuple(message)[:-1] if is_short else message)
+    is_short = isinstance(message, Telecommand) and not (message.cancelled or message.lost)
+    plain = msgpack.encode(structs.astuple(message)[:-2] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
 

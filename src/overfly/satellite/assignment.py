@@ -5,14 +5,18 @@ from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
 from overfly.model.job import unneeded_steps
-from overfly.model.messages import Command, Detour, DetourKey, StepError
+from overfly.model.messages import Command, Detour, DetourKey, Holding, StepError
 from overfly.model.plan import Output, Task, Transfer
+
+UNDER_WAY_S = 1200
+"""A piece may still be on a detour this long after it was due, with relays that count on its origin's copy."""
 
 
 @dataclass(slots=True)
 class Assignment:
     reported_s: float
     """When this satellite last reported on the job to ground control or, before any report, first heard of it."""
+    has_reported: bool = False
     command: Command | None = None
     begins_s: float = -math.inf
     """The first slot of any task or transfer in the command. Until then, the job is only waiting."""
@@ -63,6 +67,17 @@ class Assignment:
     def has_never_left(self, output: Output) -> bool:
         """Return whether `output` was made here and no transfer of it has begun, so that it has had no other holder."""
         return output in self.made and all(transfer.output != output for transfer in self.launched)
+
+    def under_way(self, now_s: float) -> list[Transfer]:
+        """Return the transfers from here whose relays may still count on this satellite's copy."""
+        return [transfer for transfer in self.launched if transfer.arrival_s > now_s - UNDER_WAY_S]
+
+    def backing(self, now_s: float) -> tuple[Holding, ...]:
+        """Return the pieces of those of them that a repair has left out, and which ground control may not know of."""
+        planned, pieces = self.command.transfers if self.command else (), dict[Output, set[int]]()
+        for transfer in (t for t in self.under_way(now_s) if t not in planned):
+            pieces.setdefault(transfer.output, set()).update(transfer.pieces)
+        return tuple(Holding(output, tuple(sorted(pieces[output]))) for output in sorted(pieces))
 
     def expect(self, transfers: Iterable[Transfer]) -> None:
         """Make `transfers` the ones that wait to be sent, leaving out any that were already handed to custody."""

@@ -6,17 +6,20 @@ piece's arrival, a custody signal, or a *sighting* that ground control passes on
 `ground/jobs/copies.py`. A piece gets a spare copy when:
 
 - there has been no word for `BELIEVE_S`;
-- the other holder has missed a contact with this satellite, and the ground is too far away to deal with that;
+- ground control has said that the other holder may be lost: see `ground/jobs/losses.py`;
+- the other holder has missed a contact with this satellite, and the ground is too far away to deal with that, or does
+  not know of the piece since it is only being relayed;
+- it is on a detour, which ground control cannot follow, and must wait here for long;
 - this satellite has lost touch with its neighbours, so that a pass may be its last contact for hours; or
 - ground control says that it knows of no other holder.
 
-Only the last applies to a piece that has reached a station, since ground control is always in touch with those.
+A failed contact casts no doubt on a piece that has reached a station, since ground control is in touch with those.
+But a station can lose its disk while no site leads, so it is believed no longer than a satellite is.
 
 A *spare* has no reservation. It is offered on every contact that comes up, until a peer takes it. It crosses in idle
 link time, into a station or the share of a satellite's store that plans leave free.
 """
 
-import math
 from collections.abc import Callable, Iterable
 
 from overfly.dtn.custody import MAX_DETOURS, Custody
@@ -33,9 +36,7 @@ from overfly.satellite.assignment import Assignment
 NEAR_GROUND_S = 600
 """The telemetry delay up to which a satellite waits for ground control to replace a lost copy."""
 LONG_WAIT_S = 3600
-"""A surplus copy is deleted in spite of its detour if that leaves no sooner than this."""
-UNDER_WAY_S = 1200
-"""A piece may still be on a detour this long after it was due, with relays that count on its origin's copy."""
+"""A piece whose detour leaves no sooner than this gets a spare, and may be deleted if it is a surplus copy."""
 
 
 class CopyKeeper:
@@ -66,8 +67,7 @@ class CopyKeeper:
         is_in_doubt = any(self._custody.doubts(node, since_s) for node, since_s in release.keepers.items())
         if is_in_doubt or (assignment.command and assignment.command.revision > release.revision):
             return []
-        since_s = self._host.now() - UNDER_WAY_S
-        sent = {(t.output, i) for t in assignment.launched if t.arrival_s > since_s for i in t.pieces}
+        sent = {(t.output, i) for t in assignment.under_way(self._host.now()) for i in t.pieces}
         return [
             held
             for held in self._store.resting_among(release.holdings)
@@ -85,9 +85,9 @@ class CopyKeeper:
         )
 
     def note_alone(self, holdings: Iterable[Holding]) -> None:
-        """Take in that ground control knows of no other holder of these pieces."""
+        """Take in that no other holder of these pieces is known."""
         for held in self._store.resting_among(holdings):
-            held.other_holder, held.other_holder_s = "", -math.inf
+            held.seen_alone()
         self.review()
 
     def link_up(self, contact: Contact) -> None:
@@ -106,19 +106,26 @@ class CopyKeeper:
 
     def _wanting(self) -> list[Held]:
         now_s = self._host.now()
-        since_s = now_s if self._has_lost_touch() else now_s - BELIEVE_S
-        wanting, in_doubt = [], []
+        has_lost_touch = self._has_lost_touch()
+        wanting, in_doubt = list[Held](), list[Held]()
         for held in self._store.everything():
-            if held.other_holder in self._stations:
+            if held.other_holder_s < now_s - BELIEVE_S or self._custody.has_word_of_loss(held):
+                wanting.append(held)
+            elif held.other_holder in self._stations:
                 continue
-            if held.other_holder_s < since_s:
+            elif (has_lost_touch and held.other_holder_s < now_s) or self._is_stranded(held):
                 wanting.append(held)
             elif self._links.is_still_unreachable(held.other_holder, held.other_holder_s):
-                in_doubt.append(held)
+                (in_doubt if held.resting else wanting).append(held)
         if in_doubt:
             down = self._links.find(GROUND, now_s, 0.0, ())
             wanting += in_doubt if down is None or down[-1].end_s > now_s + NEAR_GROUND_S else ()
         return [h for h in wanting if not h.is_in_trail and not self._has_never_left(h.piece.output)]
+
+    def _is_stranded(self, held: Held) -> bool:
+        """Return whether a relayed piece must wait here for long on a detour, and no spare of it has been left yet."""
+        routes = () if held.resting else held.source_routes
+        return any(route.origin == held.other_holder and self._is_long_detour(route) for route in routes)
 
     def _has_lost_touch(self) -> bool:
         """Return whether no crosslink is up, and those with two neighbours have failed since the last that was."""

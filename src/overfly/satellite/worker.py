@@ -53,6 +53,8 @@ WAITING_S = 2 * 3600
 """A job with nothing in the store, and no slot this soon, is only waiting. The periodic work skips it."""
 REMEMBER_END_S = 3 * 3600
 """Commands and pieces of an ended job are refused for this long."""
+REMEMBER_LAST_END_S = 72 * 3600
+"""Commands that were planned before a job's end are refused for this long. One can take many hours to come."""
 MIN_OVERRUN_S = 1800
 """How long a plug-in must have run past its step's planned end before it may be stopped for delaying its job."""
 ERROR_CHARACTERS = 300
@@ -79,6 +81,7 @@ class Worker(Agent):
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
+        self._last_ends_s: dict[str, float] = {}
         self._to_report: dict[str, None] = {}
         self._missed_contacts: list[MissedContact] = []
         self._steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
@@ -113,12 +116,15 @@ class Worker(Agent):
             self.send_spares(telecommand.spare)
         elif telecommand.sightings:
             self.store.note_sightings(telecommand.sightings)
+        elif telecommand.lost:
+            self.custody.suspect(telecommand.lost)
+            self.send_spares_unasked()
         else:
             self._send_telemetry_soon()
 
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
-        if command.job in self._ended_s:
+        if command.job in self._ended_s or self._is_from_before_its_end(command):
             return
         assignment = self._assignment(command.job)
         self._report_soon(command.job)
@@ -142,6 +148,12 @@ class Worker(Agent):
         for held in self.store.of_job(command.job):
             self.custody.keep_if_needed(held)
         self._send_ready(assignment, *assignment.to_send)
+        if command.blamed:
+            self.send_spares_unasked()
+
+    def _is_from_before_its_end(self, command: Command) -> bool:
+        issued_s = [task.issued_s for task in command.tasks] + [t.issued_s for t in command.transfers]
+        return max(issued_s, default=0.0) <= self._last_ends_s.get(command.job, -math.inf)
 
     def _is_waiting(self, transfer: Transfer) -> bool:
         """Return whether the job's latest command has `transfer`, and its pieces have not been handed to custody."""
@@ -164,7 +176,7 @@ class Worker(Agent):
         self.store.release(self.store.of_job(job))
 
     def _stop(self, job: str) -> None:
-        self._ended_s[job] = self.host.now()
+        self._ended_s[job] = self._last_ends_s[job] = self.host.now()
         self._assignments.pop(job, None)
         self._to_report.pop(job, None)
         self._cancel(job)
@@ -411,10 +423,10 @@ class Worker(Agent):
 
     @abstractmethod
     def send_spares(self, holdings: tuple[Holding, ...]) -> None:
-        """Send spare copies of the pieces in `holdings`, for which ground control knows of no other holder."""
+        """Send spare copies of the pieces in `holdings`, which may have no other holder."""
 
     def send_spares_unasked(self) -> None:
-        """Send spare copies of the pieces of whose other holder there has been no word for too long."""
+        """Send spare copies of the pieces whose other holder may be lost, or has not been heard of for too long."""
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
@@ -469,7 +481,7 @@ class Worker(Agent):
 
     def _report(self, job: str, *, overdue: bool) -> Report:
         assignment = self._assignment(job)
-        assignment.reported_s = self.host.now()
+        assignment.reported_s, assignment.has_reported = self.host.now(), True
         soon_s = self.host.now() + ON_TIME_S
         runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
         runs += self._runs(job)
@@ -485,6 +497,7 @@ class Worker(Agent):
             errors=tuple(assignment.errors),
             cloudy=tuple(assignment.cloudy.items()),
             oversize_mb=assignment.oversize_mb.copy(),
+            backing=assignment.backing(self.host.now()),
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
                 Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)
@@ -499,6 +512,9 @@ class Worker(Agent):
         now_s = self.host.now()
         unsent = {job for job, a in self._assignments.items() if now_s > a.send_by_s + ON_TIME_S}
         return unsent | self._processors.late_jobs()
+
+    def _relays_detour(self, job: str) -> bool:
+        return any(r.detours and not r.spare for held in self.store.of_job(job) for r in held.source_routes)
 
     def _stop_hopeless_plug_ins(self) -> None:
         """Stop and fail each plug-in that is still running when ground control is about to give up on its job.
@@ -531,6 +547,9 @@ class Worker(Agent):
         if count % SWEEPS_PER_SCRUB == 0:
             self.store.scrub()
             self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
+            self._last_ends_s = {
+                j: s for j, s in self._last_ends_s.items() if now_s - s < REMEMBER_LAST_END_S
+            }
         self._stop_hopeless_plug_ins()
         self.custody.spare_storage.make_room(0)
         overdue = self._overdue()
@@ -544,6 +563,8 @@ class Worker(Agent):
                 self._end(job)
             elif now_s - assignment.reported_s > REMIND_S or job in overdue:
                 self._report_soon(job)
+            elif not assignment.has_reported and self._relays_detour(job):
+                self._report_soon(job)  # Ground control can tell of a loss only those that it knows of.
         self.send_spares_unasked()
         self.forwarder.review()
         self.custody.review()

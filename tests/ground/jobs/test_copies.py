@@ -58,6 +58,12 @@ def test_the_third_keeper_is_the_holder_whose_detour_arrives_first() -> None:
     assert ground.frees() == set(OTHERS[2:4])
 
 
+def test_the_third_keeper_is_a_holder_that_must_keep_the_piece_anyway() -> None:
+    ground = Owner(*OTHERS[:3])
+    ground.hears(OTHERS[3], backing=(Holding(CAPTURE, (0, 1)),))
+    assert ground.frees() == {OTHERS[2]}
+
+
 def test_a_holder_that_is_down_is_no_keeper() -> None:
     ground = Owner(*OTHERS[:4])
     ground.goes_down(OTHERS[0])

@@ -146,6 +146,8 @@ def _in_words(action: act.Action) -> str:
                 if telecommand.spare
                 else "sightings"
                 if telecommand.sightings
+                else "loss"
+                if telecommand.lost
                 else "free"
             )
             return f"{what} to {_ROLES[satellite]}"

@@ -25,6 +25,8 @@ class SatelliteReport(NamedTuple):
     """The steps that are behind their slots through no failure of the satellite, each with its real or expected end."""
     sending: dict[tuple[Output, int], float]
     """The pieces that wait there on a detour, by output and number, and when each should arrive."""
+    backing: frozenset[tuple[Output, int]] = frozenset()
+    """The pieces that it must keep, since relays count on them."""
 
 
 @dataclass(slots=True)
@@ -87,6 +89,7 @@ class JobTelemetry:
             held,
             behind,
             {(s.output, s.piece): s.arrival_s for s in report.sending},
+            frozenset((holding.output, i) for holding in report.backing for i in holding.pieces),
         )
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)

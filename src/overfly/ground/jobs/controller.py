@@ -25,6 +25,7 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.commands import Commands
 from overfly.ground.jobs.copies import Copies
+from overfly.ground.jobs.losses import Losses
 from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.network.messages import Ended, StationReport
@@ -114,6 +115,7 @@ class JobController:
         self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
         self._attempts = Attempts(fleet_state, self.telemetry)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
+        self._losses = Losses(fleet_state, self.telemetry)
         self._replanner = Replanner(
             fleet_state,
             self.telemetry,
@@ -243,6 +245,7 @@ class JobController:
             return False
         self._commands.confirmed(node, report.revision)
         self._attempts.reported(report, plan)
+        self._losses.reported(node)
         if order := self._copies.spare_order(node, plan, is_stalled=self._replanner.is_stalled):
             self._commands.send(node, order)
         for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
@@ -328,6 +331,7 @@ class JobController:
     def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
         live, chosen = self.live, {task.output for task in plan.tasks}
         self._copies.replan(live.plan, plan)
+        self._losses.replan(live.plan, plan)
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
         before = set(live.plan.tasks)
         rebooked = [task.output for task in plan.tasks if task not in before]
@@ -410,6 +414,8 @@ class JobController:
             self._actions += self._attempts.supersede(plan, partial(self._copies.is_safe, plan))
             for node, order in self._copies.release_orders(plan).items():
                 self._commands.send(node, order)
+        for node, word in self._losses.notices(plan, self._copies.unneeded(plan)).items():
+            self._commands.send(node, word)
         status = self._reported_status()
         if UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status):
             self._enter(

@@ -8,6 +8,7 @@ The first plan gives an output its second holder, by a transfer or a backup. Eve
 |---|---|---|
 | has one holder, and the plan protects it | a repair reserves a backup | the planner |
 | has one holder, and no plan will copy it soon | a *spare* copy goes to a neighbour, on idle link time | its holder |
+| has lost a holder | the others, and its relays, are told so: see `losses.py` | ground control |
 | has had two holders for a while | each is told that the other still has it | ground control |
 | has too many holders | the surplus is deleted | the holders that come last by name |
 | is not needed | it is deleted | every holder |
@@ -18,7 +19,8 @@ for too long, so a lost copy is made again even if no order can get through.
 Orders may be late, repeated, or from two leaders, and must still never leave a piece with fewer than two holders. So a
 copy is deleted only in favour of `max_copies` *keepers* that have reported the piece, of which two have names that come
 before its holder's. Whatever orders cross, nobody can then tell the first two of all holders to delete theirs. The
-other keepers are by preference those from which a detour will soonest bring the piece to its destination.
+other keepers are by preference those that must keep the piece anyway, since relays count on them, and then those from
+which a detour will soonest bring it to its destination.
 """
 
 import math
@@ -56,7 +58,7 @@ class Copies:
         """Return whether an output that the plan protects is down to one holder, while there is time to copy it."""
         if estimate.product_leaves_s < self._state.now_s + self._policy.too_late_to_copy_s:
             return False
-        unneeded = self._unneeded(plan)
+        unneeded = self.unneeded(plan)
         return any(estimate.fewest_holders(output) < 2 for output in plan.protected if output not in unneeded)
 
     def spare_order(self, node: str, plan: Plan, *, is_stalled: bool) -> Telecommand | None:
@@ -68,9 +70,7 @@ class Copies:
         """
         now_s, held = self._state.now_s, self._telemetry.satellites[node].held
         is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
-        unplanned = (
-            held.keys() - self._unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
-        )
+        unplanned = held.keys() - self.unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
         if not self._is_due(self._spares_asked_s, node):
             return None
         alone: dict[Output, list[int]] = {}
@@ -131,7 +131,7 @@ class Copies:
         may_have_had_it = (node for node in nodes if detector.down.get(node, math.inf) > task.start_s)
         if not any(
             detector.was_out(node, task.start_s, now_s) for node in may_have_had_it
-        ) or output in self._unneeded(plan):
+        ) or output in self.unneeded(plan):
             return True
         return JobEstimate(self._state, plan, self._telemetry).fewest_holders(output) >= 2
 
@@ -144,7 +144,7 @@ class Copies:
             return {}
         # A station has room enough, and keeps all that it has until the job ends.
         reports = {node: report for node, report in self._reports() if not self._state.fleet.is_station(node)}
-        unneeded = self._unneeded(plan)
+        unneeded = self.unneeded(plan)
         holders: dict[Output, list[str]] = {}
         for node, report in reports.items():
             for output in report.held:
@@ -176,15 +176,18 @@ class Copies:
         transfers = [t for t in plan.transfers if most and t.output == output and t.destination not in down]
         for piece in sorted(set[int]().union(*held.values())):
             have = [node for node, pieces in held.items() if piece in pieces]
-            have[2:] = sorted(have[2:], key=lambda node: reports[node].sending.get((output, piece), math.inf))
+            backers = {node for node in have if most and (output, piece) in reports[node].backing}
+            have[2:] = sorted(
+                have[2:], key=lambda n: (n not in backers, reports[n].sending.get((output, piece), math.inf))
+            )
             # A relay counts on the source's copy, so a source is in use until its transfer is known to have arrived.
             pending = (t for t in transfers if piece in t.pieces and t.destination not in have)
-            in_use = readers.union(
+            in_use = (readers | backers).union(
                 t.source for t in pending if piece not in self._telemetry.freed_at(t.destination, output)
             )
             yield piece, have[:most], [node for node in have[most:] if node not in in_use]
 
-    def _unneeded(self, plan: Plan) -> set[Output]:
+    def unneeded(self, plan: Plan) -> set[Output]:
         """Return the superseded attempts, and the plan's outputs that no step needs any more."""
         saved = {task.output.step for task in plan.tasks if task.output in self._telemetry.saved}
         steps = unneeded_steps(self._job.readers, saved) if saved else ()

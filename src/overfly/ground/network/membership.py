@@ -71,6 +71,14 @@ class Membership:
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
 
+    def silent_since_s(self) -> dict[str, float]:
+        """Return the stations that were heard and have fallen silent, and when each was missed."""
+        silent_s = SILENT_WALL_S * self._host.speed
+        return {name: self._heard_s[name] + silent_s for name in self.silent() if name in self._boot_s}
+
+    def is_leaderless_since(self, time_s: float) -> bool:
+        return self._led_s < time_s
+
     def heard_s(self, station: str) -> float:
         return self._heard_s[station]
 

@@ -1,0 +1,18 @@
+# Relays were not told that the origin was lost
+
+**How it showed (L7).** A product's maker was erased while relays waited for passes. Ground control knew within a minute, and pieces stayed
+on one relay until they landed. A relay that did hear of the loss waited 75 minutes all the same.
+
+**The cause.** Only a repair's command told of a loss. A relay has no command, and a product's lost copy causes no repair. `921a10a` had
+also removed the rule by which a relay acted on such word, and had changed its test from 10 minutes to 75.
+
+**The fix.** `ground/jobs/losses.py` tells every holder and relay of a needed output when another holder is down, has restarted without it,
+or reports a piece less. A relay at which a detour waits reports the job, so that it can be told. A node with such word sends a spare at once.
+So does a relay that has missed the origin itself, or whose detour must wait over an hour.
+
+**The tests** are `tests/ground/jobs/test_losses.py`, `test_of_a_product_whose_maker_is_lost_while_relays_wait_for_their_passes`, and
+`test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long`. That one is back with its 10 minutes. It now asks for a spare after a silence
+even if the wait is short.
+
+**The cost.** A telecommand has a new field, `lost`. Word names a node and not a piece, and most nodes that go down come back with their data,
+so many spares turn out not to have been needed. They take idle link time, and the share of a store that plans leave free.

@@ -1,0 +1,53 @@
+"""Who is told that a holder of one job's capture is lost. `one_job.py` has the plan."""
+
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.losses import Losses
+from overfly.model.messages import Holding
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, RELAY, Ground
+
+
+class Watcher(Ground):
+    """The capture is on its relay, and its maker has reported it."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.telemetry = JobTelemetry()
+        self.losses = Losses(self.state, self.telemetry)
+        self.at(230)
+        self.hears(CAMERA, 0, 1)
+        self.at(240)
+
+    def hears(self, satellite: str, *pieces: int) -> None:
+        self.telemetry.add(*self.report(satellite, holds=(Holding(CAPTURE, pieces),)))
+        self.losses.reported(satellite)
+
+    def tells(self) -> dict[str, list[str]]:
+        return {node: list(word.lost) for node, word in self.losses.notices(PLAN, ()).items()}
+
+
+def test_the_relay_and_the_destination_are_told_that_the_origin_is_down_and_later_again() -> None:
+    ground = Watcher()
+    assert not ground.tells()
+    ground.goes_down(CAMERA)
+    assert ground.tells() == {RELAY: [CAMERA], MERGER: [CAMERA]} and not ground.tells()
+    ground.at(1200)
+    assert ground.tells() == {MERGER: [CAMERA]}
+
+
+def test_so_they_are_if_it_reports_a_piece_less() -> None:
+    ground = Watcher()
+    ground.hears(CAMERA, 0)
+    assert ground.tells() == {RELAY: [CAMERA], MERGER: [CAMERA]}
+
+
+def test_nobody_is_told_of_a_restart_after_which_it_has_reported_every_piece() -> None:
+    ground = Watcher()
+    ground.state.detector.hear(CAMERA, 235, 240)
+    ground.hears(CAMERA, 0, 1)
+    assert not ground.tells()
+
+
+def test_nobody_is_told_of_an_output_that_is_not_needed() -> None:
+    ground = Watcher()
+    ground.goes_down(CAMERA)
+    assert not ground.losses.notices(PLAN, {CAPTURE})

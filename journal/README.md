@@ -88,6 +88,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [deposed leader deleted data](bug-deposed-leader-deleted-data.md) | orders that follow from no write had no fence |
 | [one control site](bug-one-control-site.md) | a job was acknowledged on one disk |
 | [files written over](bug-files-written-over.md) | `demo`, `up` and others replaced or deleted files that were not theirs |
+| [a product deleted after a long outage](bug-product-deleted-after-an-outage.md) | a new leader gave jobs up before it had heard from any station |
 
 ### Wrong answers
 
@@ -115,6 +116,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [one short write made a record unreadable](bug-short-write-in-a-record.md) | an event is written whole, or its writer is told |
 | [a run never ended if a station ran a plug-in when its disk was copied](bug-rollback-waits-for-plug-in.md) | the injector waits only for the processes that it has stopped |
 | [a node that was paused while it cached contacts hung its host](bug-paused-contact-cache.md) | a lock that only saves work is not waited for without end |
+| [repairs put off for hours](bug-repairs-put-off-for-hours.md) | the wait between repairs doubled without a bound |
 | [a data folder with outputs of an earlier form was accepted](bug-old-outputs-accepted.md) | format 2, and when a folder in format 1 is taken over |
 | [imagery not copied](bug-imagery-not-copied.md) | `run` and `simulate` failed with `imagery`, and copies lost a scene's sidecars |
 
@@ -126,4 +128,6 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |
 | [plug in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
+| [storage logged as a new plan](bug-storage-logged-as-a-plan.md) | a job that waited for a repair was said to have had one |
+| [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |

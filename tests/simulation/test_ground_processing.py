@@ -12,7 +12,9 @@ from overfly.model.messages import Holding
 from overfly.model.plan import Task
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.workloads.faults import Fault, Kind
+from tests.simulation.own_fleet import OwnFleet
 from tests.simulation.stage import Stage, job
+from tests.swarm.fleets import ALL_SHAPES
 from tests.swarm.jobs import Json
 
 
@@ -148,3 +150,16 @@ def test_a_site_fetches_one_lost_product_at_a_time(tmp_path: Path) -> None:
     assert len(asked) == 1
     stage.run(1200)
     assert all(copy.result() for copy in copies)
+
+
+def test_a_new_leader_leaves_a_plan_alone_whose_product_lands_at_one_of_its_two_sites(tmp_path: Path) -> None:
+    fleet = ALL_SHAPES["ground-slow-lines"]._replace(backhaul_mbps=100).text()
+    stage = OwnFleet(
+        tmp_path, fleet, 200, job("a0", ("cap", "capture"), size_mb=3000, lon=-58, not_before_s=1800)
+    )
+    stage.run(400)
+    plan = stage.plan("a0")
+    assert any(hop.to in plan.sites for transfer in plan.transfers for hop in transfer.route[:-1])
+    stage.strike("reboot", stage.leader(), for_s=5)
+    stage.run(1200)
+    assert stage.all("failure", kind="plan_broken") == []

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from overfly.audit.check import check
 from overfly.contacts.plan import ContactPlan
+from overfly.model.job_format import MAX_STEPS
 from overfly.model.plan import Refusal
 from overfly.simulation.run import simulate
+from overfly.workloads.faults import Fault
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import Submission, write_workload
 from tests.fleets import kestrel, small
@@ -55,3 +57,15 @@ def test_a_run_waits_for_a_job_that_starts_over_twelve_hours_after_its_submissio
     write_workload(scenario.workload_path, [Submission(5, chain(not_before_s=50000)), Submission(9, invalid)])
     assert simulate(scenario, seed=0).delivered == 1
     assert check(scenario.out).violations == []
+
+
+def test_the_longest_chain_costs_a_repair_and_not_the_leader_when_its_satellite_is_lost(
+    tmp_path: Path,
+) -> None:
+    steps = [("s0", "capture"), *((f"s{i}", "mosaic", f"s{i - 1}") for i in range(1, MAX_STEPS - 1))]
+    stage = Stage(tmp_path, job("a", *steps, size_mb=100), shape="sparse")
+    stage.until("booked")
+    capture = stage.plan("a").tasks[0]
+    stage.inject(Fault(capture.start_s - 5, "dropout", capture.node, for_s=3000))
+    stage.keeps_every_promise()
+    assert stage.all("replanned")

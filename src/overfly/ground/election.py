@@ -27,6 +27,8 @@ FIRST_CLAIM_WALL_S = 2.0
 It is longer than the usual timeout, since the winner may have to reconnect.
 """
 STAND_ASIDE_WALL_S = FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S
+LONG_GAP_WALL_S = 4.0
+"""After this long without a confirmation of its term, what the stations had told a leader is about to expire."""
 
 
 class _Claim(NamedTuple):
@@ -89,6 +91,8 @@ class Election:
         if (
             self._host.frozen_s == frozen_s
         ):  # An answer that has waited out a pause says nothing of the present.
+            if self._host.now() > leader.term.confirmed_s + LONG_GAP_WALL_S * self._host.speed:
+                leader.term.resumed_s = self._host.now()
             leader.term.confirmed_s = self._host.now()
 
     async def _campaign(self) -> None:

@@ -19,6 +19,13 @@ class Term:
     """False once the leader has resigned."""
     confirmed_s: float = -math.inf
     """When the records last confirmed that this site leads."""
+    resumed_s: float = -math.inf
+    """When they last did so after a long gap, in which the leader was paused or cut off and may have missed news."""
+
+    @property
+    def listening_s(self) -> float:
+        """Since when the leader has taken in news without a break."""
+        return max(self.since_s, self.resumed_s)
 
     def resign(self) -> None:
         self.is_open = False

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from overfly.ground.jobs.actions import RequestPlan
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
+from overfly.model.history import Revision
 from overfly.model.messages import Holding, MissedContact, Run
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Copy, Output, Refusal
@@ -104,7 +105,8 @@ def test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_pas
     job.loses(RELAY)
     assert job.planned(NO_ROOM) == ["extend storage"]
     assert job.planned(replace(PLAN, revision=2, command_routes={})) == ["save revision 2"]
-    assert job.saved() == ["log replanned", "log booked", "timer 450"]
+    assert job.saved() == ["timer 450"]  # That is no new plan, and is neither logged nor listed as one.
+    assert job.controller.live.revisions == LIVE.revisions
     assert job.timer_fires()[-1] == "plan plan_broken"
     assert job.planned(NO_ROOM) == ["timer 750"]  # Its storage is still reserved far enough ahead.
     job.timer = replace(job.timer, at_s=10_800 + POLICY.keep_trying_s + 1)
@@ -222,6 +224,19 @@ def test_repairs_that_break_one_after_another_are_spaced_further_and_further() -
         job.saved()
         job.at(job.clock.now_s + 1)
     assert [later_s - sooner_s for sooner_s, later_s in pairwise(times_s)] == [45, 90, 180, 360]
+
+
+def test_the_wait_for_the_next_repair_is_bounded_however_many_repairs_earlier_leaders_have_made() -> None:
+    repairs = (Revision(number, number, 1020, "plan_broken", (RELAY,)) for number in range(2, 14))
+    job = Transcript(live=replace(LIVE, revisions=(*LIVE.revisions, *repairs))).start()
+    job.at(150)
+    job.loses(CAMERA)
+    job.planned(recapture(2, delay_s=1800))
+    job.saved()
+    job.hears(MERGER, revision=2)
+    job.hears(OTHER, revision=2, on_plan=False, dropped=(Output("a", "cap", 2),))
+    assert job.timer.at_s == 150 + POLICY.max_gap_s
+    assert job.timer_fires()[-1] == "plan plan_broken"
 
 
 def test_a_parked_job_waits_as_long_as_it_is_told() -> None:

@@ -135,7 +135,9 @@ def _in_words(action: act.Action) -> str:
         case act.Log():
             return f"log {action.event}"
         case act.LogFailure():
-            return f"failure {action.kind}: {', '.join(sorted(_ROLES[node] for node in action.about))}"
+            return (
+                f"failure {action.kind}: {', '.join(sorted(_ROLES.get(node, node) for node in action.about))}"
+            )
         case act.SendToSatellite(satellite, telecommand):
             what = (
                 "command"

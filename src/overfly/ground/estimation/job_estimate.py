@@ -235,7 +235,8 @@ class JobEstimate:
                 is_refused = output in self._telemetry.dropped and not restarted
                 if is_refused or not self._detector.was_out(node, task.issued_s, task.end_s):
                     self._blame_command(task)
-                    self._blame_unconfirmed_inputs(task)
+                    for source in self._blame_ways_of_inputs(task):
+                        self._blame_unconfirmed(source)
                 return
             if output not in self._telemetry.ends_s:
                 is_behind = output in self._behind
@@ -289,24 +290,30 @@ class JobEstimate:
 
     def _blame_unconfirmed(self, output: Output) -> None:
         """Blame all that a missing output depends on, as far back as telemetry has not shown it to have worked."""
-        if output in self._telemetry.made or output in self._unconfirmed:
-            return
-        self._unconfirmed.add(output)
-        task = next(task for task in self._plan.tasks if task.output == output)
-        self.blamed.add(task.node)
-        if task.node not in self._telemetry.satellites:
-            self._blame_command(task)
-        self._blame_unconfirmed_inputs(task)
+        pending = [output]
+        while pending:
+            if (output := pending.pop()) in self._telemetry.made or output in self._unconfirmed:
+                continue
+            self._unconfirmed.add(output)
+            task = next(task for task in self._plan.tasks if task.output == output)
+            self.blamed.add(task.node)
+            if task.node not in self._telemetry.satellites:
+                self._blame_command(task)
+            pending += self._blame_ways_of_inputs(task)
 
-    def _blame_unconfirmed_inputs(self, task: Task) -> None:
-        """Blame the way of each input that the timetable has brought to a task, but that its node has not reported."""
-        report = self._telemetry.satellites.get(task.node)
+    def _blame_ways_of_inputs(self, task: Task) -> list[Output]:
+        """Blame the way of each input that the timetable has brought to a task, but that its node has not reported.
+
+        Return those inputs.
+        """
+        report, unreported = self._telemetry.satellites.get(task.node), []
         for source in task.inputs if self._has_inputs(task) else ():
             if report is None or len(report.held.get(source, ())) < self._counts[source]:
-                self._blame_unconfirmed(source)
+                unreported.append(source)
                 for transfer in self._transfers:
                     if (transfer.output, transfer.destination) == (source, task.node):
                         self._blame_route(transfer)
+        return unreported
 
     def _blame_route(self, transfer: Transfer) -> None:
         self.blamed.update((transfer.source, *(hop.to for hop in transfer.route)))
@@ -348,6 +355,9 @@ class JobEstimate:
             *_, (sender, last) = _hops(transfer)
             latest_s = min(arrival_s + self._allowance_s, self._contacts.closes_s(sender, last))
             due_s = max(due_s, latest_s + ON_TIME_S)
+        for address, kept_s in transfer.arrivals_s(self._fleet).items():
+            if address != destination:  # A station keeps what it passes on.
+                self._expect(output, on_route, address, kept_s, due_s)
         if not self._expect(output, on_route, destination, arrival_s, due_s):
             self._blame_route(transfer)
             self._blame_unconfirmed(output)

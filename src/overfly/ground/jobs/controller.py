@@ -48,6 +48,7 @@ class State(Enum):
     """The product is on the ground, and the controller waits for two sites to confirm it."""
     PLANNING = auto()
     SAVING_PLAN = auto()
+    SAVING_STORAGE = auto()
     SAVING_STATUS = auto()
     SAVING_END = auto()
     DRAINING = auto()
@@ -70,7 +71,8 @@ TRANSITIONS: dict[State, dict[object, set[State]]] = {
         events.Moved: {State.SAVING_PLAN},
     },
     State.COLLECTING: {events.News: _EVALUATED, events.TimerFired: _EVALUATED},
-    State.PLANNING: {events.Planned: _EVALUATED | {State.SAVING_PLAN}},
+    State.PLANNING: {events.Planned: _EVALUATED | {State.SAVING_PLAN, State.SAVING_STORAGE}},
+    State.SAVING_STORAGE: {events.Saved: _EVALUATED},
     State.SAVING_PLAN: {events.Saved: _EVALUATED},
     State.SAVING_STATUS: {events.Saved: _EVALUATED},
     State.SAVING_END: {events.Saved: _ENDED},
@@ -131,6 +133,8 @@ class JobController:
         self._timer = 0
         """The serial number of the current timer. Timers with earlier numbers are ignored when they fire."""
         self._asked: act.RequestPlan | None = None
+        self._on_ground_s = -math.inf
+        """When the whole product was last known to be on the ground."""
 
     @property
     def is_set_back(self) -> bool:
@@ -262,15 +266,13 @@ class JobController:
         if not state.term.is_open:
             return self._enter(State.RESIGNED)
         is_on_ground = self.telemetry.is_product_on_ground(state)
-        grace_s = state.fleet.policy.repair.grace_s
+        self._on_ground_s = state.now_s if is_on_ground else self._on_ground_s
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
         if delivery := self._collection.delivery():
             self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._is_cancelled:
             self._end(replace(self.record, status="cancelled"))
-        elif state.now_s > self.record.due_s + grace_s:
-            self._decide(GiveUp(f"still not delivered {grace_s / 3600:.0f} hours after its deadline"))
         elif is_on_ground:
             self._collect()
         elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
@@ -282,6 +284,8 @@ class JobController:
             )
         else:
             self._collection.resend_s = None
+            if state.now_s > self.record.due_s + state.fleet.policy.repair.grace_s:
+                return self._decide(self._replanner.review_overdue(self.record, self.live))
             is_due = state.now_s >= self._replanner.next_review_s(plan)
             self._decide(self._replanner.review(self.record, self.live) if is_due else None)
 
@@ -298,19 +302,31 @@ class JobController:
 
     def _decide(self, decision: Decision) -> None:
         if isinstance(decision, GiveUp):
-            blamed = self._replanner.blamed or self.live.revisions[-1].about
-            cause = (
-                f"set back by {', '.join(blamed)}"
-                if blamed
-                else self._setbacks.latest or "the cause is unknown"
-            )
-            reason = decision.reason if decision.names_its_cause else f"{decision.reason}; {cause}"
-            self._end(replace(self.record, status="failed", reason=reason))
+            self._give_up(decision)
         elif decision is None:
             self._follow()
         else:
             self._asked = decision if isinstance(decision, act.RequestPlan) else None
             self._enter(State.PLANNING, decision)
+
+    def _give_up(self, decision: GiveUp) -> None:
+        """Fail the job, unless its product may be on the ground. The stations would delete that."""
+        if self.telemetry.is_product_on_ground(self._fleet_state):
+            return self._evaluate()
+        if self._fleet_state.now_s < (sure_s := self._sure_s()):
+            self._replanner.put_off(sure_s)
+            return self._follow()
+        blamed = self._replanner.blamed or self.live.revisions[-1].about
+        cause = (
+            f"set back by {', '.join(blamed)}" if blamed else self._setbacks.latest or "the cause is unknown"
+        )
+        reason = decision.reason if decision.names_its_cause else f"{decision.reason}; {cause}"
+        self._end(replace(self.record, status="failed", reason=reason))
+
+    def _sure_s(self) -> float:
+        """Return from when a product that no station reports is taken not to be on the ground."""
+        state = self._fleet_state
+        return max(state.informed_s, self._on_ground_s + state.fleet.policy.repair.absent_station_s)
 
     def _planned(self, event: events.Planned) -> None:
         asked, plan, live = self._asked, event.outcome, self.live
@@ -326,7 +342,12 @@ class JobController:
             self._replanner.planned(asked, live, plan)
             self._save_plan(plan, asked.cause, asked.settle)
         else:
-            self._save_plan(plan, "plan_broken")
+            self._save_extension(plan)
+
+    def _save_extension(self, plan: Plan) -> None:
+        """Save a plan that differs only in its storage reservations. It is no repair, so nothing is said of it."""
+        record = replace(self.record, setback=self._setbacks.latest)
+        self._enter(State.SAVING_STORAGE, act.Save(record, replace(self.live, plan=plan)))
 
     def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
         live, chosen = self.live, {task.output for task in plan.tasks}
@@ -369,6 +390,8 @@ class JobController:
             return self._actions.append(act.SetTimer(self._drained_s, self._timer))
         if state is State.SAVING_STATUS:
             return self._wait()
+        if state is State.SAVING_STORAGE:
+            return self._follow()
         cause = self.live.revisions[-1].cause
         self._actions.append(
             act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision, "cause": cause})
@@ -443,6 +466,7 @@ class JobController:
             self._enter(State.COLLECTING, act.SetTimer(self._collection.resend_s, self._timer))
         else:
             give_up_s = self.record.due_s + state.fleet.policy.repair.grace_s + 1
+            give_up_s = give_up_s if state.now_s < give_up_s else self._sure_s()
             due_s = min(self._replanner.next_review_s(self.live.plan), give_up_s, self._commands.next_due_s())
             self._enter(State.FOLLOWING, act.SetTimer(max(state.now_s, due_s), self._timer))
 

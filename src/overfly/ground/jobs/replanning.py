@@ -19,8 +19,8 @@ repair may have cost half an hour. That is why the return of a node that was bla
 Most such searches gain nothing, so they are spaced out, and are put off while the planners are behind.
 
 Repairs that break one after another show that ground control does not yet know who is down. So each doubles the wait
-for the next. A job is *stalled* while it has no repair, and *parked* if that is because the fleet is overcommitted: see
-`planning/headroom.py`. Only a job that a fault or cloud has set back is ever parked or given up.
+for the next, up to `max_gap_s`. A job is *stalled* while it has no repair, and *parked* if that is because the fleet is
+overcommitted: see `planning/headroom.py`. Only a job that a fault or cloud has set back is ever parked or given up.
 """
 
 import math
@@ -46,6 +46,8 @@ from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import Output, Plan, PlanRequest, Progress, Refusal
 from overfly.planning.planner import HORIZON_S
+
+_MAX_DOUBLINGS = 30
 
 
 class GiveUp(NamedTuple):
@@ -157,6 +159,28 @@ class Replanner:
         return self._first_decision(
             record, live, self._if_cloudy, self._if_broken, self._if_outage_ahead, self._if_good_news
         )
+
+    def review_overdue(self, record: JobRecord, live: LiveJob) -> GiveUp:
+        """Give up a job that is too late for any repair.
+
+        If ground control has been away since the deadline, it notices only now what broke the plan, and logs that.
+        """
+        if self._state.term.listening_s > record.due_s and self._state.now_s >= self._settled_s:
+            self._if_broken(record, live)
+        return GiveUp(f"still not delivered {self._policy.grace_s / 3600:.0f} hours after its deadline")
+
+    def put_off(self, until_s: float) -> None:
+        """Note that the job may not be given up before `until_s`. It is reviewed again by then."""
+        now_s = self._state.now_s
+        next_s = self._settled_s if now_s < self._settled_s else now_s + self._policy.retry_s
+        self._not_before_s, self.needs_review = min(until_s, next_s), True
+
+    @property
+    def _settled_s(self) -> float:
+        """When the leader will have collected telemetry for long enough to tell what has broken."""
+        state = self._state
+        since_s = state.term.listening_s if state.is_in_touch else state.now_s
+        return since_s + state.wall(self._policy.settle_wall_s)
 
     def review_lines(self, record: JobRecord, live: LiveJob) -> RequestPlan | None:
         """Request a repair for a product that is on the ground, but has lost its way over the lines to two sites.
@@ -347,7 +371,8 @@ class Replanner:
             self._stall = _Stall()
             since_s = self._state.now_s - self._policy.backoff_s
             recent = sum(r.at_s > since_s and r.cause in ("plan_broken", "copy_lost") for r in live.revisions)
-            self._wait(self._policy.min_gap_s * 2 ** max(0, recent - 1))
+            gap_s = self._policy.min_gap_s * 2 ** min(max(0, recent - 1), _MAX_DOUBLINGS)
+            self._wait(min(gap_s, max(self._policy.min_gap_s, self._policy.max_gap_s)))
 
     def refused(
         self, asked: RequestPlan, refusal: Refusal | None, record: JobRecord, live: LiveJob

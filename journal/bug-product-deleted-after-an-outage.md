@@ -1,0 +1,17 @@
+# A product deleted after a long outage
+
+**How it showed (L2).** Three of five sites were down until four hours after a job's deadline. The next leader failed the job at
+once, and the stations deleted a product that they had held whole for five hours. Other jobs failed as "the cause is unknown", and no
+`failure` named them.
+
+**Cause.** `JobController._evaluate` looked at the clock before it looked at the ground, and a new leader has no reports. The same
+held for a leader that woke from a pause, for a job that had used up its reruns, and for a product that landed while a repair was refused.
+
+**Fix.** Every decision to give up now passes through `JobController._give_up`. It does not fail a job whose product is on the ground,
+or was within the hour. Nor does it before `FleetState.informed_s`: ten seconds of wall time after the leader began to listen, or an
+hour if a station is silent. Meanwhile the leader reviews the plan, and logs what broke it.
+
+**Tests.** `tests/simulation/test_long_outages.py` and `tests/ground/jobs/test_giving_up.py`.
+
+**Cost.** A hopeless job may fail up to an hour later than it did, if the leader has just changed and a station is down. A product that
+is only on stations which stay silent for longer than that is still lost with its job.

@@ -1,0 +1,13 @@
+# Storage logged as a new plan
+
+**How it showed (B18).** In seed 23006594 a job without a repair had `replanned` and `booked` events, and entries in its history, whose
+delivery was in the past.
+
+**Cause.** A stalled job's storage is extended by a new revision of its plan, and the controller saved that as it saves a repair.
+
+**Fix.** It has a state of its own, `SAVING_STORAGE`. The revision is written, but is neither logged nor listed, and so does not count
+towards the wait between repairs.
+
+**Test.** `test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_past_its_deadline`, which used to expect the two events.
+
+**Cost.** The numbers of a job's revisions may have gaps.

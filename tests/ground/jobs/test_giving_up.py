@@ -1,0 +1,65 @@
+"""No job is given up while its product may be on the ground. `one_job.py` has the plan."""
+
+from msgspec.structs import replace
+
+from overfly.ground.jobs.events import Started, TimerFired
+from overfly.ground.network.messages import Heartbeat
+from overfly.model.plan import Refusal
+from overfly.model.policy import RepairPolicy
+from overfly.planning.refusals import OVERCOMMITTED
+from tests.ground.jobs.transcript import LIVE, RECORD, Transcript
+from tests.ground.one_job import DELIVERY, FLEET, RELAY, SITE, STATION
+
+POLICY = RepairPolicy()
+TOO_LATE_S = RECORD.due_s + POLICY.grace_s + 600
+
+
+def taken_over(at_s: float, reruns: int = 0) -> Transcript:
+    job = Transcript(live=replace(LIVE, reruns=reruns))
+    job.at(at_s)
+    job.state.term.since_s = at_s
+    assert "save failed" not in job.on(Started(is_inherited=True))
+    return job
+
+
+def test_a_new_leader_hears_the_stations_before_it_gives_up_a_job_that_has_used_up_its_reruns() -> None:
+    job = taken_over(2000, reruns=POLICY.max_reruns)
+    assert "save failed" not in job.timer_fires()
+    job.on(job.received(STATION, DELIVERY))
+    assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
+
+
+def test_a_new_leader_waits_for_a_silent_station_but_not_for_ever() -> None:
+    job, said = Transcript(), []
+    job.state.term.since_s = job.clock.now_s = TOO_LATE_S
+    event = Started(is_inherited=True)
+    while "save failed" not in said:
+        job.state.term.confirmed_s = job.clock.now_s
+        for station in {station.name for station in FLEET.stations} - {STATION}:
+            job.state.membership.hear(Heartbeat(station, 0, job.clock.now_s))
+        said += job.on(event)
+        event, failed_s, job.clock.now_s = TimerFired(job.timer.serial), job.clock.now_s, job.timer.at_s
+    assert failed_s == TOO_LATE_S + POLICY.absent_station_s
+    assert any(line.startswith("failure plan_broken") for line in said)
+
+
+def test_a_product_that_lands_while_a_repair_is_refused_is_delivered() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    job.on(job.received(STATION, DELIVERY))
+    assert "save failed" not in job.planned(Refusal(OVERCOMMITTED, 10_800 + 5 * 3600, retry_after_s=2000))
+    assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
+
+
+def test_a_product_that_was_on_the_ground_is_waited_for_while_its_station_restarts() -> None:
+    job = Transcript().start()
+    job.at(TOO_LATE_S)
+    assert "save failed" not in job.on(job.received(STATION))
+    while job.clock.now_s < TOO_LATE_S + 600:
+        said = job.timer_fires()
+        assert "save failed" not in said
+        if "save downlinking" in said:
+            job.saved()
+    job.on(job.received(STATION, DELIVERY))
+    assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]

@@ -1,0 +1,31 @@
+"""Ground control is out until hours after a job's deadline, as when a cluster is stopped overnight."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.workloads.faults import Kind
+from tests.simulation.stage import Stage, chain, diamond
+
+HOUR_S = 3600
+
+
+@pytest.mark.parametrize("kind", ["reboot", "pause"])
+def test_a_product_that_has_waited_on_the_ground_is_delivered(tmp_path: Path, kind: Kind) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=HOUR_S))
+    stage.until("computed")
+    sites = stage.world.fleet.sites
+    keepers = stage.world.machines[sites[0]].core.membership.product_sites("a")[:2]
+    stage.strike(kind, *(site for site in sites if site not in keepers), for_s=5.2 * HOUR_S)
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"
+
+
+def test_a_job_that_the_outage_has_ruined_is_named_by_a_failure_before_it_fails(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("a"), diamond("b"))
+    stage.until("booked", job="b")
+    stage.run(60)
+    stage.strike("reboot", *stage.world.fleet.names, for_s=8 * HOUR_S)
+    stage.keeps_every_promise()
+    assert [record.status for record in stage.records()] == ["failed", "failed"]
+    assert not any("unknown" in record.reason for record in stage.records())

@@ -119,6 +119,11 @@ def test_saved_too_soon(draft: Draft) -> None:
     draft.breaks(Rule.SAVED, "MB 500.00 to 1000.00 is held by e-001 alone")
 
 
+def test_an_output_that_is_no_longer_needed_may_be_freed_as_it_is_called_saved(draft: Draft) -> None:
+    draft.event("saved")["t"] = draft.event("released", node=CAMERA)["t"] = 330
+    draft.passes()
+
+
 def test_a_saved_attempt_gives_way_only_to_a_saved_one(draft: Draft) -> None:
     draft.output(250, "alpha", "superseded", "cap")
     draft.breaks(Rule.SUPERSEDED, "no other attempt")

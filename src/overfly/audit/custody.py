@@ -94,6 +94,8 @@ class Custody:
     def _check_saved(self, event: Saved, trace: Trace | None) -> None:
         for part in trace.parts if trace else [Part(0, 0, [])]:
             holders = assumed_holders(self._audit, part, event.t, event.node)
+            # The node itself may free the output at that very time, if the steps that read it were saved first.
+            holders.update(h.node for h in part.holdings if (h.node, h.until_s) == (event.node, event.t))
             if len(holders) < 2 and not _has_moved_on(part, event):
                 self._audit.flag(
                     Rule.SAVED,

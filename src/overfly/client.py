@@ -292,7 +292,9 @@ class Client:
         return self._ask(Principal, "PATCH", path, msgspec.json.encode(change))
 
     def revoke_token(self, name: str) -> None:
-        self._call("DELETE", f"/v1/tokens/{_segment(name)}")
+        """Revoke a token. Raises `NotFound` if nobody of that name had one."""
+        had_one = any(holder.name == name for holder in self.token_holders())
+        self._delete(f"/v1/tokens/{_segment(name)}", was_there=had_one)
 
     def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
         """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
@@ -320,7 +322,8 @@ class Client:
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
-        self._call("DELETE", f"/v1/outages?{_query_string(node=node, from_s=from_s)}")
+        had_one = any(o.node == node and from_s in (None, o.from_s) for o in self.outages().outages)
+        self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", was_there=had_one)
 
     def admission(self) -> AdmissionStatus:
         """Return whether admission is paused, and by whom and why. An analyst learns that from a refusal."""
@@ -398,6 +401,14 @@ class Client:
             except httpx.RequestError:
                 return False
         return True
+
+    def _delete(self, path: str, *, was_there: bool) -> None:
+        """Delete something. If it `was_there`, a 404 means that it has gone, as by a try whose answer was lost."""
+        try:
+            self._call("DELETE", path)
+        except NotFound:
+            if not was_there:
+                raise
 
     def _move_on(self) -> None:
         self._urls.append(self._urls.pop(0))

@@ -9,13 +9,17 @@ from tempfile import TemporaryDirectory
 from unittest.mock import AsyncMock
 
 import aiohttp
+import httpx
 import pytest
 import uvloop
 
 from overfly.aio.bridge import awaited
 from overfly.api import answer_relayed, make_api, make_front, relay_to, serve
 from overfly.api.replies import BODY_BYTES
-from overfly.model.future import Future
+from overfly.client import Client
+from overfly.ground.network.tickets import IsWaiting
+from overfly.model.errors import NotFound
+from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, JobRecord
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.runs.calls import Call
@@ -33,8 +37,8 @@ class EchoService:
         self.asked: list[tuple[str, object]] = []
         self.answer = Answer(200, RECORD)
 
-    def __getattr__(self, kind: str) -> Callable[[object, object], Future[Answer]]:
-        def call(what: object, who: object) -> Future[Answer]:
+    def __getattr__(self, kind: str) -> Callable[..., Future[Answer]]:
+        def call(what: object, *_: object) -> Future[Answer]:
             self.asked.append((kind, what))
             answer: Future[Answer] = Future()
             asyncio.get_running_loop().call_soon(answer.resolve, self.answer)
@@ -197,3 +201,59 @@ def test_a_body_that_is_cut_short_on_its_way_to_the_site_does_not_crash_it(metho
     send = AsyncMock()
     asyncio.run(app(scope | {"holder": FIRST_OPERATOR}, AsyncMock(side_effect=messages), send))
     assert send.call_args_list[0].args[0]["status"] == 400
+
+
+def test_the_site_can_find_out_whether_a_client_is_still_waiting() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        asked, answer = asyncio.Queue[IsWaiting](), Future[Answer]()
+        service.cancel = lambda key, who, is_waiting: asked.put_nowait(is_waiting) or answer
+        with socket.create_connection((LOOPBACK, int(url.rpartition(":")[2]))) as client:
+            client.sendall(b"DELETE /v1/jobs/k HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer secret\r\n\r\n")
+            is_waiting = await asked.get()
+            assert await awaited(spawn(is_waiting()))
+        assert not await awaited(spawn(is_waiting()))
+        answer.resolve(Answer(503))
+
+    with_api(scenario)
+
+
+def test_a_change_that_lay_unread_goes_no_further(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", -1)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async with session.delete(f"{url}/v1/jobs/k") as response:
+            assert (response.status, service.asked) == (503, [])
+
+    with_api(scenario)
+
+
+def test_a_token_with_an_unknown_field_is_not_made() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        holder = {"name": "ada", "role": "analyst", "qouta": {"jobs": 1}}
+        async with session.post(f"{url}/v1/tokens", json=holder) as response:
+            assert response.status == 422
+            assert "did you mean 'quota'?" in (await response.json())["reason"]
+
+    with_api(scenario)
+
+
+def test_a_revocation_whose_answer_was_lost_has_worked(monkeypatch: pytest.MonkeyPatch) -> None:
+    send, lost = httpx.Client.send, []
+
+    def lose_one_answer(self: httpx.Client, request: httpx.Request, **more: object) -> httpx.Response:
+        answer = send(self, request, **more)
+        if request.method == "DELETE" and not lost:
+            lost.append(answer.status_code)
+            raise httpx.ReadError("the answer was lost")
+        return answer
+
+    def revoke_twice(url: str) -> None:
+        with Client([url], "secret") as operator:
+            operator.add_token(Principal("ada", "analyst"))
+            operator.revoke_token("ada")
+            assert (lost, operator.token_holders()) == ([200], [])
+            with pytest.raises(NotFound):
+                operator.revoke_token("ada")
+
+    monkeypatch.setattr(httpx.Client, "send", lose_one_answer)
+    with_api(lambda service, session, url: asyncio.to_thread(revoke_twice, url))

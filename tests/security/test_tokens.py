@@ -88,3 +88,23 @@ def test_a_flood_of_strangers_fills_neither_the_records_nor_the_log() -> None:
     reject("api", "somebody", "no valid token")
     assert len(lines) == LINES_A_MINUTE + 1
     assert lines[-1]["unlogged"] == 1000 - LINES_A_MINUTE
+
+
+def test_a_revocation_that_was_given_up_spares_a_token_that_was_made_since() -> None:
+    async def scenario() -> None:
+        records, ada, made = MemoryRecords(), Principal("ada", "analyst"), []
+        slow, other = Tokens(records, "secret"), Tokens(records, "secret")
+        await other.add(ada)
+
+        async def gives_up_just_after() -> bool:
+            if made:
+                return False
+            await other.revoke("ada")
+            made.append(await other.add(ada))
+            return True
+
+        with pytest.raises(Unavailable):
+            await slow.revoke("ada", is_waiting=gives_up_just_after)
+        assert await other.holder(made[0].encode(), 0) == ada
+
+    asyncio.run(scenario())

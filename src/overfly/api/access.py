@@ -1,16 +1,20 @@
 """Authenticates requests by their bearer token, and serves the calls with which operators manage tokens."""
 
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import cast
 from urllib.parse import unquote
 
-import msgspec
 from fastapi import APIRouter, Depends, Request, Response
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from overfly.aio.bridge import awaited
 from overfly.api.replies import as_http_errors, as_json, json_body
+from overfly.api.waiting import IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
+from overfly.model.fields import convert
+from overfly.model.future import spawn
 from overfly.model.principal import Principal, QuotaChange
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import FRESH_WALL_S, Tokens
@@ -20,6 +24,7 @@ ON_TOKEN = "on token"
 
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
+_HELD_UP = "this request was held up here for so long that it may have been given up; ask again"
 
 
 class _StreamRevoked(Exception):
@@ -48,11 +53,14 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     """Pass a request to `site` only if its token is still valid, now that its body and its turn have come.
 
     A request that may change something waits for a new read of the tokens, so it misses no revocation or new quota.
+    It goes no further if its client has given up.
     """
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         max_age_wall_s = FRESH_WALL_S if scope["method"] == "GET" else 0.0
         answer = await _authenticate(scope, tokens, reject, max_age_wall_s) or site
+        if answer is site and scope["method"] != "GET" and not await scope[IS_WAITING]():
+            answer = as_json(503, {"reason": _HELD_UP})
         await answer(scope, receive, send)
 
     return guarded
@@ -126,6 +134,10 @@ OBSERVERS_TOO = Depends(_require_observer)
 """Lets in operators and observers. `guard` has already turned away an observer who would change something."""
 
 
+def _waiting(request: Request) -> Callable[[], Awaitable[bool]]:
+    return lambda: awaited(spawn(waiting_for(request)()))
+
+
 def token_routes(tokens: Tokens) -> APIRouter:
     routes = APIRouter(prefix="/v1/tokens", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
@@ -133,8 +145,8 @@ def token_routes(tokens: Tokens) -> APIRouter:
     async def add(request: Request) -> dict[str, str]:
         """Make a token. It is shown only this once."""
         with as_http_errors(_UNSURE):
-            holder = msgspec.convert(await json_body(request), Principal)
-            token = await tokens.add(holder, holder_of(request))
+            holder = convert(await json_body(request), Principal, "token")
+            token = await tokens.add(holder, holder_of(request), _waiting(request))
             return {"name": holder.name, "role": holder.role, "token": token}
 
     @routes.get("")
@@ -147,14 +159,16 @@ def token_routes(tokens: Tokens) -> APIRouter:
     async def change_quota(request: Request, name: str) -> Response:
         """Change an analyst's quota. A limit that is left out stays as it is."""
         with as_http_errors(_UNSURE):
-            change = msgspec.convert(await json_body(request), QuotaChange)
-            return as_json(200, await tokens.change_quota(unquote(name), change, holder_of(request)))
+            change = convert(await json_body(request), QuotaChange, "quota")
+            return as_json(
+                200, await tokens.change_quota(unquote(name), change, holder_of(request), _waiting(request))
+            )
 
     @routes.delete("/{name}")
     async def revoke(request: Request, name: str) -> dict[str, str]:
         """Revoke a token. The jobs that were submitted with it keep running."""
         with as_http_errors(_UNSURE):
-            await tokens.revoke(unquote(name), holder_of(request))
+            await tokens.revoke(unquote(name), holder_of(request), _waiting(request))
         return {"name": unquote(name)}
 
     return routes

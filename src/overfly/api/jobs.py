@@ -6,6 +6,7 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.downloads import send_parts, send_whole
 from overfly.api.replies import json_body, key_in, respond
+from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
@@ -17,7 +18,8 @@ def job_routes(service: JobService) -> APIRouter:
     @routes.post("/v1/jobs")
     async def submit(request: Request) -> Response:
         """Submit a job. Sending the same job again is safe."""
-        return respond(await awaited(service.submit(await json_body(request), holder_of(request))))
+        job = await json_body(request)
+        return respond(await awaited(service.submit(job, holder_of(request), waiting_for(request))))
 
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:
@@ -57,6 +59,6 @@ def job_routes(service: JobService) -> APIRouter:
     @routes.delete("/v1/jobs/{key}")
     async def cancel(request: Request, key: str) -> Response:
         """Cancel a job that has not ended."""
-        return respond(await awaited(service.cancel(key_in(key), holder_of(request))))
+        return respond(await awaited(service.cancel(key_in(key), holder_of(request), waiting_for(request))))
 
     return routes

@@ -8,7 +8,8 @@ from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
-from overfly.api.replies import as_json, json_body, respond
+from overfly.api.replies import as_json, json_body, refuse_other_parameters, respond
+from overfly.api.waiting import waiting_for
 from overfly.ground.service.operators import OperatorService
 from overfly.model.outage import PlannedOutage
 
@@ -28,7 +29,7 @@ def outage_routes(service: OperatorService) -> APIRouter:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
         except msgspec.ValidationError as error:
             raise HTTPException(422, f"an outage has a node, from_s and for_s: {error}") from None
-        answer = await awaited(service.announce(outage, holder_of(request)))
+        answer = await awaited(service.announce(outage, holder_of(request), waiting_for(request)))
         return as_json(201, outage) if answer.code == 201 else respond(answer)
 
     @routes.delete("")
@@ -36,7 +37,8 @@ def outage_routes(service: OperatorService) -> APIRouter:
         request: Request, node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
     ) -> Response:
         """Call off the node's outage that starts at `from_s`, or all of them."""
-        answer = await awaited(service.withdraw(node, from_s, holder_of(request)))
+        refuse_other_parameters(request, ("node", "from_s"))
+        answer = await awaited(service.withdraw(node, from_s, holder_of(request), waiting_for(request)))
         return as_json(200, {"node": node}) if answer.code == 200 else respond(answer)
 
     return routes

@@ -18,12 +18,16 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.rpc import Channel
 from overfly.api.replies import respond
+from overfly.api.waiting import IS_WAITING
 from overfly.ground.network.calls import UNSURE
+from overfly.model.future import Future
 from overfly.model.principal import Principal
 
 _DISCONNECT = "http.disconnect"
 _END = "overfly.end"
 """The type of the message with which the site ends a response."""
+_IS_WAITING = "overfly.is_waiting"
+"""The type of the site's question whether the client is still waiting, and of the answer. Both precede the response."""
 _PEER = struct.Struct("iII")
 """The kernel's `struct ucred`: a process id, a user id and a group id."""
 
@@ -47,6 +51,7 @@ class _Relayed(TypedDict, total=False):
     headers: list[tuple[bytes, bytes]]
     body: bytes
     more_body: bool
+    is_waiting: bool
 
 
 def relay_to(path: Path) -> ASGIApp:
@@ -59,13 +64,15 @@ def relay_to(path: Path) -> ASGIApp:
             return await respond(UNSURE)(scope, receive, send)
 
         async def pass_request() -> None:
-            message = scope
+            message: Message = {key: value for key, value in scope.items() if key != IS_WAITING}
             while await site.send_and_drain(message) and message["type"] != _DISCONNECT:
                 message = await receive()
 
         passing = asyncio.create_task(pass_request())
         try:
-            if (message := await site.receive()) is None:  # The site has died.
+            while (message := await site.receive()) and message["type"] == _IS_WAITING:
+                site.send({"type": _IS_WAITING, "is_waiting": await scope[IS_WAITING]()})
+            if message is None:  # The site has died.
                 await respond(UNSURE)(scope, receive, send)
             while message and message["type"] != _END:
                 await send(message)
@@ -83,8 +90,22 @@ async def answer_relayed(
     """Start the site's server on `listener`, which answers the requests that the API process relays with `api`."""
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        unread: list[Message] = []
+        asking: list[asyncio.Task[None]] = []
+
         async def receive() -> Message:
-            return await channel.receive() or {"type": _DISCONNECT}
+            return unread.pop(0) if unread else await channel.receive() or {"type": _DISCONNECT}
+
+        async def ask(answer: Future[bool]) -> None:
+            channel.send({"type": _IS_WAITING})
+            while (message := await channel.receive()) and message["type"] != _IS_WAITING:
+                unread.append(message)
+            asyncio.get_running_loop().call_soon(answer.resolve, bool(message and message["is_waiting"]))
+
+        async def is_waiting() -> bool:
+            """Ask the API process, for the core, which awaits only futures of its own kind."""
+            asking.append(asyncio.create_task(ask(answer := Future[bool]())))
+            return await answer
 
         async def send(message: Message) -> None:
             await channel.send_and_drain(message)
@@ -94,7 +115,7 @@ async def answer_relayed(
                 return
             if (scope := await receive())["type"] != _DISCONNECT:
                 try:
-                    await api(scope, receive, send)
+                    await api({**scope, IS_WAITING: is_waiting}, receive, send)
                 except Exception as error:
                     on_bug(error)
             # The API process disconnects first. Closing on a body that is still arriving could lose the response.

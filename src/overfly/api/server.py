@@ -20,6 +20,7 @@ from uvicorn.server import ServerState
 
 from overfly.api.access import ON_TOKEN
 from overfly.api.replies import BODY_BYTES, TOO_LARGE
+from overfly.api.waiting import IS_WAITING, watch
 from overfly.security.connections import ConnectionLimit, accept_for_ever
 from overfly.security.identity import HANDSHAKE_WALL_S, Identity
 
@@ -74,7 +75,8 @@ async def serve(
 
         async def answer(scope: Scope, receive: Receive, send: Send) -> None:
             try:
-                await api({**scope, ON_TOKEN: on_token}, receive, partial(connection.send_in_parts, send))
+                more = {ON_TOKEN: on_token, IS_WAITING: watch(sock)}
+                await api({**scope, **more}, receive, partial(connection.send_in_parts, send))
             except Exception as error:
                 on_bug(error)
 

@@ -42,7 +42,7 @@ class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         )
 
 
-class Principal(Struct, frozen=True):
+class Principal(Struct, frozen=True, forbid_unknown_fields=True):
     name: str
     role: Role
     quota: Quota | None = None

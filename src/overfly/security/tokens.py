@@ -9,6 +9,8 @@
 - A change to the tokens is one compare-and-swap on the table that has its operator's own token. So once a revocation
   has been answered, no request of that operator changes any token, however far it had got. The same commit writes
   the change's entry in the audit trail.
+- Between reading that table and the swap, the site makes sure that the client is still waiting. So a try that was given
+  up changes no table that has been written since: see `ground/network/tickets.py`.
 """
 
 import asyncio
@@ -18,7 +20,7 @@ import math
 import re
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from msgspec import msgpack
 
@@ -35,6 +37,7 @@ _COUNT = count_key("tokens")
 _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
 _Table = dict[bytes, Principal]
+_IsWaiting = Callable[[], Awaitable[bool]]
 _decode = msgpack.Decoder(_Table).decode
 
 
@@ -100,7 +103,9 @@ class Tokens:
         await self._read()
         return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
 
-    async def add(self, holder: Principal, by: Principal = FIRST_OPERATOR) -> str:
+    async def add(
+        self, holder: Principal, by: Principal = FIRST_OPERATOR, is_waiting: _IsWaiting | None = None
+    ) -> str:
         """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again."""
         if not _NAME.fullmatch(holder.name):
             raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
@@ -111,10 +116,16 @@ class Tokens:
                 raise Refused(f"{holder.name!r} has a token already; revoke it first")
             return table | {hashlib.sha256(token.encode()).digest(): holder}, _rights_of(holder)
 
-        await self._change(added, by, "token_added", holder.name)
+        await self._change(added, by, "token_added", holder.name, is_waiting)
         return token
 
-    async def change_quota(self, name: str, change: QuotaChange, by: Principal = FIRST_OPERATOR) -> Principal:
+    async def change_quota(
+        self,
+        name: str,
+        change: QuotaChange,
+        by: Principal = FIRST_OPERATOR,
+        is_waiting: _IsWaiting | None = None,
+    ) -> Principal:
         """Apply `change` to the quota of the analyst `name`, and return the updated token holder.
 
         Jobs that are under way continue, even if they now exceed the quota.
@@ -131,10 +142,12 @@ class Tokens:
                     return table | changed, f"from {holder.quota} to {changed[digest].quota}"
             raise NotFound(f"nobody called {name!r} has a token")
 
-        await self._change(with_quota, by, "quota_changed", name)
+        await self._change(with_quota, by, "quota_changed", name, is_waiting)
         return changed.popitem()[1]
 
-    async def revoke(self, name: str, by: Principal = FIRST_OPERATOR) -> None:
+    async def revoke(
+        self, name: str, by: Principal = FIRST_OPERATOR, is_waiting: _IsWaiting | None = None
+    ) -> None:
         """Revoke the token of the holder `name`.
 
         Jobs belong to the name and not to the token, so a lost token can be replaced by revoking it and adding a new
@@ -147,10 +160,15 @@ class Tokens:
                 raise NotFound(f"nobody called {name!r} has a token")
             return others, ""
 
-        await self._change(revoked, by, "token_revoked", name)
+        await self._change(revoked, by, "token_revoked", name, is_waiting)
 
     async def _change(
-        self, change: Callable[[_Table], tuple[_Table, str]], by: Principal, action: Action, name: str
+        self,
+        change: Callable[[_Table], tuple[_Table, str]],
+        by: Principal,
+        action: Action,
+        name: str,
+        is_waiting: _IsWaiting | None,
     ) -> None:
         """Commit `change`, which returns the new table and the detail for the audit trail."""
         while True:
@@ -163,6 +181,8 @@ class Tokens:
             entry = act.numbered(count_in(count.value if count else None) + 1)
             expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
             put = {KEY: msgpack.encode(table), **records_of([entry])}
+            if is_waiting and not await is_waiting():
+                raise Unavailable("the client has given up")
             if await awaited(self._records.commit(expect, put)) is not None:
                 self._read_wall_s = -math.inf
                 return

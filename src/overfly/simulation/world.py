@@ -78,16 +78,19 @@ class World:
         machine = self.machines[site]
         answer: Future[Answer | None] = Future()
 
+        async def is_waiting() -> bool:
+            return not answer.done
+
         def serve() -> None:
             assert isinstance(machine.core, SiteCore)
             service = machine.core.service
             handlers: dict[str, Callable[[str, Principal], Future[Answer]]] = {
                 "status": service.status,
                 "product": partial(_whole_product, service),
-                "cancel": service.cancel,
+                "cancel": partial(service.cancel, is_waiting=is_waiting),
             }
             served = (
-                service.submit(call.job, FIRST_OPERATOR)
+                service.submit(call.job, FIRST_OPERATOR, is_waiting)
                 if call.kind == "submit"
                 else handlers[call.kind](call.key, FIRST_OPERATOR)
             )

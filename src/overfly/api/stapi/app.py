@@ -6,10 +6,11 @@ import warnings
 import msgspec
 from fastapi import Request, Response
 from fastapi.exceptions import RequestValidationError
-from pydantic import AnyHttpUrl
+from pydantic import AnyHttpUrl, BaseModel
 from stapi_fastapi.conformance import PRODUCT
 from stapi_fastapi.models.product import Product
 from stapi_fastapi.routers.root_router import RootRouter
+from stapi_pydantic import OpportunityPayload, OrderPayload
 from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
@@ -22,6 +23,7 @@ from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
 from overfly.api.stapi.requests import FILTER, Constraints, Parameters
 from overfly.ground.service.jobs import JobService
+from overfly.model.fields import suggestion
 from overfly.orders.recipes import RECIPES
 
 MAX_POSITIONS = 2000
@@ -109,6 +111,9 @@ async def _vet(request: Request) -> bytes:
         return b""
     body = await json_body(request)
     if isinstance(body, dict):
+        _refuse_other_fields(
+            body, OrderPayload if request.url.path.endswith("/orders") else OpportunityPayload
+        )
         request.scope[FILTER] = body.pop("filter", None)
         if (count := _positions_in(body.get("geometry"))) > MAX_POSITIONS:
             raise HTTPException(
@@ -117,6 +122,12 @@ async def _vet(request: Request) -> bytes:
                 "or give the polygon that encloses it",
             )
     return msgspec.json.encode(body)
+
+
+def _refuse_other_fields(body: dict[str, object], payload: type[BaseModel]) -> None:
+    """Raise a 422 for an unknown field. The library would ignore it, and with it a misspelt `filter`."""
+    if (name := next((name for name in body if name not in payload.model_fields), None)) is not None:
+        raise HTTPException(422, f"there is no field {name[:64]!r}; {suggestion(name, payload.model_fields)}")
 
 
 def _positions_in(value: object) -> int:

@@ -15,6 +15,7 @@ from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, key_in
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.requests import Parameters, date_of, failure, filter_of, job_for, seconds_of, timed
+from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
 from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job
@@ -44,7 +45,9 @@ class Orders:
         history = await self._history(job.key, request) if asked.order_parameters.key else None
         if history is None or _untimed(history.job) != _untimed(job):
             job = timed(job, self._service, *(seconds_of(self._service, date) for date in asked.datetime))
-            answer = await awaited(self._service.submit(job_to_json(job), holder_of(request)))
+            answer = await awaited(
+                self._service.submit(job_to_json(job), holder_of(request), waiting_for(request))
+            )
             if answer.code == 503:
                 raise HTTPException(503, f"it may have been admitted; send it again with the key {job.key!r}")
             if answer.record is None or answer.code >= 300:

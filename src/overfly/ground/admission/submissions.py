@@ -7,6 +7,7 @@
 - A try that was held up on its way shows trouble on the ground, which `network/first_try.py` accounts for, unless an
   earlier try was seen. If its client may have been refused meanwhile, the late try is answered with 503 and not
   planned.
+- A try whose ticket is older than a refusal of its key is not planned either: see `network/tickets.py`.
 """
 
 from collections.abc import Awaitable, Callable
@@ -14,6 +15,7 @@ from dataclasses import dataclass, field
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
+from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -43,13 +45,16 @@ class Submissions:
         self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
         self.open: dict[str, _Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
+        self._refusals = Decisions(writer.term)
         self._refused_s = self._clock.now()
         """When any job was last refused.
 
         It starts at this term's start, since an earlier leader may have refused one.
         """
 
-    async def answer(self, job: Job, received_s: float, who: Principal, site: str) -> Answer:
+    async def answer(
+        self, job: Job, received_s: float, who: Principal, site: str, ticket: Ticket | None
+    ) -> Answer:
         """Answer one try, which `site` received at `received_s` and has passed on."""
         was_held_up = not self._is_listening(received_s)
         first_s = received_s
@@ -68,9 +73,11 @@ class Submissions:
         try:
             if was_held_up and received_s < self._refused_s:
                 raise Unavailable
+            self._refusals.check(ticket, job.key)
             answer = await self._decide(job, first_s, received_s, who)
             if answer.code == 409:
                 submission.refusal, self._refused_s = answer, self._clock.now()
+                self._refusals.note(job.key)
             may_come_again = submission.refusal is not None and not self._is_listening(received_s)
             return answer
         finally:

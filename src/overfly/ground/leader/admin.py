@@ -1,6 +1,9 @@
 """Answers what operators ask of the leader: its overview and incidents, planned outages, pauses and backups."""
 
 import math
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from functools import partial
 
 from msgspec import json, msgpack
 
@@ -22,8 +25,10 @@ from overfly.ground.network.messages import (
     SetPause,
     Withdraw,
 )
+from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
+from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -34,6 +39,8 @@ from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
 FRESH_WALL_S = 0.9
 """How long an overview is cached before a new one is made."""
+_ADMISSION = ""
+"""The subject of a pause. That of an outage is its node."""
 
 
 class Admin:
@@ -54,6 +61,8 @@ class Admin:
         self._overview = Answer(200)
         self._made_s = -math.inf
         self._admissions = admissions
+        self._decisions = Decisions(writer.term)
+        self._last_change: Future[None] | None = None
         self.backed_up_s = 0.0
         """The mission time that the latest backup shows, or 0 if there has been none."""
 
@@ -74,13 +83,33 @@ class Admin:
                     200, body=json.encode(self._incidents.listed(message.limit, message.node, message.job))
                 )
             case Announce():
-                return await self._announce(message.outage, message.by)
+                async with self._in_turn(message.ticket, message.outage.node):
+                    return await self._announce(message.outage, message.by)
             case Withdraw():
-                return await self._withdraw(message.node, message.from_s, message.by)
+                async with self._in_turn(message.ticket, message.node):
+                    return await self._withdraw(message.node, message.from_s, message.by)
             case SetPause():
-                return await self._set_pause(message.reason, message.by)
+                async with self._in_turn(message.ticket, _ADMISSION):
+                    pause = await self._set_pause(message.reason, message.by)
+                if pause is not None:  # Answer once the jobs that were being planned have been decided.
+                    await self._admissions.submissions.settled()
+                return Answer(200, body=json.encode(AdmissionStatus(pause)))
             case NoteBackup():
                 return await self._note_backup(message.mission_s, message.by)
+
+    @asynccontextmanager
+    async def _in_turn(self, ticket: Ticket | None, subject: str) -> AsyncIterator[None]:
+        """Make changes one at a time, so that each sees those before it. One that changes nothing counts too."""
+        before, done = self._last_change, Future[None]()
+        self._last_change = done
+        try:
+            if before is not None:
+                await before
+            self._decisions.check(ticket, subject)
+            self._decisions.note(subject)
+            yield
+        finally:
+            self._host.at(self._host.now(), partial(done.resolve, None))
 
     def _make_overview(self) -> Overview:
         state, now_s, fleet = self._state, self._host.now(), self._state.fleet
@@ -101,8 +130,8 @@ class Admin:
             batteries=self._committer.flight.levels(),
         )
 
-    async def _set_pause(self, reason: str | None, by: str) -> Answer:
-        """Pause or resume admission. A pause is answered once the jobs that were being planned have been decided."""
+    async def _set_pause(self, reason: str | None, by: str) -> Pause | None:
+        """Pause or resume admission, and return the pause that then holds."""
         admissions, now_s = self._admissions, self._host.now()
         pause = admissions.pause
         if reason == (pause.reason if pause else None):
@@ -117,9 +146,7 @@ class Admin:
             await self._writer.enact(act, {PAUSE: msgpack.encode(pause)})
             admissions.pause = pause
             self._host.log("admission_paused", by=by, reason=reason)
-        if pause is not None:
-            await admissions.submissions.settled()
-        return Answer(200, body=json.encode(AdmissionStatus(pause)))
+        return pause
 
     async def _note_backup(self, mission_s: float, by: str) -> Answer:
         """Record a backup, unless this one or a later one is known already."""

@@ -20,6 +20,7 @@ from overfly.ground.leader.savings import Savings
 from overfly.ground.leader.vitals import Vitals, vitals_of
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.network.tickets import Overtaken
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
@@ -185,7 +186,7 @@ class Leader:
             match request:
                 case msg.Admit():
                     answer = await self.admissions.submissions.answer(
-                        request.job, request.received_s, request.who, request.caller
+                        request.job, request.received_s, request.who, request.caller, request.ticket
                     )
                 case msg.DryRun():
                     answer = await self.admissions.dry_run(request.job, request.received_s, request.who)
@@ -193,6 +194,8 @@ class Leader:
                     answer = await self._cancel(request.key, request.by)
                 case _:
                     answer = await self._admin.answer(request)
+        except Overtaken as overtaken:
+            answer = overtaken.answer
         except Unavailable:
             pass
         except Deposed:

@@ -6,6 +6,7 @@ from typing import Concatenate, ParamSpec
 
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, Message, Reply, Request
+from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_in
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import Host
@@ -26,6 +27,8 @@ class Calls:
         self.pending: dict[str, tuple[str, Future[Answer]]] = {}
         """The calls that have no answer yet, each with the site that was asked."""
         self._seen: set[tuple[str, str]] = set()
+        self._tickets: dict[object, Ticket] = {}
+        """The last ticket that a leader has sent for each kind of change."""
 
     def ask(
         self, site: str, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
@@ -55,6 +58,22 @@ class Calls:
     async def ask_leader(self, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Answer:
         leader = self._membership.leader
         return await self.ask(leader, wall_s, kind, *args, **kwargs) if leader else UNSURE
+
+    async def ask_for_change(
+        self, wall_s: float, is_waiting: IsWaiting, kind: Callable[..., Message], *args: object
+    ) -> Answer:
+        """Ask the leader for a change, with a ticket, unless its client has given up: see `tickets.py`."""
+        until_s = self._host.now() + wall_s * self._host.speed
+        while (lead := self._membership.lead) and self._host.now() < until_s:
+            known = self._tickets.get(kind)
+            ticket = known if known and known.term == lead.term else Ticket(lead.term)
+            if not await is_waiting():
+                break
+            answer = await self.ask_leader(wall_s, kind, *args, ticket)
+            if answer.code != OVERTAKEN:
+                return answer
+            self._tickets[kind] = ticket_in(answer)
+        return UNSURE
 
     def reply(self, request: Request, answer: Answer) -> None:
         self._tell(request.caller, Reply(request.call_id, answer))

@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec import Struct, msgpack
 
+from overfly.ground.network.tickets import Ticket
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
 from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, Telecommand, Telemetry
@@ -236,6 +237,7 @@ class Admit(Request, frozen=True):
     job: Job
     received_s: float
     who: Principal
+    ticket: Ticket | None = None
 
 
 class DryRun(Request, frozen=True):
@@ -304,12 +306,14 @@ class AskIncidents(Request, frozen=True):
 class Announce(Request, frozen=True):
     outage: PlannedOutage
     by: str
+    ticket: Ticket | None = None
 
 
 class Withdraw(Request, frozen=True):
     node: str
     from_s: float | None
     by: str
+    ticket: Ticket | None = None
 
 
 class SetPause(Request, frozen=True):
@@ -317,6 +321,7 @@ class SetPause(Request, frozen=True):
 
     reason: str | None
     by: str
+    ticket: Ticket | None = None
 
 
 class NoteBackup(Request, frozen=True):

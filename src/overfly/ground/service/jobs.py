@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
+from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
@@ -50,15 +51,15 @@ class JobService:
         return self._host.now()
 
     @answered
-    async def submit(self, raw: object, who: Principal) -> Answer:
+    async def submit(self, raw: object, who: Principal, is_waiting: IsWaiting = always_waiting) -> Answer:
         """Validate a job, and pass it to the leader for admission.
 
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        # If this site was just paused, the request may be hours old, and another site may have refused it since.
+        # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
-            return await self._calls.ask_leader(LEADER_WALL_S, Admit, job, received_s, who)
+            return await self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Admit, job, received_s, who)
         record = await self._registry.shown(job.key)
         return answer_repeat(record, job, who) if record else UNSURE
 
@@ -93,14 +94,14 @@ class JobService:
         return Answer(200, record, body=data)
 
     @answered
-    async def cancel(self, key: str, who: Principal) -> Answer:
+    async def cancel(self, key: str, who: Principal, is_waiting: IsWaiting = always_waiting) -> Answer:
         if (record := (status := await self.status(key, who)).record) is None:
             return status
-        return (
-            answer_cancel(record)
-            if record.ended
-            else await self._calls.ask_leader(LEADER_WALL_S, Cancel, key, who.signature)
-        )
+        if record.ended:
+            return answer_cancel(record)
+        if not await is_waiting():  # The job may be one that was submitted after this try was given up.
+            return UNSURE
+        return await self._calls.ask_leader(LEADER_WALL_S, Cancel, key, who.signature)
 
     @answered
     async def history(self, key: str, who: Principal) -> JobHistory | Answer:

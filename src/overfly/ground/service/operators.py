@@ -18,6 +18,7 @@ from overfly.ground.network.messages import (
     SetPause,
     Withdraw,
 )
+from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
 from overfly.ground.service.entry_points import answered
@@ -69,9 +70,11 @@ class OperatorService:
     async def admission(self) -> AdmissionStatus:
         return AdmissionStatus(pause_of(await self._host.records.get(PAUSE)))
 
-    def set_pause(self, reason: str | None, who: Principal) -> Future[Answer]:
+    def set_pause(
+        self, reason: str | None, who: Principal, is_waiting: IsWaiting = always_waiting
+    ) -> Future[Answer]:
         """Pause admission for `reason`, or resume it if that is None. The answer's `body` is an `AdmissionStatus`."""
-        return spawn(self._calls.ask_leader(LEADER_WALL_S, SetPause, reason, who.signature))
+        return spawn(self._calls.ask_for_change(LEADER_WALL_S, is_waiting, SetPause, reason, who.signature))
 
     def note_backup(self, mission_s: float, who: Principal) -> Future[Answer]:
         """Have the leader record that a backup of the fleet at `mission_s` has been verified."""
@@ -84,7 +87,9 @@ class OperatorService:
         return PlannedOutages(now_s, tuple(outage for outage in outages if outage.until_s > now_s))
 
     @answered
-    async def announce(self, outage: PlannedOutage, who: Principal = FIRST_OPERATOR) -> Answer:
+    async def announce(
+        self, outage: PlannedOutage, who: Principal = FIRST_OPERATOR, is_waiting: IsWaiting = always_waiting
+    ) -> Answer:
         """Validate a planned outage and have the leader record it.
 
         It replaces one with the same node and start time.
@@ -97,11 +102,19 @@ class OperatorService:
             raise InputError(f"from_s: is over ten years away; give mission time, which is now {now_s:.0f} s")
         if not now_s < outage.until_s:
             raise InputError(f"from_s: the outage would be over, since mission time is {now_s:.0f} s")
-        return await self._calls.ask_leader(LEADER_WALL_S, Announce, outage, who.signature)
+        return await self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Announce, outage, who.signature)
 
-    def withdraw(self, node: str, from_s: float | None, who: Principal = FIRST_OPERATOR) -> Future[Answer]:
+    def withdraw(
+        self,
+        node: str,
+        from_s: float | None,
+        who: Principal = FIRST_OPERATOR,
+        is_waiting: IsWaiting = always_waiting,
+    ) -> Future[Answer]:
         """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
-        return spawn(self._calls.ask_leader(LEADER_WALL_S, Withdraw, node, from_s, who.signature))
+        return spawn(
+            self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Withdraw, node, from_s, who.signature)
+        )
 
     def _require_node(self, node: str) -> None:
         if node not in self._fleet.index:

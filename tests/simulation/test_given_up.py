@@ -1,0 +1,99 @@
+"""A try is held up after its site has let it through, while its client repeats it elsewhere and then undoes it."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from overfly.ground.site import SiteCore
+from overfly.model.future import Future
+from overfly.model.job import Answer
+from overfly.model.outage import PlannedOutage
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer
+from tests.simulation.test_trail import BO, depose
+
+
+class GivenUp:
+    """A client that gives up just after its site has found it waiting. The site is then held up until `wake`."""
+
+    def __init__(self) -> None:
+        self._found: Future[bool] = Future()
+
+    async def is_waiting(self) -> bool:
+        return not self._found.done and await self._found
+
+    def wake(self) -> None:
+        self._found.resolve(True)
+
+
+def two_sites(folder: Path) -> tuple[Stage, SiteCore, SiteCore]:
+    stage = Stage(folder, chain(not_before_s=50_000))
+    stage.until("booked")
+    *_, slow, other = (stage.world.machines[site].core for site in stage.world.fleet.sites)
+    return stage, slow, other
+
+
+def held_up(stage: Stage, first_try: Callable[..., Future[Answer]], meanwhile: Callable[[], object]) -> None:
+    client = GivenUp()
+    asked = first_try(client.is_waiting)
+    meanwhile()
+    client.wake()
+    assert answer(stage, asked).code == 503
+
+
+def test_a_try_that_was_given_up_does_not_end_a_later_pause(tmp_path: Path) -> None:
+    stage, slow, other = two_sites(tmp_path)
+
+    def resume_and_pause() -> None:
+        for reason in (None, "the disks are full"):
+            assert answer(stage, other.operators.set_pause(reason, BO)).code == 200
+
+    def and_change_leader() -> None:
+        resume_and_pause()
+        depose(stage)
+
+    for meanwhile in (resume_and_pause, and_change_leader):
+        held_up(stage, lambda is_waiting: slow.operators.set_pause(None, BO, is_waiting), meanwhile)
+        assert answer(stage, other.operators.admission()).pause.reason == "the disks are full"
+
+
+def test_a_try_that_was_given_up_does_not_bring_back_an_outage(tmp_path: Path) -> None:
+    stage, slow, other = two_sites(tmp_path)
+    outage = PlannedOutage(stage.world.fleet.names[0], 10**6, 60)
+
+    def announce_and_withdraw() -> None:
+        assert answer(stage, other.operators.announce(outage, BO)).code == 201
+        assert answer(stage, other.operators.withdraw(outage.node, None, BO)).code == 200
+
+    held_up(stage, lambda is_waiting: slow.operators.announce(outage, BO, is_waiting), announce_and_withdraw)
+    assert answer(stage, other.operators.outages()).outages == ()
+
+
+def test_a_try_that_was_given_up_does_not_admit_what_was_refused_a_moment_ago(tmp_path: Path) -> None:
+    stage, slow, other = two_sites(tmp_path)
+    job = chain("b", deadline_s=30_000)
+    assert answer(stage, other.operators.set_pause("antenna work", BO)).code == 200
+
+    def be_refused_and_resume() -> None:
+        assert answer(stage, other.service.submit(job, BO)).code == 409
+        assert answer(stage, other.operators.set_pause(None, BO)).code == 200
+
+    held_up(stage, lambda is_waiting: slow.service.submit(job, BO, is_waiting), be_refused_and_resume)
+    assert answer(stage, other.service.status("b", BO)).code == 404
+    assert answer(stage, slow.service.submit(job, BO)).code == 201
+
+
+def test_a_try_that_was_given_up_cancels_nothing(tmp_path: Path) -> None:
+    stage, slow, _ = two_sites(tmp_path)
+
+    async def has_gone() -> bool:
+        return False
+
+    assert answer(stage, slow.service.cancel("a", BO, has_gone)).code == 503
+    assert not stage.record("a").ended
+
+
+def test_changes_that_come_together_are_all_made(tmp_path: Path) -> None:
+    stage, slow, other = two_sites(tmp_path)
+    outages = [PlannedOutage(stage.world.fleet.names[0], 10**6 + 100 * i, 60) for i in range(12)]
+    asked = [(slow, other)[i % 2].operators.announce(outage, BO) for i, outage in enumerate(outages)]
+    assert {answer(stage, future).code for future in asked} == {201}

@@ -94,6 +94,9 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [a revocation whose answer was lost was reported as failed](bug-lost-answer-to-a-revocation.md) | the client looks before it deletes |
+| [a misspelt field was ignored](bug-unknown-fields-ignored.md) | in a token, a STAPI body, and the query that withdraws an outage |
+| [a waking site carried out tries that had been given up](bug-given-up-tries-carried-out.md) | a change is made only if its client was still waiting, and nothing has been decided since |
 | [empty satellite was avoided](bug-empty-satellite-was-avoided.md) | one lost report kept a satellite out of all plans |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |

@@ -27,6 +27,7 @@ from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
+from tests.fleets import small
 from tests.runtime.memory_records import MemoryRecords
 
 RECORD = JobRecord("k", "delivered", "f", "routine", 0, 10800, 3000)
@@ -208,7 +209,9 @@ def test_the_site_can_find_out_whether_a_client_is_still_waiting() -> None:
         asked, answer = asyncio.Queue[IsWaiting](), Future[Answer]()
         service.cancel = lambda key, who, is_waiting: asked.put_nowait(is_waiting) or answer
         with socket.create_connection((LOOPBACK, int(url.rpartition(":")[2]))) as client:
-            client.sendall(b"DELETE /v1/jobs/k HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer secret\r\n\r\n")
+            client.sendall(
+                b"DELETE /v1/jobs/k HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer secret\r\n\r\n"
+            )
             is_waiting = await asked.get()
             assert await awaited(spawn(is_waiting()))
         assert not await awaited(spawn(is_waiting()))
@@ -257,3 +260,15 @@ def test_a_revocation_whose_answer_was_lost_has_worked(monkeypatch: pytest.Monke
 
     monkeypatch.setattr(httpx.Client, "send", lose_one_answer)
     with_api(lambda service, session, url: asyncio.to_thread(revoke_twice, url))
+
+
+def test_a_stapi_body_with_an_unknown_field_is_refused() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.fleet = small()
+        for call in ("orders", "opportunities"):
+            async with session.post(
+                f"{url}/v1/stapi/products/mosaic/{call}", json={"fliter": {}}
+            ) as response:
+                assert response.status == 422 and "did you mean 'filter'?" in await response.text()
+
+    with_api(scenario)

@@ -163,7 +163,9 @@ def test_a_piece_whose_note_was_lost_is_forwarded_again(tmp_path: Path) -> None:
     stage.until("booked")
     stage.run(600)
     output = stage.plan("a").tasks[-1].output
-    stage.world.machines["punta-arenas"].core.store.add(cut(output, b"12", 2, 100, {}, 9e4)[:1])
+    stage.world.machines["punta-arenas"].core.store.add(
+        cut(output, b"12", 2, 100, {output.step: output.attempt}, 9e4)[:1]
+    )
     stage.run(FORWARD_AGAIN_S)
     assert len(stage.holders("a", output.step)) == 3
 

@@ -1,0 +1,12 @@
+# A misspelt field was ignored
+
+**How it showed** (W8). `POST /v1/tokens` with `qouta` made a token with the default quota.
+
+**Cause.** `Principal` allowed unknown fields. So did the STAPI library's bodies, where a misspelt `filter` dropped an order's limits. And
+`DELETE /v1/outages` with a misspelt `from_s` withdrew all of the node's outages.
+
+**Fix.** Each gets 422, with the nearest name.
+
+**Tests.** `test_a_token_with_an_unknown_field_is_not_made`, `test_a_stapi_body_with_an_unknown_field_is_refused`.
+
+**Cost.** A STAPI client that sends fields of its own must leave them out.

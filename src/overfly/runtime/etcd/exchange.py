@@ -8,7 +8,7 @@ import asyncio
 import socket
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import closing, suppress
-from typing import TypeVar
+from typing import Any
 
 import msgspec
 
@@ -18,13 +18,12 @@ from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
 
-T = TypeVar("T")
-
 ASK_EVERY_S = 0.1
 SILENT_AFTER_S = 2.0
 FETCH_STALLED_AFTER_S = 5.0
 _PART_BYTES = 1 << 18
 _LIMIT_BYTES = 1 << 20
+_GATHERING = True
 _SERVICE = "etcd status"
 
 
@@ -34,7 +33,10 @@ class _AskStatus(Message, frozen=True):
 
 
 class _AskRecords(Message, frozen=True):
-    """Asks a site for all the job records. The answer is a series of byte strings, ended by an empty one."""
+    """Asks a site for all the job records. The answer is a series of byte strings, ended by an empty one.
+
+    While the site is still gathering them, which takes as long as its history is, it keeps sending `_GATHERING`.
+    """
 
     remains: bool = False
     """Whether to send, in place of the records, what else the site knows about jobs: see `member.AfterLoss`."""
@@ -78,17 +80,18 @@ class StatusExchange:
         The transfer has its own connection, so that it does not delay status requests.
         """
         parts = []
-        with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes)) as channel:
+        with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes | bool)) as channel:
             channel.send(_AskRecords(remains))
             while (
                 part := await asyncio.wait_for(channel.receive(), FETCH_STALLED_AFTER_S)
             ) and not self._cut(site):
-                parts.append(part)
+                if isinstance(part, bytes):
+                    parts.append(part)
             if part == b"":
                 return b"".join(parts)
         raise Unavailable(f"{site} did not send the records")
 
-    async def _call(self, site: str, receives: type[T]) -> Channel[T]:
+    async def _call(self, site: str, receives: object) -> Channel[Any]:
         address = self._others[site].host, self._others[site].status_port
         return Channel(await self._identity.call(_SERVICE, site, address), receives, _LIMIT_BYTES)
 
@@ -135,8 +138,17 @@ class StatusExchange:
                 if isinstance(request, _AskStatus):
                     await channel.send_and_drain(self._answer(request.generation))
                     continue
-                records = await self._share(request.remains)
+                records = await self._gather(channel, request.remains)
                 for at in range(0, len(records), _PART_BYTES):
                     await channel.send_and_drain(records[at : at + _PART_BYTES])
                     await asyncio.sleep(0)  # Let the event loop serve clients and links meanwhile.
                 channel.send(b"")
+
+    async def _gather(self, channel: Channel[_Request], remains: bool) -> bytes:
+        gathering = asyncio.ensure_future(self._share(remains))
+        try:
+            while not (await asyncio.wait([gathering], timeout=FETCH_STALLED_AFTER_S / 10))[0]:
+                await channel.send_and_drain(_GATHERING)
+            return gathering.result()
+        finally:
+            gathering.cancel()

@@ -15,6 +15,8 @@ from overfly.model.contact import StandingLink
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 
+SKEW_S = 2.0
+"""How far two nodes' clocks may differ."""
 ON_TIME_S = 10
 """A task may start, or a piece become ready, up to this many seconds late and still count as on plan."""
 

@@ -101,6 +101,17 @@ def test_stations_are_asked_again_until_two_sites_confirm_the_same_bytes() -> No
     assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
 
 
+@pytest.mark.parametrize("speed", [1, 3, 10])
+def test_a_confirmation_counts_though_the_clock_of_its_site_is_behind(speed: float) -> None:
+    job = Transcript().start()
+    job.clock.speed = speed
+    job.at(1020)
+    reports = [job.received(site, DELIVERY) for site in (STATION, SITE)]
+    job.at(1020 + 2 + 0.2 * speed)
+    job.on(reports[0])
+    assert job.on(reports[1]) == ["save delivered"]
+
+
 @pytest.mark.parametrize(("restarted_s", "counts"), [(1019, True), (1021, False)])
 def test_a_confirmation_does_not_count_if_its_site_has_restarted_since(
     restarted_s: float, counts: bool

@@ -10,7 +10,7 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery, Job
-from overfly.model.messages import ON_TIME_S
+from overfly.model.messages import ON_TIME_S, SKEW_S
 from overfly.model.plan import Plan
 
 CONFIRMATION_WALL_S = 0.5
@@ -42,10 +42,12 @@ class Collection:
     def delivery(self) -> Delivery | None:
         """Return the `Delivery` of a product that two sites have just confirmed holding, or else None.
 
-        A site does not count if it may have lost its disk since it confirmed.
+        A site does not count if it may have lost its disk since it confirmed. A report is dated by its site's clock,
+        which may be behind this one, so at least half of the time allowed comes on top of that.
         """
         state = self._state
-        since_s = max(state.now_s - state.wall(CONFIRMATION_WALL_S), self._confirm_after_s)
+        window_s = max(state.wall(CONFIRMATION_WALL_S), state.wall(CONFIRMATION_WALL_S / 2) + SKEW_S)
+        since_s = max(state.now_s - window_s, self._confirm_after_s)
         fresh = (
             r for r in self._reports.values() if r.at_s >= since_s and not state.doubts(r.station, r.at_s)
         )
@@ -66,7 +68,7 @@ class Collection:
         now_s = self._state.now_s
         if self.resend_s is not None and now_s >= self.resend_s:
             is_at_sites = bool(
-                self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s)
+                self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s - SKEW_S)
             )
             resend, self._asked_s = Resend(self._key, self._sites_to_send_to(plan), is_at_sites), now_s
             self._actions += (SendToStation(station, resend) for station in self._reports)

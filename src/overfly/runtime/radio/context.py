@@ -18,9 +18,6 @@ from overfly.security.identity import Identity
 
 P = ParamSpec("P")
 
-SKEW_S = 2.0
-"""How far two nodes' clocks may differ. A bundle is still accepted for this long after its contact has ended."""
-
 
 class Timeouts:
     """How long to wait for a peer, allowing for times when this process itself was stalled.

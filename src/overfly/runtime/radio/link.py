@@ -23,8 +23,9 @@ from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
+from overfly.model.messages import SKEW_S
 from overfly.runtime.radio.connection import Connection
-from overfly.runtime.radio.context import SKEW_S, RadioContext, tell
+from overfly.runtime.radio.context import RadioContext, tell
 
 
 class Phase(Enum):

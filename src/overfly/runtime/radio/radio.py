@@ -23,10 +23,11 @@ from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
+from overfly.model.messages import SKEW_S
 from overfly.model.ports import Node, NodeClock
 from overfly.model.variation import EXACT, Variation
 from overfly.runtime.radio.connection import Connection
-from overfly.runtime.radio.context import SKEW_S, RadioContext, Timeouts
+from overfly.runtime.radio.context import RadioContext, Timeouts
 from overfly.runtime.radio.link import Link, Phase
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs

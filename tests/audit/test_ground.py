@@ -119,7 +119,7 @@ def test_a_frozen_station_sends_nothing(draft: Draft) -> None:
     draft.breaks(Rule.LINE, "out of alpha")
 
 
-def test_a_product_may_wait_for_its_second_copy_only_while_a_line_is_full(draft: Draft) -> None:
+def test_a_product_may_wait_for_its_second_copy_only_while_lost_products_fill_a_line(draft: Draft) -> None:
     """At 2 Mbps the product takes 40 minutes."""
     with_ground(draft, backhaul_mbps=2)
     draft.postpone(320.5, 2400)
@@ -137,3 +137,13 @@ def test_a_full_line_that_the_second_copy_does_not_need_is_no_excuse(draft: Draf
     draft.stored(8000, "gamma", "cap", "beta")  # Only the line into gamma carries this.
     draft.stored(15_000, "beta", "mask", "alpha")
     assert Rule.GROUND_COPIES in {violation.rule for violation in draft.verdict().violations}
+
+
+def test_a_line_that_is_full_of_a_job_under_way_excuses_no_wait_for_a_second_copy(draft: Draft) -> None:
+    """Another job's capture of 1,000 MB takes up 67 minutes of the line into the site that lost its disk."""
+    with_ground(draft, backhaul_mbps=2)
+    draft.postpone(320.5, 2400)
+    draft.fault(3100, "dropout", "beta", 10)
+    draft.stored(15_000, "beta", "mask", "alpha")
+    draft.stored(9000, "beta", "cap", "alpha", job="other")
+    assert Rule.GROUND_COPIES in draft.verdict().counts

@@ -242,6 +242,18 @@ def test_a_miss_that_leaves_the_contact_alive(draft: Draft) -> None:
     draft.breaks(Rule.OUTAGE, "went on carrying")
 
 
+def test_a_piece_that_is_stored_long_after_the_pause_that_it_waited_out(draft: Draft) -> None:
+    """Its sender had it when the pause began, but not for the last minute before it was stored."""
+    draft.stored(321, "gamma", "mask", "alpha")
+    draft.stored(322, "alpha", "cap", WORKER, size_mb=10)
+    draft.piece(341, "alpha", "released", "cap", size_mb=10)
+    draft.fault(330, "pause", "gamma", 200)
+    draft.stored(540, "gamma", "cap", "alpha", size_mb=10)
+    draft.passes()
+    draft.events[-1]["t"] = 545
+    draft.breaks(Rule.CROSSING, "had not held it since 341")
+
+
 def test_a_frozen_node_that_acts(draft: Draft) -> None:
     draft.fault(330, "pause", CAMERA, 50)
     draft.breaks(Rule.OUTAGE, "logs `released` at 340.0 s")

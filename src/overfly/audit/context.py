@@ -3,9 +3,10 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import cached_property
+from itertools import dropwhile
 from typing import NamedTuple
 
-from overfly.audit.events import Computed, Failure, JobEvent, Ordered, Replanned, Stored
+from overfly.audit.events import Computed, Delivered, Failure, JobEvent, Ordered, Replanned, Stored
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
@@ -90,9 +91,13 @@ class Audit:
         return {(a, b, c.start_s): c for c in self.record.contacts for a, b in ((c.a, c.b), (c.b, c.a))}
 
     @cached_property
-    def between_stations(self) -> list[Stored]:
-        """The pieces that went from one station to another, in order of time."""
-        events = (event for events in self.record.job_events.values() for event in events)
+    def products_copied(self) -> list[Stored]:
+        """The pieces that went from one station to another after their job was delivered, in order of time."""
+        events = (
+            event
+            for events in self.record.job_events.values()
+            for event in dropwhile(lambda event: type(event) is not Delivered, events)
+        )
         stored = (event for event in events if type(event) is Stored and event.source in self.stations)
         return sorted((event for event in stored if event.node in self.stations), key=lambda event: event.t)
 

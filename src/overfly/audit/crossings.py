@@ -91,6 +91,10 @@ class Crossings:
 
     def _check_terrestrial(self, event: Stored, ends: tuple[str, str], until_s: float) -> None:
         earliest_s = self._earliest_s(event, self._audit.tolerance.act_s)
+        # A piece that waited out a pause must still be durable as soon after that as any other after its last byte.
+        woke_s = event.t - self._audit.tolerance.store_s
+        if not self._audit.outages.during(event.node, woke_s, event.t, ("pause",)):
+            earliest_s = event.t - self._audit.tolerance.act_s
         if until_s < earliest_s:
             self._flag(Rule.CROSSING, event, f"which had not held it since {until_s:.1f} s")
         for end in ends:

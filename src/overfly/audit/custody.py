@@ -166,7 +166,7 @@ def overdue(audit: Audit, gap: Gap) -> bool:
         )
     single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
-        return single_s - _lines_full_s(audit, gap) > min(SINGLE_LIMITS)[0]
+        return single_s - _other_repairs_s(audit, gap) > min(SINGLE_LIMITS)[0]
 
     def exceeds(limit: tuple[float, int], contacts: list[Contact]) -> bool:
         return single_s > limit[0] and len(contacts) >= limit[1]
@@ -176,15 +176,16 @@ def overdue(audit: Audit, gap: Gap) -> bool:
     return exceeds(BUSY_LIMIT, working) or any(exceeds(limit, chances) for limit in SINGLE_LIMITS)
 
 
-def _lines_full_s(audit: Audit, gap: Gap) -> float:
-    """Return for how much of `gap` job data filled a line that the second copy needed.
+def _other_repairs_s(audit: Audit, gap: Gap) -> float:
+    """Return for how much of `gap` copies of delivered products filled a line that the second copy needed.
 
     Those are the lines out of the surviving station, and into the one that lost its copy or that took the new one. A
-    site that has lost its disk may need many hours of its line to get all its products back.
+    site that has lost its disk may need many hours of its line to get all its products back. The data of jobs that
+    are under way is no excuse, since repair comes first.
     """
     if (ground := audit.fleet.ground) is None:
         return 0.0
-    crossed = audit.between_stations
+    crossed = audit.products_copied
     first, last = (
         bisect_right(crossed, t, key=lambda event: event.t) for t in (gap.lost.until_s, gap.until_s)
     )

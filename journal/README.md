@@ -81,6 +81,12 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [ready with one copy](bug-ready-with-one-copy.md) | a site that heard no other said that it was ready |
+| [a corrupt product found late](bug-corrupt-product-found-late.md) | in a large archive it could wait for days |
+| [one product at a time](bug-one-product-at-a-time.md) | each lost message held up the repair of all other products |
+| [no copy over a slow network](bug-no-copy-over-a-slow-network.md) | heartbeats waited behind a product, so its fetch was cancelled |
+| [lost products behind new jobs](bug-lost-products-behind-new-jobs.md) | an erased site waited for hours while the lines were busy |
+| [deleted on a bad read](bug-deleted-on-a-bad-read.md) | read errors, one wrong part or a wrong checksum destroyed products |
 | [check missed lost copies](bug-check-missed-lost-copies.md) | four holes and two excuses in the check of promise 2 |
 | [no spare beside a station](bug-no-spare-beside-a-station.md) | no spare was made without a leader if one holder was a station |
 | [relays were not told](bug-relays-were-not-told.md) | a piece stayed alone on a relay though its origin's loss was known |
@@ -112,6 +118,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [no loss accepted after months](bug-loss-not-accepted-after-months.md) | a site took too long to list its products |
+| [a clock that was ahead](bug-clock-ahead-stopped-deliveries.md) | at low speeds it stopped all deliveries |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
 | [the clock ran on without a frozen or slow host](bug-clock-runs-without-its-host.md) | the clock's lease, and its slow start |
@@ -127,6 +135,9 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [stored long after a pause](bug-stored-long-after-a-pause.md) | pieces that had lain in a socket were logged as stored too late |
+| [a second copy with no second station](bug-second-copy-without-a-second-station.md) | the check asked for one |
+| [a download ignored the line](bug-download-ignored-the-line.md) | what one site fetched for a client crossed at no rate |
 | [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |

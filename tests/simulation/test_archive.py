@@ -6,8 +6,8 @@ from typing import Any
 
 import pytest
 
-from overfly.ground.products import scrubber
-from overfly.ground.products.store import ProductStore
+from overfly.ground.products import scrubber, sweep
+from overfly.ground.products.shelf import Shelf
 from overfly.ground.records import archiver, catalogue
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import JOB, SEGMENT
@@ -130,19 +130,20 @@ def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Pa
     assert blobs() == whole
 
 
-def test_routine_scrubbing_reads_only_so_much_of_history(tmp_path: Path, monkeypatch: Any) -> None:
+def test_every_copy_of_a_product_is_read_within_two_hours_however_much_is_archived(
+    tmp_path: Path, monkeypatch: Any
+) -> None:
+    """It is read once in that time, and no more."""
     monkeypatch.setattr(archiver, "SEGMENT_JOBS", 1)
-    monkeypatch.setattr(scrubber, "ARCHIVED_JOBS_READ", 2)
+    monkeypatch.setattr(sweep, "_BATCH", 2)
     stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100, lon=30 * i) for i in range(6)))
     until_archived(stage, 6)
-    read, original = [], ProductStore.read
-    monkeypatch.setattr(
-        ProductStore, "read", lambda self, key, *a: read.append(key) or original(self, key, *a)
-    )
-    stage.run(scrubber.ROUND_S + 100)
-    assert len(read) == 2 * 2
-    stage.run(2 * scrubber.ROUND_S + 200)
-    assert len(set(read)) == 6
+    stage.run(sweep.SWEEP_S - stage.now_s % sweep.SWEEP_S + 600)
+    read, original = [], Shelf.read
+    monkeypatch.setattr(Shelf, "read", lambda self, key, *a: read.append(key) or original(self, key, *a))
+    stage.run(sweep.SWEEP_S)
+    copies = [key for machine in stage.world.machines.values() for key, _ in machine.disk.labels(PRODUCTS)]
+    assert sorted(read) == sorted(copies) and len(set(read)) == 6
 
 
 def test_lists_and_changes_span_the_records_and_the_archive(tmp_path: Path, monkeypatch: Any) -> None:

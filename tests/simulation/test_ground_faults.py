@@ -8,7 +8,7 @@ from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import cut
 from overfly.ground.network.messages import Forward
 from overfly.ground.products.scrubber import ROUND_S
-from overfly.ground.products.store import output_of
+from overfly.ground.products.shelf import output_of
 from overfly.ground.site import SiteCore
 from overfly.ground.station import FORWARD_AGAIN_S, StationCore
 from overfly.model.future import spawn

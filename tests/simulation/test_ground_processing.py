@@ -146,7 +146,7 @@ def test_a_site_fetches_one_lost_product_at_a_time(tmp_path: Path) -> None:
     stage.run(600)
     site = next(s for s in stage.world.fleet.sites if s not in stage.record("a").delivery.sites)
     products, asked = stage.world.machines[site].core.products, stage.world.machines[site].core.calls.pending
-    copies = [spawn(products.fetch(key, stage.record(key).delivery, to_keep=True)) for key in "ab"]
+    copies = [spawn(products.fetcher.to_keep(key, stage.record(key).delivery, 0)) for key in "ab"]
     assert len(asked) == 1
     stage.run(1200)
     assert all(copy.result() for copy in copies)

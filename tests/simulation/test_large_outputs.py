@@ -7,6 +7,7 @@ import pytest
 from overfly.model import fleet
 from overfly.model.ports import PARTS, SPOOLS
 from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_readiness import until_ready
 
 
 @pytest.fixture(autouse=True)
@@ -29,7 +30,9 @@ def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path:
 
     first, second = stage.world.machines[stage.leader()].core.membership.product_sites("a")[:2]
     stage.strike("dropout", first, for_s=60)
-    stage.until("stored", node=first, job="a")
+    stage.until("started", node=first)
+    until_ready(stage, first)
+    assert stage.all("stored", node=first, job="a")[-1]["t"] > stage.all("started", node=first)[-1]["t"]
     stage.strike("corrupt", second)
     lost = stage.until("released", node=second, why="corrupt")
     stage.until("stored", node=second, job=lost["job"])

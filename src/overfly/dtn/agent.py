@@ -30,7 +30,7 @@ class Agent(CustodyOwner):
         self.router = Router(fleet, contacts)
         self.bookings = Bookings(host, fleet, contacts.bookable_antennas.get(host.name, 1))
         self.links = Links(host, self.router, self.bookings)
-        self.store = Store(host, self._report_corrupt_piece)
+        self.store = Store(host, self._report_corrupt_piece, self.readable_again)
         self.custody = Custody(host, fleet, self.links, self.store, self)
         address = GROUND if fleet.is_station(host.name) else host.name
         self.forwarder = Forwarder(host, self.links, address, self.read_control_bundle)
@@ -51,6 +51,10 @@ class Agent(CustodyOwner):
     def _report_corrupt_piece(self, held: Held) -> None:
         self.report_damage("A piece did not match its checksum, and was deleted.")
         self.corrupted(held)
+
+    def readable_again(self) -> None:
+        """Go on with what was waiting for a piece that could not be read."""
+        self.custody.review()
 
     def jobs(self) -> list[str]:
         """Return the keys of the jobs whose data this node stores. Subclasses add those that they run or control."""

@@ -33,7 +33,7 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import Detour, Holding
 from overfly.model.plan import Hop, Output, Route
-from overfly.model.ports import PIECES, Host
+from overfly.model.ports import Host
 
 MAX_DETOURS = 4
 """The most detours that one piece may take. It then stays at its holder until ground control plans a transfer."""
@@ -315,7 +315,9 @@ class Custody:
         return self._fleet.settings.is_large(held.piece.output_mb)
 
     def _is_intact(self, transit: Transit) -> bool:
-        return self._is_current(transit) and self._store.read(transit.held) is not None
+        if self._is_current(transit):
+            self._store.read(transit.held)  # This releases a corrupt piece.
+        return self._is_current(transit)
 
     def _answered(self, peer: str, sequences: Iterable[int]) -> list[Transit]:
         answered = []
@@ -407,13 +409,15 @@ class Custody:
         if not self._is_current(transit):
             return
         held = transit.held
-        read = partial(self._host.disk.get, PIECES, held.key) if self._is_large(held) else None
+        read = partial(self._store.read_unchecked, held) if self._is_large(held) else None
         if (data := b"" if read else self._store.read(held)) is not None:
             self.sequence += 1
             self._unconfirmed[self.sequence] = transit
             is_stored = partial(self._store.holds, held)
             data_bundle = DataBundle(held.piece, transit.source_route, data, self.sequence, read, is_stored)
             self._links.transmit(transit.hop.to, data_bundle)
+        elif self._store.holds(held):
+            self._wait(transit)  # The piece cannot be read just now.
 
     def _confirm(self, transit: Transit, peer: str) -> None:
         held, source_route = transit.held, transit.source_route

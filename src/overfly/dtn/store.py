@@ -3,6 +3,9 @@
 The event log must never claim more than is true, so `stored` is logged after the sync and `released` before the
 delete. Deletes are not synced, because a piece that comes back after a crash is simply freed again.
 
+A piece is deleted if its bytes are wrong, but not for an error in reading them, which may pass. It is then read again
+and again, and counts as corrupt only once the errors have gone on for a long time.
+
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
 driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
 that decision and as the time of the `stored` event.
@@ -15,6 +18,7 @@ import google_crc32c
 from msgspec import Struct, msgpack
 
 from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.errors import Unreadable
 from overfly.model.messages import Holding, Sighting
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
@@ -55,6 +59,9 @@ _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Held).decode
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
+UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
+"""How long a piece must have been unreadable to be given up. The longer of the two times applies."""
+_READ_AGAIN_WALL_S = 0.25
 _NO_PIECES: dict[int, Held] = {}
 
 
@@ -98,10 +105,14 @@ def log_span(
 
 
 class Store:
-    def __init__(self, host: Host, on_corrupt: Callable[[Held], None]) -> None:
+    def __init__(
+        self, host: Host, on_corrupt: Callable[[Held], None], on_readable: Callable[[], None] = lambda: None
+    ) -> None:
+        """`on_readable` is called when a piece that could not be read can be again."""
         self._host = host
         self._disk = host.disk
-        self._on_corrupt = on_corrupt
+        self._on_corrupt, self._on_readable = on_corrupt, on_readable
+        self._unreadable: set[Held] = set()
         self._serial = 0
         self.jobs: dict[str, dict[Output, dict[int, Held]]] = {}
         self.used_mb = 0.0
@@ -230,15 +241,44 @@ class Store:
         return self.pieces(held.piece.output).get(held.piece.index) is held
 
     def read(self, held: Held) -> bytes | None:
-        """Return the piece's bytes. If they fail their checksum, release the piece and return None."""
-        data = self._disk.get(PIECES, held.key)
-        if data is not None and is_intact(held.piece, data):
+        """Return the piece's bytes, or None if they cannot be read. If they fail their checksum, release it too."""
+        if (data := self.read_unchecked(held)) is None or is_intact(held.piece, data):
             return data
+        self._give_up(held)
+        return None
+
+    def read_unchecked(self, held: Held) -> bytes | None:
+        try:
+            return self._disk.get(PIECES, held.key) or b""
+        except Unreadable:
+            if held not in self._unreadable:
+                self._unreadable.add(held)
+                self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
+                self._read_soon(
+                    held, self._host.now() + max(UNREADABLE_S, UNREADABLE_WALL_S * self._host.speed)
+                )
+            return None
+
+    def _read_soon(self, held: Held, until_s: float) -> None:
+        host = self._host
+        host.at(host.now() + _READ_AGAIN_WALL_S * host.speed, lambda: self._read_again(held, until_s))
+
+    def _read_again(self, held: Held, until_s: float) -> None:
+        if self.holds(held) and self.read(held) is not None:
+            self._unreadable.remove(held)
+            self._on_readable()
+        elif self.holds(held) and self._host.now() < until_s:
+            self._read_soon(held, until_s)
+        else:
+            self._unreadable.remove(held)
+            if self.holds(held):
+                self._give_up(held)
+
+    def _give_up(self, held: Held) -> None:
         self._log_runs("released", [held], why="corrupt")
         self.remove([held])
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
         self._on_corrupt(held)
-        return None
 
     def read_whole(self, output: Output) -> bytes | None:
         """Return the output's bytes, or None if a piece is missing or corrupt."""

@@ -17,6 +17,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.store import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.line import Crossing, Line
+from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import Fleet
@@ -36,6 +37,7 @@ class ComputingStation(StationCore, Worker):
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self.line = Line(host, fleet, self.tell)
+        self._sender = ProductSender(host, self.line, self.calls, self.products, self.send_product)
         self.links.add_line({station.name for station in fleet.stations}, self._transmit)
         # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.
         self.custody.sequence = round(1000 * self.boot_s) << 20
@@ -60,7 +62,7 @@ class ComputingStation(StationCore, Worker):
                     self.custody.suspect(self.membership.silent_since_s())
                     peer = held_there.source_route.route[0].to
                     self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
-            case msg.LinePiece():
+            case msg.LinePiece() if not self.has_waited_out_a_freeze(message.sent_s):
                 bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
                 self._take(message.station, bundle)
             case msg.LineSignal():
@@ -73,8 +75,8 @@ class ComputingStation(StationCore, Worker):
                 self._stop(message.job)
                 self.store.release(h for h in self.store.of_job(message.job) if not h.piece.is_product)
                 super().handle(message)
-            case msg.Fetch() if message.within_s:
-                self._serve_copy(message)
+            case msg.Fetch() if message.purpose != "count" and not self.calls.has_seen(message):
+                self._sender.serve(message)
             case _:
                 super().handle(message)
 
@@ -217,7 +219,7 @@ class ComputingStation(StationCore, Worker):
 
     def _send_piece(self, peer: str, bundle: DataBundle) -> None:
         described = bundle.piece, bundle.source_route, bundle.loaded().data, bundle.sequence
-        self.tell(peer, msg.LinePiece(self.host.name, *described))
+        self.tell(peer, msg.LinePiece(self.host.name, *described, self.host.now()))
 
     def _take(self, peer: str, bundle: DataBundle) -> None:
         """Store a piece that has come over the line, unless it is here already, as when a message is repeated."""
@@ -234,15 +236,3 @@ class ComputingStation(StationCore, Worker):
     def _answer_turn(self, asked: msg.AskTurn) -> None:
         is_here = asked.piece is not None and self._has_intact(*asked.piece)
         self.tell(asked.station, msg.TurnAnswer(asked.turn_id, "held") if is_here else self.line.grant(asked))
-
-    def _serve_copy(self, request: msg.Fetch) -> None:
-        """Send a product, or a part of one, to a site that is to keep it, once it has had its time on the line."""
-        delivery, until_s = request.delivery, self.host.now() + request.within_s
-        reply = partial(super().handle, request)
-        if self.products.read(request.key, delivery, request.part) is None:
-            return reply()
-        self.line.carry(
-            Crossing(
-                request.caller, delivery.part_mb, lambda: self.host.now() < until_s, reply, is_under_way=False
-            )
-        )

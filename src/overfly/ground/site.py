@@ -12,6 +12,7 @@ from overfly.ground.leader.vitals import Vitals
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.scrubber import Scrubber
+from overfly.ground.products.sweep import sweep_for_ever
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
@@ -104,6 +105,7 @@ class SiteCore(StationCore):
             ).work()
         )
         spawn(self.scrubber.work())
+        spawn(sweep_for_ever(self.host, self.products, self.archive))
 
     def jobs(self) -> list[str]:
         return list(self.leader.jobs.controllers) if self.leader else super().jobs()
@@ -115,7 +117,7 @@ class SiteCore(StationCore):
         if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):
             return
         if isinstance(message, msg.FetchSegment):
-            self.calls.reply(message, Answer(200, body=self.archive.read(message.segment)))
+            self._serve_segment(message)
         elif isinstance(message, msg.ReplicateSegments):
             spawn(self._replicate_segments(message))
         elif self.leader is not None:
@@ -133,6 +135,12 @@ class SiteCore(StationCore):
     def _raise_alarm(self, alarm: msg.Alarm) -> None:
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)
         self._tell_leader(alarm)
+
+    def _serve_segment(self, request: msg.FetchSegment) -> None:
+        try:
+            self.calls.reply(request, Answer(200, body=self.archive.read(request.segment)))
+        except Unavailable:
+            self.calls.reply(request, UNSURE)
 
     async def _replicate_segments(self, request: msg.ReplicateSegments) -> None:
         try:

@@ -16,7 +16,8 @@ from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.products.large_transfer import LargeProductTransfer
-from overfly.ground.products.store import ProductStore, output_of
+from overfly.ground.products.shelf import output_of
+from overfly.ground.products.store import ProductStore
 from overfly.ground.turns import InTurns
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -31,6 +32,8 @@ REPEATS_PER_WALL_S = 20
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
 MAX_UNSENT = 5000
+FRESH_S = 5.0
+"""A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
 
 
 class StationCore(Agent):
@@ -41,13 +44,16 @@ class StationCore(Agent):
         self.membership = Membership(host, fleet)
         self.calls = Calls(host, self.membership, self.tell)
         self.products = ProductStore(host, fleet, self.store, self.membership, self.calls, self.report_damage)
-        self._large = LargeProductTransfer(host, self.store, self.calls, self.products.has)
+        self._large = LargeProductTransfer(
+            host, self.store, self.calls, self.products.has, self._take_fetched
+        )
         self._schedule = msg.BookedPasses((0, 0), ())
         self._unsent: deque[msg.Message] = deque(maxlen=MAX_UNSENT)
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
         self._live_sites: dict[str, float] = {}
         self._forwarded_s = host.now()
+        self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
         self._to_report_holdings = InTurns(host, self._report_holdings)
         self._held_up: set[str] = set()
@@ -55,7 +61,7 @@ class StationCore(Agent):
 
     def start(self) -> None:
         super().start()
-        self.products.load()
+        self.products.shelf.load()
         self._tick()
 
     def tell(self, station: str, message: msg.Message) -> None:
@@ -81,6 +87,7 @@ class StationCore(Agent):
     def handle(self, message: msg.Message) -> None:
         match message:
             case msg.Heartbeat():
+                self._notice_thaw()
                 before = self.membership.lead.term if self.membership.leader and self.membership.lead else 0
                 self.membership.hear(message)
                 if message is self.membership.lead and message.term != before:
@@ -91,12 +98,12 @@ class StationCore(Agent):
                     self.bookings.expect(booked, partial(self._is_booked, booked))
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
-            case msg.Forward() if is_intact(message.piece, message.data):
-                is_new = message.piece.index not in self.store.pieces(message.piece.output)
-                if is_new and self.store.take(message.piece, message.data, message.station) is not None:
-                    self._piece_stored(message.piece.output)
+            case msg.Forward():
+                self._take_forwarded(message)
             case msg.Offer():
                 self._large.offered(message)
+            case msg.Fetch() | msg.FetchPiece() if self.calls.has_seen(message):
+                pass  # The bytes have been sent, and may still be on their way.
             case msg.FetchPiece():
                 self._serve_piece(message)
             case msg.Resend():
@@ -105,15 +112,15 @@ class StationCore(Agent):
             case msg.Ended():
                 spawn(self._release_job(message))
             case msg.Fetch():
-                data = self.products.read(message.key, message.delivery, message.part)
-                self.calls.reply(message, Answer(404 if data is None else 200, body=data))
+                self.send_product(message)
             case msg.ReplicateProduct():
                 spawn(self._replicate(message))
             case msg.Reply():
                 self.calls.replied(message)
 
     def heartbeat(self) -> msg.Heartbeat:
-        return msg.Heartbeat(self.host.name, self.boot_s, self.linked_s, schedule=self._schedule.version)
+        beat = msg.Heartbeat(self.host.name, self.boot_s, self.linked_s, schedule=self._schedule.version)
+        return replace(beat, is_repair_behind=True) if self.products.fetcher.is_behind else beat
 
     def _is_booked(self, booked: BookedPass) -> bool:
         return booked in self._schedule.passes
@@ -144,7 +151,7 @@ class StationCore(Agent):
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:
         if self.host.name in self.fleet.sites:
-            self.products.accept(job, delivery)
+            self.products.shelf.accept(job, delivery)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
         kept = await self.products.ensure_copy(request.key, request.delivery)
@@ -185,17 +192,54 @@ class StationCore(Agent):
         name, label = self.host.name, pieces[0].piece
         if self.fleet.settings.is_large(label.output_mb):
             return [msg.Offer(name, label.output, tuple(held.piece.index for held in pieces))]
-        return [msg.Forward(name, h.piece, data) for h in pieces if (data := self.store.read(h)) is not None]
+        return [
+            msg.Forward(name, h.piece, data, self.host.now())
+            for h in pieces
+            if (data := self.store.read(h)) is not None
+        ]
 
     def _serve_piece(self, request: msg.FetchPiece) -> None:
         held = self.store.pieces(request.output).get(request.index)
         data = self.store.read(held) if held else None
-        if held is not None and data is not None:
-            self.tell(request.caller, msg.Forward(self.host.name, held.piece, data))
-        self.calls.reply(request, Answer(404 if data is None else 200))
+        if held is None or data is None:
+            return self.calls.reply(request, Answer(404))
+        self._send_data(
+            request,
+            Answer(200, body=msg.encode(msg.Forward(self.host.name, held.piece, data, self.host.now()))),
+        )
+
+    def send_product(self, request: msg.Fetch) -> None:
+        self._send_data(request, self.products.answer(request))
+
+    def _send_data(self, request: msg.Request, answer: Answer) -> None:
+        if answer.body is None or not self.calls.is_repeat(request.caller, request.call_id):
+            self.calls.reply(request, answer)
+
+    def _take_fetched(self, station: str, encoded: bytes) -> None:
+        if isinstance(message := self.read(station, encoded), msg.Forward):
+            self._take_forwarded(message)
+
+    def _take_forwarded(self, forward: msg.Forward) -> None:
+        piece, data = forward.piece, forward.data
+        if piece.index in self.store.pieces(piece.output) or self.has_waited_out_a_freeze(forward.sent_s):
+            return
+        if is_intact(piece, data) and self.store.take(piece, data, forward.station) is not None:
+            self._piece_stored(piece.output)
+
+    def has_waited_out_a_freeze(self, sent_s: float) -> bool:
+        """Return whether a piece that was sent at `sent_s` may have lain in a socket while this station was frozen.
+
+        A piece must be durable soon after it has come, so such a one is dropped. Its sender sends it again.
+        """
+        self._notice_thaw()
+        return sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
+
+    def _notice_thaw(self) -> None:
+        if (frozen_s := self.host.frozen_s) > self._frozen_s:
+            self._frozen_s, self._thawed_s = frozen_s, self.host.now()
 
     def _piece_stored(self, output: Output) -> None:
-        self.products.release_pieces(output.job)
+        self.products.shelf.release_pieces(output.job)
         if self.store.label(output) is not None:
             self._report_holdings(output.job)
         else:
@@ -238,6 +282,7 @@ class StationCore(Agent):
         now_s = self.host.now()
         self.host.at(now_s + BEAT_WALL_S * self.host.speed, self._tick)
         self.membership.tick()
+        self._notice_thaw()
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()
         self.forwarder.review()

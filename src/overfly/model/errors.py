@@ -38,3 +38,7 @@ class NoAnswer(OverflyError):
 
 class Unavailable(Exception):
     """A service, such as the replicated store, did not answer in time. A write may or may not have taken effect."""
+
+
+class Unreadable(Unavailable):
+    """A disk answered a read with an error. That may pass, so it does not show that the bytes are lost."""

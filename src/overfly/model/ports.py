@@ -111,7 +111,8 @@ class Disk(Protocol):
     def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
         """Move a blob and give it a new label, without copying its data."""
 
-    def get(self, bucket: str, key: str) -> bytes | None: ...
+    def get(self, bucket: str, key: str) -> bytes | None:
+        """Return a blob's data, or None if there is no such blob. Raise `Unreadable` if the device gives an error."""
 
     def label(self, bucket: str, key: str) -> bytes | None: ...
 
@@ -363,7 +364,13 @@ class SatelliteHost(WorkerHost, Protocol):
 
 class StationHost(WorkerHost, Protocol):
     def tell(self, station: str, message: bytes) -> None:
-        """Send a message to any station, even this one. It may be lost, but the call never blocks."""
+        """Send a message to any station, even this one. It may be lost, but the call never blocks.
+
+        A short message does not wait for a long one, and so may overtake it.
+        """
+
+    def long_bytes_from(self, station: str) -> int:
+        """Count the bytes of long messages from `station` so far, including those of one that is still arriving."""
 
 
 class SiteHost(StationHost, Protocol):

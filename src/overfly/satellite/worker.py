@@ -408,6 +408,10 @@ class Worker(Agent):
         self._assignment(job).detours[detour.key] = detour
         self.report_setback(job)
 
+    def readable_again(self) -> None:
+        super().readable_again()
+        self._processors.advance()
+
     def corrupted(self, held: Held) -> None:
         for unit in self._processors.reading(held.piece.output):
             unit.interrupt()

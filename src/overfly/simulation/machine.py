@@ -72,6 +72,10 @@ class Machine:
         """
         return math.inf
 
+    def long_bytes_from(self, station: str) -> int:
+        """Return 0, since a simulated message arrives all at once."""
+        return 0
+
     def call(self, callback: Callable[[], None]) -> None:
         """Run the callback now. A paused machine runs it when it resumes, and a dead one never does."""
         if self.running:

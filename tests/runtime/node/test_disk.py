@@ -1,3 +1,4 @@
+import errno
 import random
 import subprocess
 import sys
@@ -5,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.model.errors import Unavailable
 from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk, copy_synced, corrupt, holds
 
 SIZES = pytest.mark.parametrize("size", [100, LARGE_BYTES + 1])
@@ -99,3 +101,17 @@ def test_an_onlooker_sees_a_label_once_it_is_synced(tmp_path: Path) -> None:
     assert onlooker.label("bucket", "key") is None
     disk.sync()
     assert onlooker.label("bucket", "key") == b"label"
+
+
+def test_an_error_in_reading_a_blob_is_not_passed_off_as_its_bytes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail(path: Path) -> bytes:
+        raise OSError(errno.EIO, "Input/output error")
+
+    disk = SqliteDisk(tmp_path)
+    disk.put("a", "k", b"", bytes(LARGE_BYTES + 1))
+    with monkeypatch.context() as patch, pytest.raises(Unavailable, match="Input/output"):
+        patch.setattr(Path, "read_bytes", fail)
+        disk.get("a", "k")
+    assert disk.get("a", "k") == bytes(LARGE_BYTES + 1)

@@ -9,7 +9,7 @@ from tests.credentials import identity_of
 from tests.fleets import small
 
 
-def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
+def test_short_messages_and_long_ones_each_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
     async def scenario(held: ExitStack) -> None:
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
         cut, heard = False, asyncio.Queue[bytes]()
@@ -36,10 +36,16 @@ def test_notes_arrive_in_order_unless_the_peer_is_down_or_cut_off() -> None:
 
         svalbard.start(lambda _, message: heard.put_nowait(message))
         await first_heard_of_many(b"up")
-        messages = [b"", bytes(3_000_000), *(b"%d" % i for i in range(500))]
-        for message in messages:
-            oregon.tell("svalbard", message)
-        assert [await heard.get() for _ in messages] == messages
+        for messages in ([b"", *(b"%d" % i for i in range(500))], [bytes(3_000_000), b"1" * 3_000_000]):
+            for message in messages:
+                oregon.tell("svalbard", message)
+            assert [await heard.get() for _ in messages] == messages
+        assert svalbard.long_bytes["oregon"] == 6_000_000
+
+        # A heartbeat does not wait for the part of a product that was sent before it.
+        oregon.tell("svalbard", bytes(50_000_000))
+        oregon.tell("svalbard", b"beat")
+        assert [len(await heard.get()), len(await heard.get())] == [4, 50_000_000]
 
         cut = True
         oregon.tell("svalbard", b"into the cut")

@@ -163,6 +163,12 @@ class Admissions:
     async def _plan(self, priority: Priority, job: Job, start_s: float, due_s: float) -> PlanChange | Refusal:
         if refusal := refusal_unplanned(job, self._state.fleet, start_s):
             return refusal
+        if behind := self._state.membership.behind_with_repairs():
+            return Refusal(
+                f"the lines between stations are kept for repairs: {' and '.join(behind)} must fetch products that "
+                "are on one disk only",
+                retry_after_s=self._state.fleet.policy.stations.repair_patience_s,
+            )
         others = self._jobs.movable if job.priority == "urgent" else None
         return await self._planners.plan(
             priority, job, partial(self._request, job, start_s, due_s), others=others

@@ -1,6 +1,7 @@
 """Remote calls from one station to another, each with a time limit."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from itertools import count
 from typing import Concatenate, ParamSpec
 
@@ -9,23 +10,45 @@ from overfly.ground.network.messages import Admit, Message, Reply, Request
 from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_in
 from overfly.model.future import Future
 from overfly.model.job import Answer
-from overfly.model.ports import Host
+from overfly.model.ports import StationHost
 
 REMEMBER_WALL_S = 10
 """A request is remembered for this long, which is longer than any caller waits for its reply."""
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
+QUEUED = Answer(202)
+"""An answer that only says that the data is waiting for its time on the line."""
+ASK_AGAIN_WALL_S = 0.25
+FLOW_WALL_S = 3600
+"""For so long, the bytes that keep coming from a site are taken for a sign that a reply is on its way behind them."""
 
 P = ParamSpec("P")
 _Kind = Callable[Concatenate[str, str, P], Message]
 
 
+@dataclass(slots=True)
+class _Watch:
+    """What is known of a call that lasts for as long as its reply is on the way."""
+
+    site: str
+    request: Message
+    still_wall_s: float
+    by_s: float
+    since_s: float
+    moved_s: float
+    byte_count: int
+    is_queued: bool = False
+
+
 class Calls:
-    def __init__(self, host: Host, membership: Membership, tell: Callable[[str, Message], None]) -> None:
+    def __init__(
+        self, host: StationHost, membership: Membership, tell: Callable[[str, Message], None]
+    ) -> None:
         self._host, self._membership, self._tell = host, membership, tell
         self._boot_s = host.now()
         self._serial = count()
         self.pending: dict[str, tuple[str, Future[Answer]]] = {}
         """The calls that have no answer yet, each with the site that was asked."""
+        self._watches: dict[str, _Watch] = {}
         self._seen: set[tuple[str, str]] = set()
         self._tickets: dict[object, Ticket] = {}
         """The last ticket that a leader has sent for each kind of change."""
@@ -46,6 +69,38 @@ class Calls:
         if isinstance(request, Admit):
             host.at(host.now() + wall_s * host.speed / 2, lambda: self._repeat(site, request))
         return answer
+
+    def ask_for_data(
+        self, site: str, still_wall_s: float, by_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
+    ) -> Future[Answer]:
+        """Like `ask`, for a reply that may be long in coming. The request is repeated, so it must be safe to.
+
+        The answer is `UNSURE` at `by_s`, or once for `still_wall_s` no bytes have come from `site` and it has not
+        answered `QUEUED`.
+        """
+        host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
+        answer: Future[Answer] = Future()
+        self.pending[call_id] = site, answer
+        request, now_s = kind(host.name, call_id, *args, **kwargs), host.now()
+        watch = _Watch(site, request, still_wall_s, by_s, now_s, now_s, host.long_bytes_from(site))
+        self._watches[call_id] = watch
+        self._tell(site, request)
+        host.at(now_s + ASK_AGAIN_WALL_S * host.speed, lambda: self._watch(call_id))
+        return answer
+
+    def _watch(self, call_id: str) -> None:
+        if (watch := self._watches.get(call_id)) is None:
+            return
+        host, now_s = self._host, self._host.now()
+        count_before, watch.byte_count = watch.byte_count, host.long_bytes_from(watch.site)
+        is_flowing = watch.byte_count > count_before and now_s < watch.since_s + FLOW_WALL_S * host.speed
+        if is_flowing:
+            watch.moved_s = now_s
+        if now_s >= min(watch.by_s, watch.moved_s + watch.still_wall_s * host.speed):
+            return self.replied(Reply(call_id, UNSURE))
+        if watch.is_queued or not is_flowing:
+            self._tell(watch.site, watch.request)
+        host.at(now_s + ASK_AGAIN_WALL_S * host.speed, lambda: self._watch(call_id))
 
     def _repeat(self, site: str, request: Admit) -> None:
         """Send an unanswered submission again, so that the leader learns when the job's time began.
@@ -83,8 +138,16 @@ class Calls:
         return call_id in self.pending and self.pending[call_id][0] == station
 
     def replied(self, reply: Reply) -> None:
-        if reply.call_id in self.pending:
+        if reply.answer.code == QUEUED.code and (watch := self._watches.get(reply.call_id)):
+            watch.is_queued = True
+            watch.since_s = watch.moved_s = self._host.now()
+        elif reply.call_id in self.pending:
+            self._watches.pop(reply.call_id, None)
             self.pending.pop(reply.call_id)[1].resolve(reply.answer)
+
+    def has_seen(self, request: Request) -> bool:
+        """Return whether `is_repeat` has lately been called for `request`."""
+        return (request.caller, request.call_id) in self._seen
 
     def is_repeat(self, caller: str, call_id: str) -> bool:
         """Remember a request, and return whether it is a duplicate of a recent one.

@@ -53,6 +53,8 @@ class Crossing:
     """Whether its job is under way. A copy of a product that has been delivered gives way to such data."""
     bundle: DataBundle | None = None
     """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
+    is_for_client: bool = False
+    """Whether it is a product that the peer only passes on to a client. It gives way to a copy that is to be kept."""
 
 
 @dataclass(slots=True, eq=False)
@@ -160,7 +162,8 @@ class Line:
 
     def _contenders(self) -> list[_Queued]:
         """Return what may have turns. Copies of products go one at a time, since each is of use only when whole."""
-        copy = next((queued for queued in self.queue if not queued.crossing.is_under_way), None)
+        copies = (queued for queued in self.queue if not queued.crossing.is_under_way)
+        copy = min(copies, key=lambda queued: queued.crossing.is_for_client, default=None)
         return [queued for queued in self.queue if queued.crossing.is_under_way or queued is copy]
 
     def _due_s(self, queued: _Queued) -> float:

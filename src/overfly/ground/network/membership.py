@@ -26,6 +26,7 @@ class Membership:
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
+        self._behind: set[str] = set()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
         self._led_s = -math.inf
@@ -43,6 +44,7 @@ class Membership:
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
+        (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.leader is None:
                 self.first_tries.leaderless(max(0.0, self._led_s))
@@ -99,6 +101,10 @@ class Membership:
         The first two should hold its product. The sites that its plan has `chosen` for that come first.
         """
         return product_sites_in_order(job, self.live_product_sites(), self._sites, chosen)
+
+    def behind_with_repairs(self) -> list[str]:
+        """Return the sites that are up, and need more of the lines for the products that they must fetch."""
+        return [site for site in self._sites if site in self._behind and self.hears(site)]
 
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""

@@ -3,6 +3,7 @@
 `border.py` says who may send which.
 """
 
+import math
 from typing import Literal
 
 from msgspec import Struct, msgpack
@@ -56,6 +57,8 @@ class Heartbeat(_Message, frozen=True):
     """The leader's evidence against the nodes that it only suspects, likewise for its successor."""
     schedule: tuple[int, int] = (0, 0)
     """The version of the last `BookedPasses` that the sender has taken in."""
+    is_repair_behind: bool = False
+    """Whether the products that the sender must fetch have had less than their share of its line."""
 
 
 class BookedPasses(_Message, frozen=True):
@@ -141,6 +144,7 @@ class LinePiece(_Message, frozen=True):
     source_route: SourceRoute
     data: bytes
     sequence: int
+    sent_s: float = math.inf
 
 
 class LineSignal(_Message, frozen=True):
@@ -171,6 +175,7 @@ class Forward(_Message, frozen=True):
     station: str
     piece: Piece
     data: bytes
+    sent_s: float = math.inf
 
 
 class Offer(_Message, frozen=True):
@@ -182,7 +187,7 @@ class Offer(_Message, frozen=True):
 
 
 class FetchPiece(Request, frozen=True):
-    """Asks a station to send the caller one piece in a `Forward` message, and then to reply."""
+    """Asks a station for one piece. The reply's `body` is an encoded `Forward` message."""
 
     output: Output
     index: int
@@ -252,15 +257,18 @@ class Cancel(Request, frozen=True):
     """Who asks, for the audit trail."""
 
 
+Purpose = Literal["client", "copy", "count"]
+"""Why a site asks for a product: to pass it on to a client, to keep it, or only to learn which parts are there."""
+
+
 class Fetch(Request, frozen=True):
-    """Asks for a product, which comes in the reply's `body`."""
+    """Asks for a product, which comes in the reply's `body`. For a count, that has a byte for each part, 0 or 1."""
 
     key: str
     delivery: Delivery
     part: int = 0
     """The part that is wanted, if the product is large."""
-    within_s: float = 0
-    """If the caller is to keep the product and lines are limited, how long it will wait for line time. Otherwise 0."""
+    purpose: Purpose = "client"
 
 
 class ReplicateProduct(Request, frozen=True):

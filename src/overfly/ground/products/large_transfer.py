@@ -5,6 +5,7 @@ station only offers what it has, and a product site fetches what it lacks, one p
 """
 
 import hashlib
+import math
 from collections.abc import Callable
 
 from overfly.dtn.store import Store
@@ -16,11 +17,20 @@ from overfly.model.plan import Output
 from overfly.model.ports import Host, next_turn
 
 PIECE_WALL_S = 20.0
-"""The time limit for fetching one piece from another station."""
+"""How long the fetch of one piece from another station may stand still."""
 
 
 class LargeProductTransfer:
-    def __init__(self, host: Host, store: Store, calls: Calls, is_stored: Callable[[str], bool]) -> None:
+    def __init__(
+        self,
+        host: Host,
+        store: Store,
+        calls: Calls,
+        is_stored: Callable[[str], bool],
+        take: Callable[[str, bytes], None],
+    ) -> None:
+        """`take` is given each encoded `Forward` that is fetched, and the station that sent it."""
+        self._take = take
         self._host, self._store, self._calls, self._is_stored = host, store, calls, is_stored
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
         """The pieces that are still to be fetched, for each station that is being fetched from."""
@@ -52,12 +62,14 @@ class LargeProductTransfer:
         pieces = self._offered[station]
         while pieces:
             output, index = next(iter(pieces))
-            is_wanted = index not in self._store.pieces(output) and not self._is_stored(output.job)
-            if (
-                is_wanted
-                and (await self._calls.ask(station, PIECE_WALL_S, FetchPiece, output, index)).code == 503
-            ):
-                break
+            if index not in self._store.pieces(output) and not self._is_stored(output.job):
+                answer = await self._calls.ask_for_data(
+                    station, PIECE_WALL_S, math.inf, FetchPiece, output, index
+                )
+                if answer.code == 503:
+                    break
+                if answer.body is not None:
+                    self._take(station, answer.body)
             del pieces[output, index]
         del self._offered[station]
 

@@ -5,38 +5,46 @@ Where lines are limited, the sites to which it was delivered come first, so that
 control site verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced
 without any list of copies to maintain.
 
-The work of a routine round does not grow with history. It reads the products of the jobs that are still in the
-records, and those of the next few thousand jobs in the archive. The whole archive is checked only when a product
-site joins or leaves, since products then belong elsewhere, and that check reads no product that is in its place.
+A round only looks for what is lacking. It reads the products of the jobs that are still in the records, and the
+archive's new segments. The whole archive is checked only when a product site joins or leaves, since products then
+belong elsewhere, or when one is doubted. That check reads no product, which is left to `sweep.py`.
 
-A product that no reachable site has is *missing*. Its first site reports it once, and asks for it again only in the
-next round that would have checked it anyway.
+What a round finds lacking is mended several products at a time, and each is tried again until it is here or missing. So
+neither a lost message nor a slow copy holds up the others.
 
-A site *has its share* once a round has found the whole archive here, and every product that belongs here, with the
-same product sites up as are now. Until then, losing another disk may lose a product. A product that is lost for good is
-not waited for.
+A product that no reachable site has is *missing*. Its first site reports it once, and asks for it again once in
+each round.
+
+A site *has its share* once a round has found the whole archive here, and every product that belongs here has come, with
+the same product sites up as are now. Those must be at least two. Until then, losing another disk may lose a product. A
+product that is lost for good is not waited for.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec import Struct
 
 from overfly.ground.network.membership import SILENT_WALL_S, Membership, product_sites_in_order
 from overfly.ground.network.messages import Alarm
-from overfly.ground.products.store import Absence, ProductStore
+from overfly.ground.products.fetcher import Absence
+from overfly.ground.products.shelf import parts_of
+from overfly.ground.products.store import ProductStore
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
+from overfly.model.future import spawn
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import SiteHost, next_turn, sleep
 
 ROUND_S = 2 * 3600
 MIN_GAP_WALL_S = 10
-ARCHIVED_JOBS_READ = 4096
-"""A routine round verifies the products of this many archived jobs, rounded up to a whole segment."""
+MENDERS = 16
+"""How many products are being mended at once."""
+RETRY_WALL_S = 1.0
 YIELD_WALL_S = 0.005
 """The pause between two segments, which lets ground control use the event loop."""
 JOBS_PER_TURN = 100
@@ -52,7 +60,9 @@ class RepairProgress(Struct, frozen=True):
     """The jobs in the records that the present round has yet to look at."""
     segments_to_fetch: int
     segments_to_check: int
-    """The segments of the archive whose jobs the round has yet to look at, or must look at again."""
+    """The segments of the archive whose jobs the round has yet to look at."""
+    products_to_fetch: int
+    """The products that belong at this site, and that it has found lacking or doubts."""
     products_fetched: int
     """The products that this site lacked and has fetched, since it started."""
     products_out_of_reach: int
@@ -71,11 +81,9 @@ class Scrubber:
     short_of_a_copy: set[str] = field(default_factory=set)
     """The jobs whose product lacked a copy when this site last checked it, and could not be given one."""
     incomplete_segments: set[int] = field(default_factory=set)
-    """The segments that have yet to be checked, or that have a product that could not be repaired."""
+    """The segments that have yet to be checked."""
     _counted: int = 0
     """How many segments have been queued for checking since a product site last joined or left."""
-    _read: int = 0
-    """The number of the last archive segment whose products were verified against their checksums."""
     _live_sites: dict[str, float] = field(default_factory=dict)
     """The product sites that were up when the latest round began."""
     _woke_s: float = -math.inf
@@ -88,12 +96,21 @@ class Scrubber:
     _segments: int = 0
     """How many segments the archive had in the latest round."""
     _fetched: int = 0
+    _lacking: dict[str, Delivery] = field(default_factory=dict)
+    """The products that are being mended, or are waiting in `_to_mend`."""
+    _to_mend: deque[str] = field(default_factory=deque)
+    _menders: int = 0
+    _given_up: dict[str, Delivery] = field(default_factory=dict)
+    """The products that are missing, which are asked for once in each round."""
 
     @property
     def has_share(self) -> bool:
         """Whether this site is known to hold the whole archive, and all the products that belong at it."""
-        return self._is_complete and not (
-            self._sites_have_changed() or self._products.has_lost_one or self._out_of_reach
+        is_lacking = self._products.has_lost_one or self._lacking or self._out_of_reach
+        return (
+            self._is_complete
+            and len(self._live_sites) >= 2
+            and not (self._sites_have_changed() or is_lacking)
         )
 
     def progress(self) -> RepairProgress:
@@ -101,13 +118,14 @@ class Scrubber:
             self._jobs_to_check,
             max(0, self._segments - self._archive.count),
             len(self.incomplete_segments),
+            len(self._lacking),
             self._fetched,
             len(self._out_of_reach),
         )
 
     async def work(self) -> None:
         host = self._host
-        due_s, changed = 0.0, False
+        due_s, report_s, changed = 0.0, 0.0, False
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
             changed |= self._sites_have_changed()
@@ -122,6 +140,8 @@ class Scrubber:
                 settled, changed = is_complete and not changed, False
                 gap_s = MIN_GAP_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
+            if not self._lacking or host.now() >= report_s:
+                report_s = host.now() + MIN_GAP_WALL_S * host.speed
                 self._report_missing()
 
     def _sites_have_changed(self) -> bool:
@@ -154,84 +174,99 @@ class Scrubber:
             self._report(Alarm(self._host.name, absence.kind, about, keys[:MAX_NAMED_JOBS], self._host.now()))
 
     async def _round(self) -> bool:
-        """Run one round of checking and repairing products. Return False if some must be tried again soon.
+        """Look for the products that this site must mend. Return False if the records or the archive cannot be read.
 
         The records are read before the archive, so that a job that is archived during the round is not missed.
         """
-        complete = True
+        for key, delivery in list(self._given_up.items()):
+            self._mend_soon(key, delivery)
         try:
             entries = [entry async for entry in read_all(self._host.records, JOB)]
             count = self._segments = head_of(await self._host.records.get(HEAD)).count
             self.incomplete_segments.update(range(self._counted + 1, count + 1))
             self._counted, self._jobs_to_check = count, len(entries)
             for entry in entries:
-                complete &= await self._secure([decode_record(entry.value)], reading=True)
+                await self._check(decode_record(entry.value), reading=True)
                 self._jobs_to_check -= 1
                 if self._jobs_to_check % JOBS_PER_TURN == 0:
                     await next_turn(self._host)
             await self._archive.catch_up(count)
             for number in sorted(self.incomplete_segments, reverse=True):
-                await self._check_segment(number, reading=False)
-            if not self.incomplete_segments:
-                await self._verify_next_segments(count)
+                for filed in (await self._archive.segment(number)).jobs:
+                    await self._check(filed.record, reading=False)
+                self.incomplete_segments.remove(number)
+                await sleep(self._host, YIELD_WALL_S * self._host.speed)
         except Unavailable:
             return False
-        return complete and not self.incomplete_segments
+        return True
 
-    async def _verify_next_segments(self, count: int) -> None:
-        jobs = 0
-        for _ in range(count):
-            self._read = self._read % count + 1
-            await self._check_segment(self._read, reading=True)
-            jobs += len(self._archive.keys(self._read))
-            if jobs >= ARCHIVED_JOBS_READ:
-                break
+    async def _check(self, record: JobRecord, *, reading: bool) -> None:
+        """Have a job's product mended if it belongs here and is lacking. Its bytes are verified only if `reading`."""
+        key, delivery, shelf = record.key, record.delivery, self._products.shelf
+        if delivery is None:
+            return
+        if self._belongs_here(key, delivery):
+            for index in parts_of(delivery) if reading and shelf.has(key, delivery) else ():
+                shelf.read(key, delivery, index)
+                if delivery.parts:
+                    await next_turn(self._host)
+            if not shelf.has(key, delivery):
+                return self._mend_soon(key, delivery)
+        self._note(key, delivery, None)
 
-    async def _check_segment(self, number: int, *, reading: bool) -> None:
-        self.incomplete_segments.add(number)
-        segment = await self._archive.segment(number)
-        if await self._secure((filed.record for filed in segment.jobs), reading=reading):
-            self.incomplete_segments.remove(number)
-        await sleep(self._host, YIELD_WALL_S * self._host.speed)
+    def _mend_soon(self, key: str, delivery: Delivery) -> None:
+        if key not in self._lacking:
+            self._lacking[key] = delivery
+            self._to_mend.append(key)
+            if self._menders < MENDERS:
+                self._menders += 1
+                spawn(self._keep_mending())
 
-    async def _secure(self, records: Iterable[JobRecord], *, reading: bool) -> bool:
-        return all(
-            [await self._secure_one(r.key, r.delivery, reading=reading) for r in records if r.delivery]
-        )
+    async def _keep_mending(self) -> None:
+        while self._to_mend:
+            key = self._to_mend.popleft()
+            if await self._mend(key, self._lacking[key]):
+                del self._lacking[key]
+                await next_turn(self._host)
+            else:
+                self.short_of_a_copy.add(key)
+                await sleep(self._host, RETRY_WALL_S * self._host.speed)
+                self._to_mend.append(key)
+        self._menders -= 1
 
-    async def _secure_one(self, key: str, delivery: Delivery, *, reading: bool) -> bool:
-        """Check and repair the copies of one product that this site is responsible for. Return False to retry soon.
+    async def _mend(self, key: str, delivery: Delivery) -> bool:
+        """Try once to get a good copy of a product that belongs here. Return False to try again soon."""
+        absence, live_sites = None, self._membership.live_product_sites()
+        if self._belongs_here(key, delivery):
+            if await self._products.ensure_copy(key, delivery, is_on_record=True):
+                self._fetched += 1
+            else:
+                absence = await self._products.fetcher.absence(key, delivery)
+                # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
+                if absence is None or self._sites_have_changed() or live_sites != self._live_sites:
+                    return False
+        self._note(key, delivery, absence)
+        return True
 
-        Without `reading`, a copy that is already on this site's disk is not verified against its checksum.
-        """
-        name, product_sites, secured = (
-            self._host.name,
-            self._membership.product_sites(key, delivery.sites)[:2],
-            True,
-        )
-        was_here = self._products.has(key)
-        if name in product_sites and (reading or not was_here):
-            secured = await self._products.ensure_copy(key, delivery)
-        self._fetched += not was_here and self._products.has(key)
-        if secured and len(product_sites) == 2:
-            self.short_of_a_copy.discard(key)
-        else:
+    def _note(self, key: str, delivery: Delivery, absence: Absence | None) -> None:
+        """Note that this site has done all that it can for a product, which is missing if there is an `absence`."""
+        name, sites = self._host.name, self._membership.product_sites(key, delivery.sites)
+        self.missing.pop(key, None)
+        self._given_up.pop(key, None)
+        self._out_of_reach.discard(key)
+        self.short_of_a_copy.discard(key)
+        if absence is not None or len(sites) < 2:
             self.short_of_a_copy.add(key)
-        absence = None if secured else await self._products.absence(key, delivery)
-        if absence is not None and product_sites[0] == name:
-            self.missing[key] = absence
-        else:
-            self.missing.pop(key, None)
-        # A site that only stands in for both of a product's usual sites has lost nothing, and need not wait for them.
-        if absence is not None and absence.unreachable and name in self._usual_sites(key, delivery):
-            self._out_of_reach.add(key)
-        else:
-            self._out_of_reach.discard(key)
-        # Stop retrying only if the unreachable sites were already down when the round began. Their return then starts a
-        # new round.
-        is_done = secured or (absence is not None and self._live_sites.keys().isdisjoint(absence.unreachable))
-        self._is_complete &= is_done
-        return is_done
+        if absence is not None:
+            self._given_up[key] = delivery
+            if sites[:1] == [name]:
+                self.missing[key] = absence
+            # A site that only stands in for both of a product's usual sites has lost nothing, and need not wait.
+            if absence.unreachable and name in self._usual_sites(key, delivery):
+                self._out_of_reach.add(key)
+
+    def _belongs_here(self, key: str, delivery: Delivery) -> bool:
+        return self._host.name in self._membership.product_sites(key, delivery.sites)[:2]
 
     def _usual_sites(self, key: str, delivery: Delivery) -> list[str]:
         """Return the two sites at which the product of job `key` belongs while all are up."""

@@ -19,7 +19,7 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import FetchSegment
 from overfly.ground.records.schema import SEGMENT, decode_record, encode
-from overfly.model.errors import Unavailable
+from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
@@ -111,7 +111,7 @@ class Archive:
 
     async def _take_next(self) -> None:
         number = self.count + 1
-        if (segment := _verified(self.read(number), number)) is not None:
+        if (segment := self._intact(number)) is not None:
             await next_turn(self._host)
         else:
             segment = await self._fetch(number)
@@ -129,7 +129,7 @@ class Archive:
 
     async def segment(self, number: int) -> Segment:
         """Return a segment that this site holds. If it is corrupt, copy it from another site first."""
-        segment = _verified(self.read(number), number)
+        segment = self._intact(number)
         if segment is None:
             segment = await self._fetch(number)
             _write_segment(self._disk, segment)
@@ -139,8 +139,14 @@ class Archive:
         return segment
 
     def read(self, number: int) -> bytes | None:
-        """Return a segment's bytes as they are on the disk, unchecked."""
+        """Return a segment's bytes as they are on the disk, unchecked. Raise `Unreadable` if the disk fails."""
         return self._disk.get(_SEGMENTS, _name(number))
+
+    def _intact(self, number: int) -> Segment | None:
+        try:
+            return _verified(self.read(number), number)
+        except Unreadable:
+            return None
 
     def keys(self, number: int) -> tuple[str, ...]:
         return self._summary(number).keys
@@ -184,6 +190,8 @@ class Archive:
                 segment = _verified(answer.body, number)
                 if answer.code == 200:
                     answered.add(site)
+        # An error in reading this site's own copy does not show that it is lost.
+        segment = segment or _verified(self.read(number), number)
         if segment is None and answered.issuperset(self._fleet.sites):
             raise SegmentLost(f"no site has segment {number} of the archive")
         if segment is None:

@@ -139,8 +139,10 @@ class JobService:
         """Return one part of a product, from this site or another. A small product has only part 0."""
         assert record.delivery is not None
         data = self._products.read(record.key, record.delivery, index)
-        if data is None and (fetched := await self._products.fetch(record.key, record.delivery, index)):
-            data = fetched[1]
+        if data is None and (
+            fetched := await self._products.fetcher.for_client(record.key, record.delivery, index)
+        ):
+            data = fetched.data
         return data
 
     async def why_no_product(self, record: JobRecord) -> Answer:
@@ -149,9 +151,11 @@ class JobService:
         The code is 503 even for a lost product, since restoring a backup may bring it back.
         """
         assert record.delivery is not None
-        absence = await self._products.absence(record.key, record.delivery)
+        absence = await self._products.fetcher.absence(record.key, record.delivery)
         if absence is None:
-            reason = "no site that holds this product can be reached; ask again"
+            reason = (
+                "no site that holds this product could send it just now; ask again, here or at another site"
+            )
         elif absence.unreachable:
             reason = (
                 f"no site within reach has this product, and {', '.join(absence.unreachable)} cannot be asked"

@@ -13,7 +13,6 @@
   `DiskReader`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
-import errno
 import os
 import random
 import secrets
@@ -27,7 +26,7 @@ from itertools import islice
 from pathlib import Path
 from typing import NoReturn
 
-from overfly.model.errors import Unavailable
+from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
 from overfly.runtime.durable import read_if_there, sync_folder, write_durably
 from overfly.runtime.node.database import (
@@ -121,10 +120,10 @@ class SqliteDisk:
                 return found[0] if found and found[0] else b""
         try:
             return (self._files / row.file).read_bytes()
-        except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.EIO):
-                raise
+        except FileNotFoundError:
             return b""
+        except OSError as error:
+            raise Unreadable(error.strerror) from None
 
     def label(self, bucket: str, key: str) -> bytes | None:
         with self._guarded():

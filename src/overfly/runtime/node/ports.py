@@ -136,6 +136,9 @@ class StationProcessHost(ProcessHost):
     def tell(self, station: str, message: bytes) -> None:
         self.network.tell(station, message)
 
+    def long_bytes_from(self, station: str) -> int:
+        return self.network.long_bytes[station]
+
 
 class SiteProcessHost(StationProcessHost):
     records: Records

@@ -1,6 +1,8 @@
-"""The terrestrial network: messages between stations over TCP, with one connection each way, opened on demand.
+"""The terrestrial network: messages between stations over TCP, with connections each way, opened on demand.
 
 - Sending never blocks. A message is lost if its peer is down, is cut off, or has too large a backlog.
+- Long messages have a connection of their own. On a slow network, heartbeats would otherwise wait behind job data, and
+  its sender would be taken for lost.
 - A connection uses mutual TLS, and the sender is the node that the certificate names.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
 - A connection may instead become a two-way stream, which is how a site borrows a planner worker.
@@ -10,12 +12,15 @@ import asyncio
 import socket
 from collections.abc import Callable, Mapping
 
-from overfly.aio.frames import frame, read_frame
+from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
 from overfly.security.identity import Address, Handler, Identity
 
 BACKLOG_BYTES = 64 * 1024 * 1024
 """Messages to a peer are dropped while more than this is waiting for it."""
+
+LONG_BYTES = 64 * 1024
+"""A message is long if it has more than this."""
 
 _CONNECT_WALL_S = 2.0
 _USER_TIMEOUT_WALL_MS = 3000
@@ -49,7 +54,10 @@ class Terrestrial:
         self._name = name
         self._addresses = addresses
         self._cut = cut
-        self._peers = {station: _Peer() for station in addresses}
+        self._peers = {station: (_Peer(), _Peer()) for station in addresses}
+        """Each station's connection for short messages, and that for long ones."""
+        self.long_bytes = dict.fromkeys(addresses, 0)
+        """How many bytes of long messages have come from each station, whether or not their message is whole."""
         self.on_stream: Handler | None = None
 
     def start(self, hear: Callable[[str, bytes], None]) -> None:
@@ -61,13 +69,14 @@ class Terrestrial:
         )
 
     def tell(self, station: str, message: bytes) -> None:
-        peer = self._peers[station]
+        peer = self._peers[station][len(message) > LONG_BYTES]
         if station == self._name:
             asyncio.get_running_loop().call_soon(self._hear, station, message)
         elif self._cut(self._name, station):
-            peer.waiting.clear()
-            if peer.writer is not None:
-                peer.writer.transport.abort()
+            for peer in self._peers[station]:
+                peer.waiting.clear()
+                if peer.writer is not None:
+                    peer.writer.transport.abort()
         elif peer.writer is not None and not peer.writer.is_closing():
             if peer.writer.transport.get_write_buffer_size() <= BACKLOG_BYTES:
                 peer.writer.write(frame(message))
@@ -106,8 +115,25 @@ class Terrestrial:
         async with asyncio.timeout(_CONNECT_WALL_S):
             return await self._identity.call(_SERVICE, station, self._addresses[station])
 
+    async def _next_message(self, sender: str, reader: asyncio.StreamReader) -> bytes | None:
+        """Return the next message, or None if the stream has ended or broken. Count a long one's bytes as they come."""
+        try:
+            left = int.from_bytes(await reader.readexactly(LENGTH_BYTES))
+            if left <= LONG_BYTES:
+                return await reader.readexactly(left)
+            chunks = []
+            while left and (chunk := await reader.read(left)):
+                chunks.append(chunk)
+                left -= len(chunk)
+                self.long_bytes[sender] += len(chunk)
+        except (asyncio.IncompleteReadError, OSError):
+            return None
+        return None if left else b"".join(chunks)
+
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        while (message := await read_frame(reader)) is not None and not self._cut(sender, self._name):
+        while (message := await self._next_message(sender, reader)) is not None and not self._cut(
+            sender, self._name
+        ):
             if message == _STREAM:
                 if self.on_stream is not None:
                     await self.on_stream(sender, reader, writer)

@@ -1,0 +1,69 @@
+"""Sends products to the sites that ask for them, where lines are limited.
+
+A product, or a part of one, keeps its place in the line's queue, and the time that it has had, for as long as its site
+goes on asking. Each request is answered `QUEUED` meanwhile, so that site goes on waiting.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from overfly.ground.network.calls import QUEUED, Calls
+from overfly.ground.network.line import Crossing, Line
+from overfly.ground.network.messages import Fetch, Purpose
+from overfly.ground.products.store import ProductStore
+from overfly.model.ports import Clock
+
+ASKED_WALL_S = 3.0
+"""What has not been asked for in this time is not wanted any more."""
+
+
+class _Wanted(NamedTuple):
+    site: str
+    key: str
+    part: int
+    purpose: Purpose
+
+
+_Requests = dict[str, tuple[Fetch, float]]
+"""The requests for the same bytes, by call id, each with when it last came."""
+
+
+class ProductSender:
+    def __init__(
+        self, clock: Clock, line: Line, calls: Calls, products: ProductStore, send: Callable[[Fetch], None]
+    ) -> None:
+        """`send` answers a request with its bytes at once."""
+        self._clock, self._line, self._calls, self._products, self._send = clock, line, calls, products, send
+        self._queued: dict[_Wanted, _Requests] = {}
+
+    def serve(self, request: Fetch) -> None:
+        wanted = _Wanted(request.caller, request.key, request.part, request.purpose)
+        is_new = wanted not in self._queued
+        if is_new and (answer := self._products.answer(request)).body is None:
+            return self._calls.reply(request, answer)
+        requests = self._queued.setdefault(wanted, {})
+        requests[request.call_id] = request, self._clock.now()
+        self._calls.reply(request, QUEUED)
+        if is_new:
+            crossing = Crossing(
+                request.caller,
+                request.delivery.part_mb,
+                partial(self._is_wanted, wanted, requests),
+                partial(self._crossed, wanted),
+                is_under_way=False,
+                is_for_client=request.purpose == "client",
+            )
+            self._line.carry(crossing)
+
+    def _is_wanted(self, wanted: _Wanted, requests: _Requests) -> bool:
+        since_s = self._clock.now() - ASKED_WALL_S * self._clock.speed
+        for call_id in [call_id for call_id, (_, at_s) in requests.items() if at_s < since_s]:
+            del requests[call_id]
+        if not requests and self._queued.get(wanted) is requests:
+            del self._queued[wanted]
+        return bool(requests)
+
+    def _crossed(self, wanted: _Wanted) -> None:
+        for request, _ in self._queued.pop(wanted).values():
+            self._send(request)

@@ -1,0 +1,224 @@
+"""Keeps delivered products on one station's disk. No byte of one is deleted, only replaced by a good one.
+
+A small product is one blob, which counts as its only part. A large one stays in the parts that it arrived in, and is
+never read all at once. A product's entry is written after its parts. Each part's label names its product too, so the
+parts of a copy that was cut short, or that has lost its entry, are still of use.
+
+A copy that fails a read is *doubted* until it has been read whole and matched its checksum. It stays where it is and
+is read like any other, since the error may pass, and its other parts may be the last good ones.
+
+A station never holds both a product and pieces of it. The event log records byte ranges and not copies, so logging the
+release of either would say that the station had neither.
+"""
+
+import hashlib
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+import google_crc32c
+from msgspec import msgpack
+
+from overfly.dtn.store import Held, Store, log_span
+from overfly.model.errors import Unreadable
+from overfly.model.job import Delivery
+from overfly.model.plan import Output
+from overfly.model.ports import PARTS, PRODUCTS, Host
+
+_DOUBTED = "doubted products"
+_CRC_BYTES = 4
+
+_decode = msgpack.Decoder(Delivery).decode
+
+
+def output_of(key: str, delivery: Delivery) -> Output:
+    return Output(key, delivery.step, delivery.attempts[delivery.step])
+
+
+def parts_of(delivery: Delivery) -> range:
+    return range(delivery.parts.count if delivery.parts else 1)
+
+
+def matches(data: bytes, delivery: Delivery) -> bool:
+    return hashlib.sha256(data).hexdigest() == delivery.sha256
+
+
+def part_label(data: bytes, delivery: Delivery) -> bytes:
+    return _crc(data) + msgpack.encode(delivery)
+
+
+@dataclass(eq=False)
+class Shelf:
+    _host: Host
+    _store: Store
+    _on_doubt: Callable[[str], None]
+    """Called with the reason whenever a part is newly found to be corrupt or unreadable."""
+    _corrupt: set[tuple[str, int]] = field(default_factory=set)
+    """The parts that have been logged as released, by key and index. Their bytes are still there."""
+    _unreadable: set[tuple[str, int]] = field(default_factory=set)
+
+    def load(self) -> None:
+        """Log what is on the disk as `kept`, and doubt each product whose parts did not all survive a salvage."""
+        disk = self._host.disk
+        products = {key: _decode(label) for key, label in disk.labels(PRODUCTS)}
+        for name, label in disk.labels(PARTS):
+            if (key := name.partition("/")[2]) not in products and label[_CRC_BYTES:]:
+                products[key] = _decode(label[_CRC_BYTES:])
+        for key, delivery in products.items():
+            if len(parts := self.parts_here(key, delivery)) == len(parts_of(delivery)):
+                self._log("kept", key, delivery, parts)
+            else:
+                disk.put(_DOUBTED, key, b"", b"")
+                for index in parts:
+                    self._log("kept", key, delivery, [index])
+        for key in list(self._store.jobs):
+            self.release_pieces(key)
+
+    def entry(self, key: str) -> Delivery | None:
+        """Return the product that has been whole here under `key`, whether or not it is doubted now."""
+        label = self._host.disk.label(PRODUCTS, key)
+        return None if label is None else _decode(label)
+
+    def has(self, key: str, delivery: Delivery | None = None) -> bool:
+        """Return whether a product is here under `key` and is not doubted. With `delivery`, it must be that one."""
+        entry = self.entry(key)
+        return entry is not None and _is_same(entry, delivery or entry) and not self._is_doubted(key)
+
+    def has_another(self, key: str, delivery: Delivery) -> bool:
+        return not _is_same(self.entry(key) or delivery, delivery)
+
+    def parts_here(self, key: str, delivery: Delivery) -> list[int]:
+        """Return the parts that are on the disk and are not known to be corrupt. None of them is read."""
+        parts = (index for index in parts_of(delivery) if (key, index) not in self._corrupt)
+        return [index for index in parts if self._label(key, delivery, index) is not None]
+
+    def is_unreadable(self, key: str, index: int) -> bool:
+        return (key, index) in self._unreadable
+
+    def read(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+        """Return one part, or None if it is missing, corrupt or unreadable.
+
+        The part is held against the checksum that was stored with it, and never against the caller's.
+        """
+        if (label := self._label(key, delivery, index)) is None:
+            return None
+        try:
+            data = self._host.disk.get(*_place(key, delivery, index)) or b""
+        except Unreadable as error:
+            self._doubt(self._unreadable, key, index, f"A product could not be read ({error}).")
+            return None
+        self._unreadable.discard((key, index))
+        if _crc(data) == label[:_CRC_BYTES] if delivery.parts else matches(data, delivery):
+            if (key, index) in self._corrupt:
+                self._note_stored(key, delivery, index, None)  # It was only the read that went wrong.
+            return data
+        if (key, index) not in self._corrupt:
+            self._log("released", key, self.entry(key) or delivery, [index], why="corrupt")
+        self._doubt(self._corrupt, key, index, "A product did not match its checksum.")
+        return None
+
+    def put(self, key: str, delivery: Delivery, index: int, data: bytes, source: str) -> None:
+        """Store a part that has come from `source`, in place of any that was here. A small product is then whole."""
+        self._make_way(key, delivery)
+        if delivery.parts is None:
+            self.keep(key, delivery, data)
+        else:
+            self._host.disk.put(PARTS, f"{index}/{key}", part_label(data, delivery), data)
+            self._host.disk.sync()
+        self._note_stored(key, delivery, index, source)
+
+    def accept(self, key: str, delivery: Delivery) -> None:
+        """Make the product out of its pieces, if this station has them all and no good copy."""
+        output = output_of(key, delivery)
+        if self.has(key) or self.has_another(key, delivery) or self._store.label(output) is None:
+            return
+        if delivery.parts is None:
+            if (data := self._store.read_whole(output)) is not None and matches(data, delivery):
+                self.keep(key, delivery, data)
+        elif not self._is_doubted(
+            key
+        ):  # The pieces are not read, so they must not replace parts that may be good.
+            for held in list(self._store.pieces(output).values()):
+                self._move_in(held, delivery)
+            self.keep(key, delivery)
+
+    def adopt(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+        """Make a part of a large product out of its piece, and return its bytes, if this station has that intact."""
+        held = self._store.pieces(output_of(key, delivery)).get(index)
+        if held is None or (data := self._store.read(held)) is None:
+            return None
+        self._make_way(key, delivery)
+        self._move_in(held, delivery)
+        self._corrupt.discard((key, index))
+        return data
+
+    def keep(self, key: str, delivery: Delivery, data: bytes = b"") -> None:
+        """Write the entry of a product that is whole here. `data` has the bytes of a small one."""
+        self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        self.trust(key, delivery)
+
+    def trust(self, key: str, delivery: Delivery) -> None:
+        """Stop doubting a product that has been found whole."""
+        self._host.disk.delete(_DOUBTED, key)
+        for faults in (self._corrupt, self._unreadable):
+            faults.difference_update((key, index) for index in parts_of(delivery))
+        self.release_pieces(key)
+        self._host.disk.sync()
+
+    def release_pieces(self, key: str) -> None:
+        """Delete this station's loose pieces of job `key`'s product, if a good copy of it is already stored here."""
+        if (entry := self.entry(key)) is not None and not self._is_doubted(key):
+            self._store.remove(list(self._store.pieces(output_of(key, entry)).values()))
+
+    def _move_in(self, held: Held, delivery: Delivery) -> None:
+        label = held.piece.crc32c.to_bytes(_CRC_BYTES) + msgpack.encode(delivery)
+        self._store.move_out(held, PARTS, f"{held.piece.index}/{held.job}", label)
+
+    def _is_doubted(self, key: str) -> bool:
+        return self._host.disk.label(_DOUBTED, key) is not None
+
+    def _label(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+        """Return the label of a part, unless it is missing or belongs to another product."""
+        if (label := self._host.disk.label(*_place(key, delivery, index))) is None:
+            return None
+        # Earlier releases did not name the product in the labels of its parts.
+        named = label[_CRC_BYTES:] if delivery.parts else label
+        owner = _decode(named) if named else self.entry(key)
+        return label if owner is not None and _is_same(owner, delivery) and index in parts_of(owner) else None
+
+    def _doubt(self, faults: set[tuple[str, int]], key: str, index: int, reason: str) -> None:
+        if (key, index) not in faults:
+            faults.add((key, index))
+            self._host.disk.put(_DOUBTED, key, b"", b"")
+            self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
+            self._on_doubt(f"{reason} It is kept until a good copy has come from another site.")
+
+    def _make_way(self, key: str, delivery: Delivery) -> None:
+        """Forget another product under `key`. An old disk can have one, from before the job records were lost."""
+        if (entry := self.entry(key)) is not None and not _is_same(entry, delivery):
+            self._log("released", key, entry, parts_of(entry))
+            self._host.disk.delete(PRODUCTS, key)
+            for index in parts_of(entry):
+                self._host.disk.delete(PARTS, f"{index}/{key}")
+
+    def _note_stored(self, key: str, delivery: Delivery, index: int, source: str | None) -> None:
+        self._corrupt.discard((key, index))
+        self._unreadable.discard((key, index))
+        self._log("stored", key, delivery, [index], **{"from": source})
+
+    def _log(self, event: str, key: str, delivery: Delivery, parts: Iterable[int], **more: object) -> None:
+        """Log an event about a run of consecutive `parts`."""
+        run, part_mb = list(parts), delivery.part_mb
+        log_span(self._host, event, output_of(key, delivery), run[0] * part_mb, len(run) * part_mb, **more)
+
+
+def _is_same(one: Delivery, other: Delivery) -> bool:
+    return (one.sha256, one.parts) == (other.sha256, other.parts)
+
+
+def _place(key: str, delivery: Delivery, index: int) -> tuple[str, str]:
+    """Return the bucket and the name of a part's blob."""
+    return (PARTS, f"{index}/{key}") if delivery.parts else (PRODUCTS, key)
+
+
+def _crc(data: bytes) -> bytes:
+    return int(google_crc32c.value(data)).to_bytes(_CRC_BYTES)

@@ -1,0 +1,159 @@
+"""Nothing is deleted for an error in reading it, and no copy of a product goes before a good one is in hand."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.dtn.store import UNREADABLE_WALL_S
+from overfly.ground.network.messages import Fetch, ReplicateProduct
+from overfly.ground.products import sweep
+from overfly.model import fleet
+from overfly.model.errors import Unreadable
+from overfly.model.ports import PARTS, PIECES, PRODUCTS
+from overfly.simulation.disk import MemoryDisk
+from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_readiness import until_ready
+
+HOUR_S = 3600
+
+
+@pytest.fixture
+def failing(monkeypatch: pytest.MonkeyPatch) -> list[Callable[[MemoryDisk, str, str], bool]]:
+    """A read gives an error while one of these says so of its disk, bucket and key."""
+    rules: list[Callable[[MemoryDisk, str, str], bool]] = []
+    get = MemoryDisk.get
+
+    def get_or_fail(disk: MemoryDisk, bucket: str, key: str) -> bytes | None:
+        if disk.label(bucket, key) is not None and any(rule(disk, bucket, key) for rule in rules):
+            raise Unreadable("Input/output error")
+        return get(disk, bucket, key)
+
+    monkeypatch.setattr(MemoryDisk, "get", get_or_fail)
+    return rules
+
+
+@pytest.fixture(params=["small", "large"])
+def stage(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Stage:
+    """A fleet in which the product of job `a` is at two sites."""
+    if request.param == "large":
+        monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
+    stage = Stage(tmp_path, job("a", ("cap", "capture")))
+    stage.until("archived")
+    stage.run(600)
+    for surplus in keepers(stage)[2:]:
+        stage.strike("dropout", surplus, for_s=1)
+    stage.run(600)
+    assert len(keepers(stage)) == 2
+    return stage
+
+
+def keepers(stage: Stage, key: str = "a") -> list[str]:
+    machines = stage.world.machines
+    sites = machines[stage.leader()].core.membership.product_sites(key, stage.record(key).delivery.sites)
+    return [site for site in sites if machines[site].core.products.has(key)]
+
+
+def downloads(stage: Stage) -> set[bytes | None]:
+    return {stage.ask(site, "product", "a").body for site in stage.world.fleet.sites}
+
+
+def flip(disk: MemoryDisk, bucket: str, key: str) -> None:
+    data = disk.get(bucket, key)
+    disk.put(bucket, key, disk.label(bucket, key), bytes([data[0] ^ 1]) + data[1:])
+    disk.sync()
+
+
+def test_read_errors_at_every_site_lose_no_product_and_raise_no_false_alarm(
+    stage: Stage, failing: list
+) -> None:
+    product, holders = downloads(stage), keepers(stage)
+    failing.append(lambda *_: True)
+    assert downloads(stage) == {None}
+    stage.run(3 * HOUR_S)
+    stage.world.machines[holders[0]].disk.sync()
+    stage.strike("reboot", holders[0], for_s=10)
+    stage.run(600)
+    failing.clear()
+    assert downloads(stage) == product
+    until_ready(stage, *stage.world.fleet.sites)
+    assert keepers(stage) == holders
+    assert not {"product_lost", "archive_lost"} & {event["kind"] for event in stage.all("failure")}
+
+
+def test_a_copy_that_stays_unreadable_is_replaced(stage: Stage, failing: list) -> None:
+    site = keepers(stage)[0]
+    disk, stored = stage.world.machines[site].disk, len(stage.all("stored", node=site))
+    place = (PARTS, "1/a") if stage.record("a").delivery.parts else (PRODUCTS, "a")
+    failing.append(lambda *read: read == (disk, *place) and len(stage.all("stored", node=site)) == stored)
+    stage.until("stored", node=site)
+    until_ready(stage, site)
+    assert site in keepers(stage)
+
+
+def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -> None:
+    product, holders = downloads(stage), keepers(stage)
+    place = (PARTS, "1/a") if stage.record("a").delivery.parts else (PRODUCTS, "a")
+    for site in holders:
+        flip(stage.world.machines[site].disk, *place)
+    assert downloads(stage) == {None}
+    stage.until("failure", kind="product_lost")
+    for site in holders:
+        flip(stage.world.machines[site].disk, *place)
+    stage.run(sweep.SWEEP_S + 600)
+    assert keepers(stage) == holders and downloads(stage) == product
+
+
+@pytest.mark.parametrize("stage", ["large"], indirect=True)
+@pytest.mark.parametrize("harm", ["wrong", "missing", "missing with the entry"])
+def test_a_product_outlasts_harm_to_a_different_part_of_each_copy(stage: Stage, harm: str) -> None:
+    product, holders = downloads(stage), keepers(stage)
+    for part, site in enumerate(holders):
+        disk = stage.world.machines[site].disk
+        if harm == "wrong":
+            flip(disk, PARTS, f"{part}/a")
+            continue
+        disk.delete(PARTS, f"{part}/a")
+        if harm == "missing with the entry":
+            disk.delete(PRODUCTS, "a")
+        disk.sync()
+        stage.strike("reboot", site, for_s=10)
+    stage.run(900)
+    assert downloads(stage) == product
+    stage.run(sweep.SWEEP_S + 600)
+    assert keepers(stage) == holders and not stage.all("failure", kind="product_lost")
+    stage.strike("dropout", holders[0])
+    stage.run(900)
+    assert stage.ask(holders[1], "product", "a").body in product
+
+
+def test_a_wrong_checksum_from_a_caller_deletes_nothing(stage: Stage) -> None:
+    product, wrong = downloads(stage), replace(stage.record("a").delivery, sha256="0" * 64)
+    for site in keepers(stage):
+        for kind in (Fetch, ReplicateProduct):
+            stage.world.machines[site].core.handle(kind("punta-arenas", "1", "a", wrong))
+    stage.run(600)
+    assert downloads(stage) == product and not stage.all("released", why="corrupt")
+
+
+def test_read_errors_in_orbit_delete_no_piece(tmp_path: Path, failing: list) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    failing.append(lambda _, bucket, key: bucket == PIECES)
+    stage.until("failure", kind="corrupt")
+    stage.run(HOUR_S)
+    failing.clear()
+    stage.until("delivered")
+    assert not stage.all("released", why="corrupt")
+
+
+def test_a_piece_that_stays_unreadable_is_given_up_in_the_end(tmp_path: Path, failing: list) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=40_000))
+    camera = stage.world.machines[stage.until("captured")["node"]]
+    bad = {(camera.disk, PIECES, held.key) for held in camera.core.store.of_job("a")}
+    failing.append(lambda *read: read in bad)
+    first_s = stage.until("failure", kind="corrupt")["t"]
+    stage.run(UNREADABLE_WALL_S * camera.speed + 600)
+    assert all(e["t"] > first_s + HOUR_S for e in stage.all("released", why="corrupt"))
+    assert stage.all("delivered") or stage.until("delivered")

@@ -1,0 +1,169 @@
+"""A lost copy of a product is made again, however busy, slow or lossy the way between the sites is."""
+
+import math
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.network import messages as msg
+from overfly.simulation.machine import Machine
+from overfly.simulation.terrestrial import Terrestrial
+from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_readiness import is_ready, until_ready
+
+HOUR_S = 3600
+Loses = Callable[[str, str, msg.Message], bool]
+
+
+@pytest.fixture
+def lost(monkeypatch: pytest.MonkeyPatch) -> list[Loses]:
+    """A message between stations is lost if one of these says so of its sender, its receiver and itself."""
+    rules: list[Loses] = []
+    tell = Terrestrial.tell
+
+    def tell_or_lose(network: Terrestrial, sender: str, station: str, encoded: bytes) -> None:
+        if not any(rule(sender, station, msg.decode(encoded)) for rule in rules):
+            tell(network, sender, station, encoded)
+
+    monkeypatch.setattr(Terrestrial, "tell", tell_or_lose)
+    return rules
+
+
+def products_at(stage: Stage, site: str) -> set[str]:
+    products = stage.world.machines[site].core.products
+    return {record.key for record in stage.records() if products.has(record.key)}
+
+
+def has_bytes(message: msg.Message) -> bool:
+    return isinstance(message, msg.Reply) and message.answer.body is not None
+
+
+def test_lost_products_come_before_new_jobs_on_a_full_line(tmp_path: Path) -> None:
+    """A product needs 160 s of a line, and a job is submitted every minute."""
+    priorities = ("routine", "urgent")
+    jobs = [
+        job(f"j{i}", ("cap", "capture"), lon=97 * i % 340 - 170, priority=priorities[i % 2])
+        for i in range(230)
+    ]
+    stage, erased = Stage(tmp_path, *jobs, shape="ground-slow-lines", gap_s=60), "oregon"
+    while len(keys := products_at(stage, erased)) < 6:
+        stage.until("delivered")
+    stage.strike("dropout", erased, for_s=300)
+    stage.run(2 * HOUR_S)
+    assert all(sum(key in products_at(stage, site) for site in stage.world.fleet.sites) >= 2 for key in keys)
+    assert any("kept for repairs" in refused["reason"] for refused in stage.all("refused"))
+    stage.until("booked", revision=1)
+
+
+def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(
+    tmp_path: Path, lost: list[Loses], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It takes an hour to cross, which is half a minute of wall time."""
+    stage, late = Stage(tmp_path, chain(), shape="sites-only"), []
+    stage.until("archived")
+    erased = stage.world.machines[stage.leader()].core.membership.product_sites("a")[0]
+
+    def is_slow(sender: str, station: str, message: msg.Message) -> bool:
+        if has_bytes(message) and message.answer.body.startswith(b"II"):
+            late.append(sender)
+            machine = stage.world.machines[station]
+            machine.at(stage.now_s + HOUR_S, lambda: machine.core.hear(sender, msg.encode(message)))
+            return True
+        return False
+
+    lost.append(is_slow)
+    counted = lambda machine, station: int(machine.now()) * (station in late)  # noqa: E731
+    monkeypatch.setattr(Machine, "long_bytes_from", counted, raising=False)
+    stage.strike("dropout", erased, for_s=1)
+    stage.until("stored", node=erased)
+    assert len(late) == 1
+
+
+def test_lost_messages_about_one_product_hold_up_no_other(tmp_path: Path, lost: list[Loses]) -> None:
+    """The first two answers with each product's bytes are lost."""
+    stage = Stage(
+        tmp_path, *(chain(f"j{i}", size_mb=100, lon=20 * i - 150) for i in range(15)), shape="sites-only"
+    )
+    while sum(record.status == "delivered" for record in stage.records()) < 15:
+        stage.until("delivered")
+        stage.run(1)
+    until_ready(stage, *stage.world.fleet.sites)
+    erased, answers = "oregon", []
+    keys = products_at(stage, erased)
+
+    def is_early_answer(sender: str, station: str, message: msg.Message) -> bool:
+        if not (has_bytes(message) and message.answer.body.startswith(b"II")):
+            return False
+        answers.append(message.answer.body)
+        return answers.count(message.answer.body) <= 2
+
+    lost.append(is_early_answer)
+    stage.strike("dropout", erased, for_s=1)
+    stage.run(1800)
+    assert len(keys) == 15 and products_at(stage, erased) == keys
+
+
+def test_a_site_that_hears_no_other_is_not_ready(tmp_path: Path, lost: list[Loses]) -> None:
+    """It leads and can read the records, but for all that it knows, its product is on one disk."""
+    stage = Stage(tmp_path, chain(), shape="sites-only")
+    stage.until("delivered")
+    stage.run(600)
+    site = stage.leader()
+    products = stage.world.machines[site].core.products
+    delivery = stage.record("a").delivery
+    holder = next(other for other in stage.world.fleet.sites if "a" in products_at(stage, other))
+    if holder != site and not products.has("a"):
+        stage.world.machines[site].core.handle(msg.ReplicateProduct(holder, "1", "a", delivery))
+        stage.until("stored", node=site)
+    until_ready(stage, site)
+    lost.append(lambda sender, station, _: station == site != sender)
+    stage.run(130)
+    end_s = stage.now_s + HOUR_S
+    while stage.now_s < end_s:
+        assert not is_ready(stage, site)
+        stage.run(30)
+
+
+def test_a_product_that_a_site_fetches_for_a_client_keeps_to_the_rate_of_the_line(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture")), shape="ground-slow-lines")
+    stage.until("archived")
+    stage.run(HOUR_S)
+    fleet, asked_s = stage.world.fleet, stage.now_s
+    site = next(site for site in fleet.sites if not products_at(stage, site))
+    assert stage.ask(site, "product", "a").code == 200
+    assert math.isclose(stage.now_s - asked_s, fleet.line_s(1200), abs_tol=5) and not products_at(stage, site)
+
+
+def test_the_check_asks_for_no_second_copy_while_there_is_no_second_site(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="sites-only")
+    stage.until("delivered")
+    stage.run(600)
+    survivor, erased, other = stage.world.machines[stage.leader()].core.membership.product_sites("a")
+    stage.strike("dropout", erased, for_s=3 * HOUR_S)
+    stage.strike("reboot", other, for_s=3 * HOUR_S)
+    stage.keeps_every_promise()
+    assert products_at(stage, erased) == products_at(stage, survivor) == {"a"}
+
+
+@pytest.mark.parametrize("shape", ["five-sites", "ground"])
+def test_a_piece_that_waited_out_a_pause_is_dropped_and_sent_again(
+    tmp_path: Path, lost: list[Loses], shape: str
+) -> None:
+    """A site that wakes on a starved host may read a piece long after it came, when its sender has let it go."""
+    stage, paused = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=100), shape=shape), []
+
+    def pause_the_receiver(sender: str, station: str, message: msg.Message) -> bool:
+        if isinstance(message, msg.Forward | msg.LinePiece) and not paused:
+            paused.append(station)
+            stage.strike("pause", station, for_s=40)
+        return False
+
+    lost.append(pause_the_receiver)
+    stage.until("fault", phase="begin")
+    lost.append(lambda _, station, message: isinstance(message, msg.Forward | msg.LinePiece))
+    stage.until("fault", phase="end")
+    stage.run(5)
+    assert not stage.all("stored", node=paused[0])
+    lost.clear()
+    assert stage.keeps_every_promise().figures["delivered"] == 1

@@ -122,6 +122,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a clock that was ahead](bug-clock-ahead-stopped-deliveries.md) | at low speeds it stopped all deliveries |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
+| [two sites that could not reach each other deposed each other for ever](bug-two-sites-depose-each-other.md) | claims are passed on, and the best-connected site leads |
+| [a site that could send but not receive took the lead and kept it](bug-deaf-site-leads.md) | being in touch means hearing each other |
 | [the clock ran on without a frozen or slow host](bug-clock-runs-without-its-host.md) | the clock's lease, and its slow start |
 | [two seconds of a full disk ended `overfly up`](bug-full-disk-ends-the-launcher.md) | what a launcher does when it cannot write |
 | [one short write made a record unreadable](bug-short-write-in-a-record.md) | an event is written whole, or its writer is told |

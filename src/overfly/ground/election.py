@@ -8,6 +8,13 @@ A compare-and-swap on the records decides who leads. The timing only makes clash
 - A site that cannot lead stops claiming. A recovering winner waits only for the records, and a leader keeps checking
   them. Either resigns at the first call to the records that fails.
 - A winner that could not recover stands aside, or it would win again before its rivals had stopped waiting.
+
+Links may fail between only some sites, or in only one direction. A site's *reach* is the number of sites that it is in
+touch with, both ways.
+
+- A site passes on the claim that it hears, so one that cannot hear the claimant itself still waits.
+- A site stands only if it reaches a majority. One that hears nobody would otherwise depose every leader.
+- A site that has for some seconds reached more than the claimant takes over. Reach is bounded, so that settles.
 """
 
 from collections.abc import Callable
@@ -15,6 +22,7 @@ from typing import NamedTuple
 
 from overfly.ground.leader.leader import Leader
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.network.messages import HeardClaim, Heartbeat
 from overfly.ground.records.schema import LEADER
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
@@ -29,12 +37,18 @@ It is longer than the usual timeout, since the winner may have to reconnect.
 STAND_ASIDE_WALL_S = FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S
 LONG_GAP_WALL_S = 4.0
 """After this long without a confirmation of its term, what the stations had told a leader is about to expire."""
+OUTREACH_WALL_S, LONGEST_OUTREACH_WALL_S = 3.0, 60.0
+"""How long a site must have reached more sites than the claimant does, before it takes over.
+
+The time doubles while the site wins and cannot recover, so that it does not keep deposing a leader that can.
+"""
 
 
 class _Claim(NamedTuple):
     term: int
     at_s: float
     good_for_wall_s: float
+    reach: int
 
 
 class Election:
@@ -53,14 +67,37 @@ class Election:
         """The term that this site has won while it is still loading its jobs from the records, and otherwise 0."""
         self._claims: dict[str, _Claim] = {}
         """The latest claim of each site."""
+        self._firsthand: tuple[str, _Claim] | None = None
+        """The claim to the highest term that has come from another site itself, and that site."""
+        self._outreached: tuple[int, float] | None = None
+        """The term whose claimant reaches fewer sites than this one does, and since when."""
+        self._outreach_wall_s = OUTREACH_WALL_S
 
     @property
     def leader(self) -> Leader | None:
         """The `Leader` if this site currently leads, or else None."""
         return self._leader if self._leader and self._leader.term.is_open else None
 
-    def hear_claim(self, site: str, term: int) -> None:
-        self._claims[site] = _Claim(term, self._host.now(), SILENT_WALL_S)
+    def hear(self, beat: Heartbeat) -> None:
+        """Take in the claim that a heartbeat makes, or passes on."""
+        now_s = self._host.now()
+        if beat.claim:
+            claim = self._claims[beat.station] = _Claim(beat.claim, now_s, SILENT_WALL_S, beat.reach)
+            latest = self.heard_claim()
+            if beat.station != self._host.name and (latest is None or latest.term <= claim.term):
+                self._firsthand = beat.station, claim
+        elif (heard := beat.heard_claim) and heard.site != self._host.name:
+            claim = _Claim(heard.term, now_s - heard.age_s, SILENT_WALL_S, heard.reach)
+            known = self._claims.get(heard.site)
+            if known is None or (known.term, known.at_s) < (claim.term, claim.at_s):
+                self._claims[heard.site] = claim
+
+    def heard_claim(self) -> HeardClaim | None:
+        """Return the claim to pass on, if another site has just made one."""
+        if self._firsthand is None or not self._is_good(self._firsthand[1]):
+            return None
+        site, claim = self._firsthand
+        return HeardClaim(site, claim.term, claim.reach, self._host.now() - claim.at_s)
 
     async def run(self) -> None:
         """Run the election loop for ever.
@@ -69,10 +106,11 @@ class Election:
         """
         host, first_tries = self._host, self._membership.first_tries
         while True:
+            self._compare_reach()
             try:
                 if self.leader is not None:
                     await self._confirm(self.leader)
-                elif self._membership.leader in (None, host.name):
+                elif self._membership.leader in (None, host.name) or self._outreached_term():
                     await self._campaign()
             except (Deposed, Unavailable):
                 first_tries.trouble(host.name)
@@ -99,7 +137,8 @@ class Election:
         name, entry = self._host.name, await self._host.records.get(LEADER)
         # The fleet's first site gets the first chance to lead, so that operators can predict the leader.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
-        if holder != name and not self._has_lapsed(holder, seen):
+        may_stand = holder == name or self._has_lapsed(holder, seen) or self._outreached_term() == seen
+        if not may_stand or 2 * self._membership.reach <= len(self._fleet.sites):
             return
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
         if term is not None:
@@ -116,14 +155,32 @@ class Election:
             await leader.recover()
         except Unavailable:
             self.recovering_term = 0
+            self._outreach_wall_s = min(2 * self._outreach_wall_s, LONGEST_OUTREACH_WALL_S)
             await sleep(self._host, STAND_ASIDE_WALL_S * self._host.speed)
             raise
         self._leader, self.recovering_term = leader, 0
+        self._outreach_wall_s = OUTREACH_WALL_S
         self._host.log("elected", term=term, jobs=len(leader.jobs.controllers))
         self._send_heartbeat()
 
     def _has_lapsed(self, holder: str, term: int) -> bool:
         if holder not in self._claims or self._claims[holder].term != term:
-            self._claims[holder] = _Claim(term, self._host.now(), FIRST_CLAIM_WALL_S)
-        claim = self._claims[holder]
-        return self._host.now() - claim.at_s >= claim.good_for_wall_s * self._host.speed
+            self._claims[holder] = _Claim(term, self._host.now(), FIRST_CLAIM_WALL_S, len(self._fleet.sites))
+        return not self._is_good(self._claims[holder])
+
+    def _is_good(self, claim: _Claim) -> bool:
+        return self._host.now() - claim.at_s < claim.good_for_wall_s * self._host.speed
+
+    def _compare_reach(self) -> None:
+        """Note whether this site reaches more sites than the claimant of the latest term does."""
+        membership = self._membership
+        latest = max(filter(self._is_good, self._claims.values()), default=None)
+        if latest is None or self.leader or not membership.has_listened or membership.reach <= latest.reach:
+            self._outreached = None
+        elif self._outreached is None or self._outreached[0] != latest.term:
+            self._outreached = latest.term, self._host.now()
+
+    def _outreached_term(self) -> int | None:
+        """Return the term whose claimant this site has outreached for long enough to take over, if any."""
+        term, since_s = self._outreached or (None, 0)
+        return term if self._host.now() - since_s >= self._outreach_wall_s * self._host.speed else None

@@ -112,8 +112,8 @@ class SiteCore(StationCore):
 
     def handle(self, message: msg.Message) -> None:
         super().handle(message)
-        if isinstance(message, msg.Heartbeat) and message.claim:
-            self._election.hear_claim(message.station, message.claim)
+        if isinstance(message, msg.Heartbeat):
+            self._election.hear(message)
         if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):
             return
         if isinstance(message, msg.FetchSegment):
@@ -126,9 +126,11 @@ class SiteCore(StationCore):
             self.calls.reply(message, UNSURE)
 
     def heartbeat(self) -> msg.Heartbeat:
-        beat = super().heartbeat()
+        beat = replace(super().heartbeat(), reach=self.membership.reach)
         if self.leader is None:
-            return replace(beat, claim=self._election.recovering_term)
+            return replace(
+                beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()
+            )
         term, detector = self.leader.writer.term, self.leader.state.detector
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 

@@ -119,8 +119,14 @@ class StationCore(Agent):
                 self.calls.replied(message)
 
     def heartbeat(self) -> msg.Heartbeat:
-        beat = msg.Heartbeat(self.host.name, self.boot_s, self.linked_s, schedule=self._schedule.version)
-        return replace(beat, is_repair_behind=True) if self.products.fetcher.is_behind else beat
+        return msg.Heartbeat(
+            self.host.name,
+            self.boot_s,
+            self.linked_s,
+            schedule=self._schedule.version,
+            is_repair_behind=self.products.fetcher.is_behind,
+            unheard=self.membership.unheard(),
+        )
 
     def _is_booked(self, booked: BookedPass) -> bool:
         return booked in self._schedule.passes

@@ -62,7 +62,7 @@ def _check_rights(message: msg.Message, sender: str, *, keeps_products: bool) ->
         raise Implausible(f"only a control site may send {type(message).__name__}")
     match message:
         case msg.Heartbeat():
-            leads = message.term or message.claim or message.down or message.suspicions
+            leads = message.term or message.claim or message.heard_claim or message.down or message.suspicions
             require(not leads, "only a control site may lead")
         case msg.Alarm():
             is_own = (message.kind, message.about, message.jobs) == ("damaged", [sender], [])

@@ -2,6 +2,10 @@
 
 Membership only decides where messages are sent. A wrong view breaks no guarantee, because writes to the records are
 fenced.
+
+To be in touch, two stations must each hear the other. So every heartbeat names the control sites that its sender does
+not hear, and a site that goes on being named in a station's heartbeats counts that station as silent. A control site
+that hears no other counts as silent everywhere.
 """
 
 import hashlib
@@ -27,6 +31,11 @@ class Membership:
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
         self._behind: set[str] = set()
+        self._arrived_s = dict.fromkeys(self._heard_s, -math.inf)
+        """When each station's last heartbeat arrived, whether or not it counted."""
+        self._deaf_since_s: dict[str, float] = {}
+        """Since when each station's heartbeats have said that it does not hear this one."""
+        self._started_s = host.now()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
         self._led_s = -math.inf
@@ -37,6 +46,8 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
+        if self._is_one_way(beat):
+            return
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
         if is_known_site and not self.hears(beat.station):
             self.missed(beat.station)
@@ -49,6 +60,36 @@ class Membership:
             if self.leader is None:
                 self.first_tries.leaderless(max(0.0, self._led_s))
             self.lead, self._led_s = beat, now_s
+
+    def _is_one_way(self, beat: Heartbeat) -> bool:
+        """Note a heartbeat's arrival, and return whether its sender has for a while not heard this station.
+
+        The first heartbeats after a pause or a partition say so too, but are soon followed by others.
+        """
+        sender, now_s = beat.station, self._host.now()
+        hears_no_site = sender != self._host.name and {sender, *beat.unheard} >= set(self._sites)
+        is_deaf = self._host.name in beat.unheard or hears_no_site
+        if not (is_deaf and self._is_recent(self._arrived_s[sender])):
+            self._deaf_since_s.pop(sender, None)
+        self._arrived_s[sender] = now_s
+        return is_deaf and not self._is_recent(self._deaf_since_s.setdefault(sender, now_s))
+
+    @property
+    def has_listened(self) -> bool:
+        """Whether this station has been up and awake for so long that silence means something."""
+        return not (self._is_recent(self._started_s) or self.has_just_woken)
+
+    def unheard(self) -> tuple[str, ...]:
+        """Return the other control sites from which no heartbeats arrive."""
+        others = (site for site in self._sites if site != self._host.name and self.has_listened)
+        return tuple(site for site in others if not self._is_recent(self._arrived_s[site]))
+
+    @property
+    def reach(self) -> int:
+        """How many control sites this one is in touch with, itself included. It is all until it `has_listened`."""
+        return sum(
+            site == self._host.name or self.hears(site) or not self.has_listened for site in self._sites
+        )
 
     def missed(self, station: str) -> None:
         """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""

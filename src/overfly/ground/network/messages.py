@@ -37,6 +37,15 @@ class Miss(Struct, frozen=True, array_like=True):
     """If the witness had no other contact to show that its own radio worked: when one had last come up there."""
 
 
+class HeardClaim(Struct, frozen=True, array_like=True):
+    """The latest claim to a term that a site has had from the claimant itself."""
+
+    site: str
+    term: int
+    reach: int
+    age_s: float
+
+
 class Heartbeat(_Message, frozen=True):
     """A sign of life. A product site sends it to every station, and any other station to the leader."""
 
@@ -59,6 +68,12 @@ class Heartbeat(_Message, frozen=True):
     """The version of the last `BookedPasses` that the sender has taken in."""
     is_repair_behind: bool = False
     """Whether the products that the sender must fetch have had less than their share of its line."""
+    unheard: tuple[str, ...] = ()
+    """The control sites from which nothing arrives at the sender."""
+    reach: int = 0
+    """How many control sites the sender is in touch with, itself included. It counts only beside a `claim`."""
+    heard_claim: HeardClaim | None = None
+    """It is passed on for the control sites that cannot hear the claimant."""
 
 
 class BookedPasses(_Message, frozen=True):

@@ -1,0 +1,77 @@
+"""Links between stations may fail between only some of them, or in only one direction."""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.stage import Stage, chain
+
+HOUR_S = 3600
+
+
+def drop(stage: Stage, is_lost: Callable[[str, str], bool]) -> None:
+    """From now on, lose the messages from one station to another for which `is_lost` holds. The records are spared."""
+
+    def tell(send: Callable[[str, bytes], None], sender: str, station: str, message: bytes) -> None:
+        if sender == station or not is_lost(sender, station):
+            send(station, message)
+
+    for station in stage.world.fleet.stations:
+        machine = stage.world.machines[station.name]
+        machine.tell = partial(tell, machine.tell, station.name)
+
+
+def led(folder: Path) -> tuple[Stage, list[str]]:
+    """Return a stage and its control sites, the leader first."""
+    stage = Stage(folder, chain(not_before_s=40_000))
+    stage.until("booked")
+    return stage, sorted(stage.world.fleet.sites, key=lambda site: site != stage.leader())
+
+
+def admitting(stage: Stage) -> list[str]:
+    """Return the sites that admit a job, once the leader has had time to change and has then stayed the same."""
+    stage.run(HOUR_S / 2)
+    terms = len(stage.all("elected"))
+    stage.run(HOUR_S)
+    assert len(stage.all("elected")) == terms <= 3
+    answers = {site: stage.ask(site, "submit", site, chain(site)) for site in stage.world.fleet.sites}
+    return sorted(site for site, answer in answers.items() if answer and answer.code == 201)
+
+
+@pytest.mark.parametrize("which", [0, 1], ids=["the leader", "another"])
+def test_a_site_that_hears_no_station_does_not_lead(tmp_path: Path, which: int) -> None:
+    stage, sites = led(tmp_path)
+    deaf = sites.pop(which)
+    drop(stage, lambda _, to: to == deaf)
+    assert admitting(stage) == sorted(sites)
+    assert not stage.world.machines[deaf].core.serving
+
+
+@pytest.mark.parametrize("peers", [1, 2, 3])
+def test_a_leader_that_is_cut_from_some_sites_gives_way_to_one_that_reaches_all(
+    tmp_path: Path, peers: int
+) -> None:
+    stage, (leader, *others) = led(tmp_path)
+    drop(stage, lambda *ends: leader in ends and not set(ends).isdisjoint(others[:peers]))
+    assert admitting(stage) == sorted([leader, *others])
+
+
+def test_a_leader_stays_if_no_site_reaches_more(tmp_path: Path) -> None:
+    stage, (leader, a, b, c, down) = led(tmp_path)
+    stage.strike("reboot", down, for_s=30_000)
+    drop(stage, lambda *ends: set(ends) in ({leader, a}, {b, c}))
+    assert admitting(stage) == sorted([leader, b, c])
+
+
+def test_no_product_waits_for_a_site_that_can_send_but_not_receive(tmp_path: Path) -> None:
+    jobs = [chain(f"job-{number}", lon=-170 + 40 * number) for number in range(8)]
+    stage = Stage(tmp_path, *jobs, gap_s=600)
+    stage.until("elected")
+    cluster, deaf = stage.world.cluster, stage.world.fleet.sites[2]
+    answers = cluster.answers
+    cluster.answers = lambda site: site != deaf and answers(site)
+    drop(stage, lambda _, to: to == deaf)
+    stage.run(6 * HOUR_S)
+    assert [record.status for record in stage.records()] == ["delivered"] * len(jobs)

@@ -122,6 +122,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a clock that was ahead](bug-clock-ahead-stopped-deliveries.md) | at low speeds it stopped all deliveries |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
+| [a site whose clock had been ahead failed jobs after it was put right](bug-clock-that-was-ahead.md) | a station whose clock is ahead is shut out |
 | [two sites that could not reach each other deposed each other for ever](bug-two-sites-depose-each-other.md) | claims are passed on, and the best-connected site leads |
 | [a site that could send but not receive took the lead and kept it](bug-deaf-site-leads.md) | being in touch means hearing each other |
 | [the clock ran on without a frozen or slow host](bug-clock-runs-without-its-host.md) | the clock's lease, and its slow start |

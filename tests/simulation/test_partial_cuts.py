@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.stage import Stage, chain
 
@@ -75,3 +76,20 @@ def test_no_product_waits_for_a_site_that_can_send_but_not_receive(tmp_path: Pat
     drop(stage, lambda _, to: to == deaf)
     stage.run(6 * HOUR_S)
     assert [record.status for record in stage.records()] == ["delivered"] * len(jobs)
+
+
+def test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_right(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("before"), shape="dense")
+    stage.until("delivered")
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    core = stage.world.machines[site].core
+    core.tell(stage.leader(), replace(core.heartbeat(), boot_s=stage.now_s + 24 * HOUR_S))
+    stage.strike("reboot", site, for_s=300)
+    stage.run(HOUR_S)
+    for number in range(4):
+        assert (
+            stage.ask(site, "submit", f"j{number}", chain(f"j{number}", lon=-170 + 80 * number)).code == 201
+        )
+    stage.run(4 * HOUR_S)
+    assert [record.status for record in stage.records()] == ["delivered"] * 5
+    assert [event["caller"] for event in stage.all("rejected")] == [site]

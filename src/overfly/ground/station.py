@@ -34,6 +34,8 @@ FORWARD_AGAIN_S = 1800
 MAX_UNSENT = 5000
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
+AHEAD_S = 10
+"""Another station's clock may be this far ahead, or by `SILENT_WALL_S` if that is more."""
 
 
 class StationCore(Agent):
@@ -56,6 +58,8 @@ class StationCore(Agent):
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
         self._to_report_holdings = InTurns(host, self._report_holdings)
+        self._ahead: set[str] = set()
+        """The stations whose clocks are ahead of this one's."""
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
@@ -78,7 +82,18 @@ class StationCore(Agent):
         except Implausible as error:
             self.host.reject("terrestrial", sender, str(error))
             return None
-        return message if self.awaits(sender, message) else None
+        if isinstance(message, msg.Heartbeat):
+            self._compare_clocks(message)
+        return message if sender not in self._ahead and self.awaits(sender, message) else None
+
+    def _compare_clocks(self, beat: msg.Heartbeat) -> None:
+        """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
+        ahead_s = max(beat.boot_s, beat.linked_s, beat.sent_s) - self.host.now()
+        if ahead_s <= max(AHEAD_S, SILENT_WALL_S * self.host.speed):
+            self._ahead.discard(beat.station)
+        elif beat.station not in self._ahead:
+            self._ahead.add(beat.station)
+            self.host.reject("terrestrial", beat.station, f"its clock is {ahead_s:.0f} s ahead of this one's")
 
     def awaits(self, sender: str, message: msg.Message) -> bool:
         """Return False for an answer unless it is from the station that was asked. Other messages come unasked."""
@@ -126,6 +141,7 @@ class StationCore(Agent):
             schedule=self._schedule.version,
             is_repair_behind=self.products.fetcher.is_behind,
             unheard=self.membership.unheard(),
+            sent_s=self.host.now(),
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:

@@ -74,6 +74,7 @@ class Heartbeat(_Message, frozen=True):
     """How many control sites the sender is in touch with, itself included. It counts only beside a `claim`."""
     heard_claim: HeardClaim | None = None
     """It is passed on for the control sites that cannot hear the claimant."""
+    sent_s: float = 0.0
 
 
 class BookedPasses(_Message, frozen=True):

@@ -1,0 +1,15 @@
+# A site whose clock had been ahead failed jobs after it was put right
+
+**How it showed (C16).** A site started with its clock a day ahead, and was restarted with the right time, as the guide says. Most jobs
+of the next hours failed.
+
+**Cause.** The leader kept the time at which that site said it had started. Everything that the site confirmed before then looked older
+than a restart, and did not count.
+
+**Fix.** A heartbeat bears the sender's time. A station takes nothing from another whose clock is well ahead of its own, until a
+heartbeat shows that it no longer is. The site with the wrong clock is then in touch with nobody, and so cannot be elected.
+
+**Test.** `test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_right`, in `tests/simulation/test_partial_cuts.py`.
+
+**Cost.** A new field in the heartbeat. A station whose clock is out by more than 10 mission seconds, and more than a second of wall time,
+counts as down.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.runtime.etcd.binary import find_etcd
 from tests.cluster.etcd_sites import Sites, is_alive, wait_until
 
 
@@ -44,6 +45,28 @@ def test_a_site_rejoins_while_another_stays_down_and_a_joiner_has_died(five: Sit
     five.check()
     five.kill("c")
     five.check()
+
+
+def test_a_site_whose_etcd_cannot_start_keeps_no_other_from_rejoining(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As on a disk that has no room for etcd's log."""
+    etcd, full, root = tmp_path / "etcd", tmp_path / "full", tmp_path / "sites"
+    fails = f'case "$*" in *{root}/a/*) [ -e "{full}" ] && exit 1;; esac'
+    etcd.write_text(f'#!/bin/sh\n{fails}\nexec "{find_etcd()}" "$@"\n')
+    etcd.chmod(0o755)
+    monkeypatch.setattr("tests.cluster.etcd_sites.find_etcd", lambda: etcd)
+    root.mkdir()
+    with Sites(root, 5) as sites:
+        sites.wait_for_writes(sites.names)
+        full.touch()
+        sites.kill("a")
+        sites.start("a")
+        wait_until(lambda: sites.events("a", "etcd_join_failed"), "a's failure to join")
+        for name in "bc":
+            sites.kill(name)
+            sites.start(name)
+            sites.wait_for_writes("bcde")
 
 
 def test_all_restart_with_only_one_good_copy_of_the_last_writes(five: Sites) -> None:

@@ -105,6 +105,9 @@ def test_a_member_stands_down_only_when_that_can_help(statuses: rules.Statuses, 
         ("b1 c1 d1 e1 a2?", {"a3": Phase.JOINING}, "remove a2"),
         ("b1 c1 d1 e1 b2?", {"b2": Phase.CAUGHT_UP}, "promote b2"),
         ("b1 c1 d1 e1 b2", {"b2": Phase.VOTING}, "remove b1"),
+        ("a1 c1 d1 e1 a2", {}, "remove a1"),
+        ("a1 c1 d1 e1 a2 b2", {"b2": Phase.VOTING}, "remove a1"),
+        ("a1 c1 d1 a2", {}, None),
     ],
 )
 def test_the_membership_never_falls_below_four_of_five(
@@ -113,6 +116,24 @@ def test_the_membership_never_falls_below_four_of_five(
     statuses = {site: replace(voter(f"{site}1"), quorate=True) for site in "cde"}
     statuses |= {label[0]: MemberStatus(phase, label) for label, phase in returned.items()}
     chosen = rules.next_change(members(membership), statuses, 5)
+    assert (chosen and f"{chosen.verb} {chosen.member.label}") == change
+
+
+@pytest.mark.parametrize(
+    ("membership", "tries", "change"),
+    [
+        ("b1 c1 d1 e1", {"a": 1}, "add b2"),
+        ("b1 c1 d1 e1 a2?", {"a": 1}, None),
+        ("b1 c1 d1 e1 a2?", {"a": 2}, "remove a2"),
+        ("b1 c1 d1 e1 a2?", {"a": 2, "b": 1}, None),
+    ],
+)
+def test_a_site_that_keeps_failing_to_join_gives_way(
+    membership: str, tries: dict[str, int], change: str | None
+) -> None:
+    statuses = {site: replace(voter(f"{site}1"), quorate=True) for site in "cde"}
+    statuses |= {site: MemberStatus(Phase.JOINING, f"{site}2") for site in "ab"}
+    chosen = rules.next_change(members(membership), statuses, 5, tries)
     assert (chosen and f"{chosen.verb} {chosen.member.label}") == change
 
 

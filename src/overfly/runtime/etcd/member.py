@@ -8,6 +8,7 @@ import asyncio
 import random
 import shutil
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -102,6 +103,8 @@ class Member:
         self._incarnation: Incarnation | None = None
         self._etcd: EtcdProcess | None = None
         self._doubtful_for_s, self._may_hand_over_s = DOUBTFUL_FOR_S, 0.0
+        self._tries: Counter[str] = Counter()
+        """How often this site has added a learner for each other one, since it last promoted one."""
         self._sockets = make_socket_folder()
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -272,6 +275,7 @@ class Member:
             etcd = self._etcd = EtcdProcess(self._binary, label, copy.folder, self._sockets, flags)
         except OSError as error:
             self._failure("etcd_died", f"it cannot be started: {error}")
+            self._retire_member()
             await asyncio.sleep(FAILED_START_PAUSE_S)
             return
         incarnation = self._incarnation = Incarnation(Client(self._sockets, self._sites), copy, start)
@@ -340,7 +344,7 @@ class Member:
         else:  # A join can fail merely because the membership changed at the same time.
             self._log("etcd_join_failed", reason=etcd.last_error())
         if not self._status.members:
-            self._status = replace(self._status, phase=Phase.LOOKING)
+            self._retire_member()  # Before the pause, so that another site can be the learner meanwhile.
             await asyncio.sleep(FAILED_START_PAUSE_S)
 
     async def _check(self, incarnation: Incarnation) -> None:
@@ -374,15 +378,19 @@ class Member:
 
         Only the leader's site does this.
         """
-        while change := rules.next_change(members, self._statuses, len(self._sites)):
+        while change := rules.next_change(members, self._statuses, len(self._sites), self._tries):
             # Refresh the site's status and then the membership, and go on only if they still call for the same change.
             await self._exchange.ask({change.member.site} & self._exchange.statuses.keys())
             if (
                 await client.members() != members
-                or rules.next_change(members, self._statuses, len(self._sites)) != change
+                or rules.next_change(members, self._statuses, len(self._sites), self._tries) != change
             ):
                 return
             await client.change(change)
+            if change.verb == "add":
+                self._tries[change.member.site] += 1
+            elif change.verb == "promote":
+                del self._tries[change.member.site]
             self._log("etcd_membership", change=change.verb, site=change.member.site)
             members = await client.members()
             self._status = replace(self._status, members=members)

@@ -47,6 +47,7 @@ answering.
 To Raft, standing down looks like a crash, which is always safe. Its timing affects only how soon service resumes.
 """
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from enum import Enum
 from typing import Literal, NamedTuple
@@ -215,25 +216,40 @@ def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtfu
     return "hopeless"
 
 
-def next_change(members: Sequence[MemberEntry], statuses: Statuses, sites: int) -> Change | None:
+def next_change(
+    members: Sequence[MemberEntry], statuses: Statuses, sites: int, tries: Mapping[str, int] | None = None
+) -> Change | None:
     """Return the next membership change needed to give every reachable site a voter, or None if none is due now.
 
     Voters that their sites have replaced are removed first, down to `min_voters`. That way the quorum survives even if
-    a newly promoted member dies.
+    a newly promoted member dies. A silent site keeps one voter, and no more: it has two if it died as it was promoted.
+
+    etcd allows only one learner at a time, and a site that can never catch up must not keep the others from being it.
+    `tries` says how often each site has been added since it was last promoted. Those with the fewest go first, and a
+    learner gives way to a site that has failed less often.
     """
+    tried = Counter(tries or {})
+    taken = {member.label for member in members}
+    waiting = [
+        s for s, status in statuses.items() if status.phase is Phase.JOINING and status.label not in taken
+    ]
+    first = min(waiting, key=lambda site: (tried[site], site), default=None)
+    voters = Counter(member.site for member in members if not member.learner)
     if count_voters(members) > min_voters(sites):
         for member in members:
             status = statuses.get(member.site)
-            if not member.learner and status is not None and status.label != member.label:
+            is_surplus = voters[member.site] > 1 if status is None else status.label != member.label
+            if is_surplus and not member.learner:
                 return Change("remove", member)
     for member in members:
-        if member.learner:  # etcd allows only one learner at a time, so an unreachable one must be removed.
+        if member.learner:
             status = statuses.get(member.site)
             if status is None or status.label != member.label:
                 return Change("remove", member)
-            return Change("promote", member) if status.phase is Phase.CAUGHT_UP else None
-    taken = {member.label for member in members}
-    for site, status in sorted(statuses.items()):
-        if status.phase is Phase.JOINING and status.label not in taken:
-            return Change("add", MemberEntry(status.label, site, member_id=0, learner=True))
-    return None
+            if status.phase is Phase.CAUGHT_UP:
+                return Change("promote", member)
+            gives_way = first is not None and tried[first] < tried[member.site] - 1
+            return Change("remove", member) if gives_way else None
+    if first is None:
+        return None
+    return Change("add", MemberEntry(statuses[first].label, first, member_id=0, learner=True))

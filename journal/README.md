@@ -122,6 +122,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a clock that was ahead](bug-clock-ahead-stopped-deliveries.md) | at low speeds it stopped all deliveries |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
+| [a changed fleet was accepted with jobs under way](bug-changed-fleet-not-refused.md) | every control site knows whether jobs are open |
+| [retiring a satellite crashed every leader](bug-retired-satellite-crashes-leaders.md) | what the records and the disks may still say of a node that is gone |
 | [a site that died as it was promoted left two dead voters](bug-two-voters-of-a-dead-site.md) | a silent site keeps only one voter |
 | [a site with a full disk kept the others from rejoining](bug-full-disk-hogs-the-learner.md) | sites take turns to be etcd's one learner |
 | [a site whose clock had been ahead failed jobs after it was put right](bug-clock-that-was-ahead.md) | a station whose clock is ahead is shut out |

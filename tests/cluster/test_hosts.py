@@ -145,6 +145,29 @@ def test_the_fleet_changes_between_jobs(hosts: Hosts, tmp_path: Path) -> None:
     assert [started.count(node) for node in ("new-000", "santiago", "punta-arenas", "a-000")] == [1, 1, 2, 3]
 
 
+def test_a_changed_fleet_is_refused_by_a_host_that_stopped_last_or_has_since_run_alone(
+    hosts: Hosts, tmp_path: Path
+) -> None:
+    """Such a host's site does not lead when it stops, but the job is still in the records."""
+    changed = tmp_path / "changed.toml"
+    changed.write_text(
+        hosts.fleet.read_text().replace('"punta-arenas", lat = -52.94', '"santiago", lat = -33.15')
+    )
+    hosts.start(*NAMES)
+    with hosts.client() as client:
+        client.submit(JOB | {"key": "waiting", "not_before_s": 30_000})
+    sites = set(HostBundle.open(hosts.bundles).fleet.sites)
+    last = eventually(lambda: next((n for n in NAMES if sites & set(hosts.status(n)["busy"])), None))
+    hosts.stop(*(name for name in NAMES if name != last))
+    eventually(lambda: not hosts.status(last)["serving"])
+    hosts.stop(last)
+    hosts.start(last)
+    assert all(sites & set(hosts.status(last)["busy"]) for _ in range(2))
+    hosts.stop(last)
+    command("cluster", "update", hosts.bundles, "--fleet", changed)
+    assert "jobs were under way" in command(*hosts.arguments(last), fails=True)
+
+
 def test_a_node_starts_alone(hosts: Hosts, tmp_path: Path) -> None:
     bundle = HostBundle.open(hosts.bundles)
     node, foreign = bundle.cluster.hosts[0].nodes[-1], bundle.cluster.hosts[1].nodes[-1]

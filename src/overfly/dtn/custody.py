@@ -127,9 +127,20 @@ class Custody:
         """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
 
     def resume(self) -> None:
-        """Send on the pieces that were in custody before a restart, and keep those of the trail for good."""
+        """Send on the pieces that were in custody before a restart, and keep those of the trail for good.
+
+        A node may have been retired meanwhile. A piece that was to go by way of it stays here.
+        """
+        known = {GROUND, *self._fleet.names} if self._store.jobs else set()
         for held in self._store.everything():
-            held.source_routes = [route for route in held.source_routes if not route.spare]
+            if held.other_holder not in known:
+                held.other_holder = ""
+            held.source_routes = [
+                route
+                for route in held.source_routes
+                if not route.spare
+                and known >= {route.origin, route.destination, *route.avoid, *(hop.to for hop in route.route)}
+            ]
             held.resting |= not held.source_routes
         self.forward(
             [self._transit(held, route) for held in self._store.everything() for route in held.source_routes]

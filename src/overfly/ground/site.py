@@ -77,6 +77,11 @@ class SiteCore(StationCore):
         return self.leader.vitals() if self.leader else Vitals()
 
     @property
+    def open_jobs(self) -> int | None:
+        """How many jobs the last leader that this site heard had open, or None if it has yet to hear one."""
+        return self.membership.lead.jobs if self.membership.lead else None
+
+    @property
     def leads(self) -> bool:
         return self.leader is not None
 
@@ -132,6 +137,7 @@ class SiteCore(StationCore):
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()
             )
         term, detector = self.leader.writer.term, self.leader.state.detector
+        beat = replace(beat, jobs=len(self.leader.jobs.controllers))
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 
     def _raise_alarm(self, alarm: msg.Alarm) -> None:

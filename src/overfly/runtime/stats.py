@@ -21,7 +21,7 @@ class Stat(IntEnum):
     A restarted fleet resumes after it.
     """
     JOBS = 5
-    """How many jobs the node has work or data for."""
+    """How many jobs the node has work or data for. A control site counts all that it last knew to be open."""
     RECORDS_LOST = 6
     """1 once a control site has reported that the job records are lost. It then starts without them."""
 

@@ -45,6 +45,10 @@ class _Unvacated(NamedTuple):
     since_s: dict[str, float]
     """The satellites concerned. Only a report after the time given can free the room, as data was still due."""
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self.since_s or len(self.passes))
+
 
 class Vacating:
     """The ended jobs that still have storage reserved."""
@@ -60,7 +64,10 @@ class Vacating:
     async def recover(self) -> None:
         """Reserve the storage that the records say was not yet vacated under the last leader."""
         async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
-            reservations = Reservations(entry.key.removeprefix(VACATING), entry.value)
+            # A node may have been retired since.
+            reservations = self._ledger.known_part(
+                Reservations(entry.key.removeprefix(VACATING), entry.value)
+            )
             self._jobs[reservations.owner] = self._unvacated(reservations, {})
             self._committer.release([reservations])
 
@@ -108,7 +115,7 @@ class Vacating:
         while self._state.term.is_open:
             await sleep(self._host, self._state.fleet.policy.transfers.vacate_check_s)
             lefts = {key: self._left(key, old) for key, old in self._jobs.items()}
-            changed = [key for key, left in lefts.items() if left is not self._jobs[key]]
+            changed = [key for key, left in lefts.items() if left is not self._jobs[key] or left.is_empty]
             self._ask(lefts.items())
             for first in range(0, len(changed), JOBS_PER_WRITE):
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
@@ -142,9 +149,7 @@ class Vacating:
             tuple(VACATING + r.owner for r in remaining if not r.packed),
         )
         self._committer.release(remaining)
-        self._jobs = {
-            key: left for key, left in (self._jobs | lefts).items() if left.since_s or len(left.passes)
-        }
+        self._jobs = {key: left for key, left in (self._jobs | lefts).items() if not left.is_empty}
 
     def _ask(self, lefts: Iterable[tuple[str, _Unvacated]]) -> None:
         """Tell each satellite that has owed an answer for a while which of its jobs have ended."""

@@ -34,6 +34,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.messages import MissedContact, Telecommand, Telemetry
+from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.trail import TOPICS, count_key
 from overfly.model.vetting import Implausible, check_telemetry
@@ -108,6 +109,7 @@ class Leader:
         lives = []
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
             lives.append(decode_live(entry.value))
+            self._check_fleet(lives[-1].plan)
             self.committer.adopt([lives[-1].plan])
             if len(lives) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
@@ -135,6 +137,17 @@ class Leader:
         self.term.spawn(self.jobs.vacating.watch)
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._savings.watch)
+
+    def _check_fleet(self, plan: Plan) -> None:
+        """Raise `Unavailable` if `plan` relies on something that the fleet no longer has. No site can then lead."""
+        known = self.committer.ledger.known_part(plan.reservations)
+        if known is not plan.reservations or not self.state.fleet.index.keys() >= plan.nodes():
+            reason = (
+                f"the fleet has changed while the job {plan.job} was under way; start all hosts with their earlier "
+                "bundles, and let the jobs end first"
+            )
+            self._host.log("failure", kind="fleet_changed", about=[], jobs=[], reason=reason)
+            raise Unavailable(reason)
 
     def vitals(self) -> Vitals:
         jobs, is_paused = self.jobs.controllers.values(), self.admissions.pause is not None

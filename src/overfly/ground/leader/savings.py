@@ -43,7 +43,8 @@ class Savings:
 
     async def recover(self) -> None:
         if self._state.fleet.power and (entry := await self._host.records.get(CANCELLED)):
-            self._state.cancelled.add(msgpack.decode(entry.value, type=list[StandingLink]), self._host.now())
+            links, nodes = msgpack.decode(entry.value, type=list[StandingLink]), self._state.fleet.index
+            self._state.cancelled.add([k for k in links if k.a in nodes and k.b in nodes], self._host.now())
 
     async def watch(self) -> None:
         """Review the crosslinks as their time draws near, for as long as this site leads."""

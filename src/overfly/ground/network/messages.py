@@ -75,6 +75,8 @@ class Heartbeat(_Message, frozen=True):
     heard_claim: HeardClaim | None = None
     """It is passed on for the control sites that cannot hear the claimant."""
     sent_s: float = 0.0
+    jobs: int = 0
+    """How many jobs the leader has open."""
 
 
 class BookedPasses(_Message, frozen=True):

@@ -64,7 +64,10 @@ class Status(Struct, frozen=True):
     serving: list[str]
     """The control sites on this host that know of a leader."""
     busy: list[str]
-    """The nodes that still have work or data for a job. Satellites that are down are left out."""
+    """The nodes that still have work or data for a job. Satellites that are down are left out.
+
+    A control site is busy if a job was open when it last heard a leader.
+    """
     crashes: int
     restored: datetime | None = None
     """When the cluster was last restored from a backup, according to the cluster file that this host started with."""
@@ -84,12 +87,15 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
     with ExitStack() as held:
         claim(data, folders, held)
         check_format(data, folders)
-        start_s = max(_left_at_s(data / STATUS, bundle), bundle.cluster.mission_s(time.time()))
+        left = _last_status(data / STATUS, bundle)
+        start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
         for site in set(names) & set(bundle.fleet.sites):
             if not (data / STATUS).exists() and not folders.node(site).exists():
                 mark_new(folders.node(site) / RECORDS_FOLDER)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
+        for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
+            supervisor.stats[site, Stat.JOBS] = 1
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
@@ -127,15 +133,15 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     return Deployment(fleet, bundle.cluster.layout(fleet), folders, token, etcd, workers, bundle.credentials)
 
 
-def _left_at_s(path: Path, bundle: HostBundle) -> float:
-    """Return the mission time at which the host last stopped, from its status file at `path`, or 0 if there is none.
+def _last_status(path: Path, bundle: HostBundle) -> Status | None:
+    """Return the host's status when it last stopped, from the file at `path`, or None if there is none.
 
     Raises `InputError` if the file is damaged, if it and `bundle` are from different restores, or if the fleet has
     changed while jobs were under way.
     """
     mend_from_spare(path)
     if not path.exists():
-        return 0.0
+        return None
     try:
         status = msgspec.json.decode(path.read_bytes(), type=Status)
     except UNDECODABLE as error:
@@ -154,7 +160,7 @@ def _left_at_s(path: Path, bundle: HostBundle) -> float:
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
             "start all hosts with their earlier bundles, and let the jobs end first"
         )
-    return status.mission_s
+    return status
 
 
 class _HostRun:

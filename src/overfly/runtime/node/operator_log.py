@@ -45,6 +45,7 @@ _ERROR_KINDS = (
     "damaged",
     "cannot_start",
     "cannot_write",
+    "fleet_changed",
 )
 _TOLD_BY_INCIDENTS = (
     "missed_contact",

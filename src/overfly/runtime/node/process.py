@@ -195,7 +195,10 @@ class NodeProcess:
             if beat % round(scrub_wall_s / BEAT_WALL_S) == 0:
                 host.disk.scrub()
             stats[name, Stat.SERVING] = isinstance(core, SiteCore) and core.serving
-            stats[name, Stat.JOBS] = len(core.jobs())
+            # A site that has yet to hear a leader knows no better than it did before it started.
+            open_jobs = core.open_jobs if isinstance(core, SiteCore) else 0
+            known = stats[name, Stat.JOBS] if open_jobs is None else open_jobs
+            stats[name, Stat.JOBS] = max(known, len(core.jobs()))
             stats[name, Stat.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
 
     async def _watch_backlog(self, site: SiteCore) -> None:

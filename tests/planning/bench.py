@@ -72,8 +72,9 @@ class Bench:
         self.ledger = self.planner.ledger
 
     def ask(self, request: PlanRequest) -> Plan | Refusal:
-        before = [array.copy() for array in self.ledger.timelines[:2]]
+        window, before = self.ledger.window, [array.copy() for array in self.ledger.timelines[:2]]
         answer = self.planner.plan(request)
+        self.ledger.move_to(window)
         assert all(map(np.array_equal, before, self.ledger.timelines[:2])), "planning changed the ledger"
         if isinstance(answer, Plan):
             self.validator.add(request, answer)

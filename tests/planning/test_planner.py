@@ -12,7 +12,7 @@ from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning import planner, refusals
 from overfly.planning.placement.draft import Draft
-from overfly.resources.timelines import BIN_S, BINS
+from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, Row, to_array
 from tests.fleets import small, small_contacts
 from tests.planning.bench import HOUR_S, Bench, dags, small_with, tiled
 
@@ -138,6 +138,18 @@ def test_plans_hold_across_the_end_of_the_ring_and_a_rebuilt_ledger_agrees() -> 
         assert rebuilt.ledger.fits([plan.reservations])
         rebuilt.ledger.apply([plan.reservations])
     assert rebuilt.admit(tiled("next", 3), now_s + 2000) == bench.admit(tiled("next", 3), now_s + 2000)
+
+
+@pytest.mark.parametrize("laps", [1, 2, 16])
+def test_orders_for_later_days_leave_the_plan_of_a_job_for_today_as_it_is(laps: int) -> None:
+    """With the same seconds of the ring, they would have every satellite's storage."""
+    today, bench = tiled("today", 3), Bench()
+    stores = [bench.ledger.resources.number[f"{satellite.name}/store/0"] for satellite in small().satellites]
+    from_s = laps * BINS * BIN_S
+    rows = [Row(store, from_s, from_s + 9 * HOUR_S, FULL, HOLD, 0) for store in stores]
+    bench.ledger.apply([bench.ledger.pack("later", to_array(rows))])
+    assert bench.admit(today) == Bench().admit(today)
+    assert isinstance(bench.submit(replace(tiled("then", 3), not_before_s=from_s)), Refusal)
 
 
 def test_under_overload_an_urgent_job_fits_where_a_routine_one_does_not() -> None:

@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -151,3 +152,34 @@ def test_only_its_own_job_may_use_again_the_room_that_is_to_be_vacated() -> None
     assert ledger.fits([ledger.pack("a", np.array([vacating, holding], np.int32))])
     change = [ledger.pack(job, np.array([row], np.int32)) for job, row in (("a", vacating), ("b", holding))]
     assert not ledger.fits(change)
+
+
+@pytest.mark.parametrize("laps", [1, 2, 4, 8, 16, 19])
+def test_what_is_reserved_days_ahead_takes_nothing_from_today(laps: int) -> None:
+    def using(owner: str, from_s: int) -> Reservations:
+        return reserve(owner, (LINK, from_s, from_s + 100), (STORE, from_s, from_s + 9000, FULL))
+
+    ledger, later_s = Ledger(small()), 1000 + laps * RING_S
+    ledger.apply([using("later", later_s)])
+    assert ledger.fits([using("today", 1000)])
+    ledger.apply([using("today", 1000)])
+    assert not ledger.fits([using("third", 1050)]) and not ledger.fits([using("third", later_s + 50)])
+    ledger.apply([Reservations("later"), Reservations("today")])
+    assert not ledger.timelines.busy.any() and not ledger.timelines.level.any()
+
+
+def test_storage_for_a_year_meets_all_that_it_overlaps_and_nothing_else() -> None:
+    ledger, year_s, day_s = Ledger(small()), 366 * 86_400, 86_400
+    ledger.apply([reserve("later", (STORE, 20 * day_s, 21 * day_s, FULL // 2))])
+    assert not ledger.fits([reserve("long", (STORE, 9000, year_s, FULL))])
+    ledger.apply([reserve("long", (STORE, 9000, year_s, FULL // 2)), Reservations("later")])
+    for from_s, fits in ((0, True), (100 * day_s, False), (300 * day_s, False), (year_s + BIN_S, True)):
+        assert ledger.fits([reserve("short", (STORE, from_s, from_s + 600, FULL))]) == fits
+
+
+def test_the_window_is_short_again_once_no_job_is_far_ahead() -> None:
+    ledger = Ledger(small())
+    ledger.apply([reserve("today", (LINK, 0, 10)), reserve("later", (LINK, 9 * RING_S, 9 * RING_S + 10))])
+    ledger.apply([Reservations("today"), Reservations("later")])
+    ledger.apply([reserve("next", (LINK, 2 * RING_S, 2 * RING_S + 10))])
+    assert len(ledger.timelines.busy) == BINS

@@ -228,9 +228,12 @@ def _memory(machine: Machine) -> dict[str, object]:
 
 
 def _equal(a: Ledger, b: Ledger) -> bool:
-    return np.array_equal(a.timelines.busy, b.timelines.busy) and np.array_equal(
-        a.timelines.level, b.timelines.level
-    )
+    """Only `b` is touched. A window has all that its own ledger holds, so `b` may hold no other job."""
+    own = b.window
+    b.move_to(a.window)
+    is_equal = all(map(np.array_equal, a.timelines[:2], b.timelines[:2]))
+    b.move_to(own)
+    return is_equal and (own == a.window or a.held.keys() == b.held.keys())
 
 
 def _rank(status: str) -> int:

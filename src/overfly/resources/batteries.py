@@ -18,7 +18,7 @@ from overfly.orbits.kernel import Floats
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import CAMERA, PROCESSOR, TRANSMITTER
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import BIN_S, BINS, NEVER, Ints
+from overfly.resources.timelines import BIN_S, NEVER, Ints
 
 _CHUNK_BINS, _CHUNKS = 64, 64
 """The standing drain is worked out a chunk at a time, and kept in a ring buffer of three days."""
@@ -90,7 +90,8 @@ class Batteries:
     def drains_wh(self, at_bin: int) -> Floats:
         """Return each satellite's drain in one bin."""
         self._cover(at_bin, at_bin)
-        return _drains_wh(self._books, self._ledger.timelines.busy, at_bin)
+        with self._ledger.covering(at_bin * BIN_S, at_bin * BIN_S):
+            return _drains_wh(self._books, self._ledger.timelines.busy, at_bin)
 
     def _fails_s(self, satellite: int, start_s: int, end_s: int, share: float = 1.0) -> int:
         first, last = max(start_s // BIN_S, self.first_bin), max((end_s - 1) // BIN_S, self.first_bin)
@@ -133,7 +134,9 @@ def _drain_wh(books: _Books, busy: NDArray[np.uint64], satellite: int, at: int) 
         if resource >= 0:
             # Time on the radio within a standing pass is in the standing drain already.
             paid = books.passing[at % _RING, satellite] if i == 2 else np.uint64(0)
-            drain_wh += books.second_wh[satellite, i] * _seconds(busy[at % BINS, resource] & ~paid)
+            drain_wh += books.second_wh[satellite, i] * _seconds(
+                busy[tl.cell(at, len(busy)), resource] & ~paid
+            )
     return drain_wh
 
 

@@ -110,7 +110,8 @@ class FlightLog:
 
     def allows(self, change: Sequence[Reservations]) -> bool:
         self.catch_up()
-        return self.limits.allow(change)
+        with self._ledger.covering(self._now(), self._now()):
+            return self.limits.allow(change)
 
     def before(self, change: Sequence[Reservations]) -> None:
         """Remember what `change` is about to take out of the ledger, as far as it has begun."""

@@ -1,7 +1,7 @@
 """The use of every resource over time, and the compiled functions that reserve it.
 
-- Time is in whole seconds, in a ring buffer of 36 hours. Two times that far apart share a cell, which can only make a
-  resource look busier.
+- Time is in whole seconds. The arrays are ring buffers that hold one *window* of time, with a cell for each of its
+  bins. What lies outside the window is not entered, so no two times share a cell. See `window.py`.
 - An exclusive resource, such as a camera, has one bit for each second.
 - A shared resource, such as storage, has a *level* for each bin of time: how much is reserved, in parts of `FULL`.
 - A reservation is one row of integers. Adding and removing rows commute, so replicas agree in any order.
@@ -24,7 +24,7 @@ Rows = NDArray[np.int32]
 BIN_S = energy.BIN_S
 """The length of a time bin in seconds. At one bit a second, an exclusive resource's bin is one 64-bit word."""
 BINS = 2048
-"""The number of time bins in the ring buffer, which covers 36 hours."""
+"""The number of time bins in the shortest window, which covers 36 hours. Every window has a power of two."""
 FULL = 1_000_000
 NEVER = 2**31 - 1
 
@@ -98,8 +98,16 @@ class Timelines(NamedTuple):
     """The undo log: the trial reservations, oldest first."""
     log_length: Ints
     """The number of rows in use in `log`, as an array of one element so that compiled code can change it."""
+    first_bin: int = 0
+    """The time bin with which the window begins."""
     headroom: int = 0
     """How much of each shared resource trial reservations must leave free, in parts of `FULL`."""
+
+
+@njit(cache=True, inline="always")
+def cell(at: int, bins: int) -> int:
+    """Return where time bin `at` is kept in a ring buffer of this many `bins`."""
+    return at & (bins - 1)
 
 
 @njit(cache=True, inline="always")
@@ -118,7 +126,7 @@ def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: in
     while from_s + length_s <= limit_s:
         end_s = from_s + length_s
         for word in range((end_s - 1) // BIN_S, from_s // BIN_S - 1, -1):
-            taken = busy[word % BINS, resource] & _bits(word, from_s, end_s)
+            taken = busy[cell(word, len(busy)), resource] & _bits(word, from_s, end_s)
             if taken:
                 from_s = (word + 1) * BIN_S - int(np.int64(leading_zeros(taken)))  # type: ignore[call-arg]
                 break
@@ -141,17 +149,27 @@ def first_gap_among(
 
 
 @njit(cache=True, inline="always")
-def _bins(start_s: int, end_s: int) -> tuple[int, int, int]:
-    """Return the time bins of a span: the first, the one after its last, and how many more follow from bin 0."""
-    first = start_s // BIN_S % BINS
-    end = first + min((end_s - 1) // BIN_S + 1 - start_s // BIN_S, BINS)
-    return first, max(first, min(end, BINS)), max(end - BINS, 0)
+def _within(first_bin: int, bins: int, start_s: int, end_s: int) -> tuple[int, int]:
+    """Return the first time bin of a span that is in the window, and the one after the last."""
+    return max(start_s // BIN_S, first_bin), min((end_s - 1) // BIN_S + 1, first_bin + bins)
+
+
+@njit(cache=True, inline="always")
+def _cells(first_bin: int, bins: int, start_s: int, end_s: int) -> tuple[int, int, int]:
+    """Return the cells of a span: the first, the one after its last, and how many more follow from cell 0."""
+    low, high = _within(first_bin, bins, start_s, end_s)
+    first = cell(low, bins)
+    end = first + high - low
+    return first, max(first, min(end, bins)), max(end - bins, 0)
 
 
 @njit(cache=True)
-def has_room(level: NDArray[np.int32], resource: int, start_s: int, end_s: int, parts: int) -> bool:
+def has_room(
+    level: NDArray[np.int32], first_bin: int, resource: int, start_s: int, end_s: int, parts: int
+) -> bool:
+    """Return whether `parts` more would fit. The span may end beyond the window, since no level rises there."""
     # Storage is reserved for hundreds of bins. Loops that only count up, without an exit, are vectorised.
-    first, end, wrapped = _bins(start_s, end_s)
+    first, end, wrapped = _cells(first_bin, level.shape[1], start_s, end_s)
     most = np.int32(0)
     for at in range(np.uint64(first), np.uint64(end)):
         most = max(most, level[resource, at])
@@ -163,18 +181,19 @@ def has_room(level: NDArray[np.int32], resource: int, start_s: int, end_s: int, 
 @njit(cache=True)
 def apply(timelines: Timelines, rows: Rows, sign: int) -> None:
     """Add the reservations if `sign` is 1, and remove them if it is -1."""
-    busy, level = timelines.busy, timelines.level
+    busy, level, first_bin, bins = timelines.busy, timelines.level, timelines.first_bin, len(timelines.busy)
     for i in range(len(rows)):
         resource, start_s, end_s, parts = rows[i, RESOURCE], rows[i, START], rows[i, END], rows[i, PARTS]
         if parts:
-            first, end, wrapped = _bins(start_s, end_s)
+            first, end, wrapped = _cells(first_bin, bins, start_s, end_s)
             for at in range(np.uint64(first), np.uint64(end)):
                 level[resource, at] += sign * parts
             for at in range(np.uint64(wrapped)):
                 level[resource, at] += sign * parts
         else:
-            for word in range(start_s // BIN_S, (end_s - 1) // BIN_S + 1):
-                busy[word % BINS, resource] ^= _bits(word, start_s, end_s)
+            first, end = _within(first_bin, bins, start_s, end_s)
+            for word in range(first, end):
+                busy[cell(word, bins), resource] ^= _bits(word, start_s, end_s)
 
 
 @njit(cache=True)
@@ -196,7 +215,7 @@ def try_reserve(
         if first_gap(timelines.busy, resource, start_s, end_s - start_s, end_s) == NEVER:
             return False
     elif not flags & SUNK and not has_room(
-        timelines.level, resource, start_s, end_s, parts + timelines.headroom
+        timelines.level, timelines.first_bin, resource, start_s, end_s, parts + timelines.headroom
     ):
         return False
     for column, value in enumerate((resource, start_s, end_s, parts, purpose, step, flags)):

@@ -8,7 +8,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.overview import LinkLoad, Load, StoreLoad
 from overfly.resources.kinds import STORE, TRANSMITTER
 from overfly.resources.ledger import Ledger
-from overfly.resources.timelines import BIN_S, BINS, FULL
+from overfly.resources.timelines import BIN_S, FULL
 
 AHEAD_S = 1800
 CARRYING_AHEAD_S = 300
@@ -39,7 +39,9 @@ def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -
         )
 
     bins = np.arange(int(now_s) // BIN_S, int(until_s) // BIN_S + 1)
-    levels = ledger.timelines.level[np.ix_(ledger.resources.first[STORE, :satellites], bins % BINS)] / FULL
+    with ledger.covering(now_s, until_s):
+        cells = ledger.window.cells(now_s, until_s)
+        levels = ledger.timelines.level[np.ix_(ledger.resources.first[STORE, :satellites], cells)] / FULL
     stores = tuple(
         StoreLoad(names[i], max(now_s, float(bins[levels[i].argmax()] * BIN_S)), float(levels[i].max()))
         for i in _greatest(levels.max(axis=1))

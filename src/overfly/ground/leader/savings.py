@@ -102,7 +102,9 @@ class Savings:
             return False
         gone = {({k.a, k.b} - {name}).pop() for k in (link, *state.cancelled.links) if _has(k, name, link)}
         others = [c for c in state.contacts.of(name, link.start_s, link.end_s) if c.peer not in gone]
-        return bool(others) and has_room(ledger.timelines.level, queue, start_s, end_s, FULL)
+        return bool(others) and has_room(
+            ledger.timelines.level, ledger.window.first, queue, start_s, end_s, FULL
+        )
 
 
 def _has(link: StandingLink, end: str, during: StandingLink) -> bool:

@@ -86,7 +86,7 @@ def can_store(
     if node >= net.satellites:
         return True
     needs = parts_of(size_mb, net.parts_per_mb[node]) + timelines.headroom
-    return has_room(timelines.level, net.resources[STORE, node], from_s, until_s, needs)
+    return has_room(timelines.level, timelines.first_bin, net.resources[STORE, node], from_s, until_s, needs)
 
 
 @njit(cache=True, inline="always")

@@ -352,7 +352,9 @@ def search(
         paid_s += net.hop_cost_s
         transmitter, store = resources[TRANSMITTER, node], resources[STORE, node]
         parts = parts_of(size_mb, parts_per_mb[node]) + timelines.headroom
-        if is_relay and not has_room(level, store, tree[node, SINCE], net.hold_until_s, parts):
+        if is_relay and not has_room(
+            level, timelines.first_bin, store, tree[node, SINCE], net.hold_until_s, parts
+        ):
             continue
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
         for c in range(low, first[node + 1]):
@@ -381,7 +383,9 @@ def search(
                 continue
             if goal == ANY_NEIGHBOUR:
                 needs = parts_of(size_mb, parts_per_mb[peer]) + timelines.headroom
-                if not has_room(level, resources[STORE, peer], since_s, net.hold_until_s, needs):
+                if not has_room(
+                    level, timelines.first_bin, resources[STORE, peer], since_s, net.hold_until_s, needs
+                ):
                     continue
             is_goal = goal in (peer, ANY_NEIGHBOUR) or (goal == ground and wanted[peer])
             size = _enter(tree, reached, frontier, size, peer, peer_key, is_goal)

@@ -12,6 +12,7 @@ from overfly.model.job import Job, Step
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning import planner, refusals
 from overfly.planning.placement.draft import Draft
+from overfly.planning.tier import first_span_s
 from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, Row, to_array
 from tests.fleets import small, small_contacts
 from tests.planning.bench import HOUR_S, Bench, dags, small_with, tiled
@@ -250,3 +251,10 @@ def test_a_dense_fleet_routes_far_less_for_a_job_that_needs_a_thorough_search(
         return sum(thorough)
 
     assert 0 < 3 * routed(10) < routed(1)
+
+
+def test_the_shortest_horizon_that_a_fleet_file_accepts_leads_to_an_answer() -> None:
+    search = replace(small().policy.search, horizons_s=(1,))
+    fleet = replace(small(), policy=replace(small().policy, search=search))
+    assert first_span_s(fleet, 0) > 0, "it would be doubled for ever"
+    assert isinstance(Bench(fleet).submit(tiled("a", 1)), Plan | Refusal)

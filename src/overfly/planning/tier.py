@@ -33,10 +33,13 @@ class Times(NamedTuple):
 
 
 def first_span_s(fleet: Fleet, number: int) -> int:
-    """Return for how many seconds tier `number` computes access windows at first. A larger fleet needs fewer."""
+    """Return for how many seconds tier `number` computes access windows at first. A larger fleet needs fewer.
+
+    It is never 0, since the span is doubled until it is long enough.
+    """
     policy = fleet.policy.search
     sparseness = policy.reference_satellites / len(fleet.satellites)
-    return int(0.7 * policy.horizons_s[number] * min(max(sparseness, 0.15), 1))
+    return max(1, int(0.7 * policy.horizons_s[number] * min(max(sparseness, 0.15), 1)))
 
 
 class Tier:

@@ -80,7 +80,9 @@ class Expectations:
         if crosslink == down == 1:
             return table
         shares = np.where(table.peer < len(self._fleet.satellites), crosslink, down)
-        return table._replace(mbps=table.mbps * shares)
+        mbps = table.mbps * shares
+        mbps.flags.writeable = False  # As in every table. Otherwise numba would compile each function again.
+        return table._replace(mbps=mbps)
 
     def _rate_share(self, kind: LinkKind) -> float:
         rate = self._performance.link_rate.get(kind, AS_DECLARED)

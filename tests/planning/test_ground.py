@@ -177,3 +177,16 @@ def test_a_job_leaves_a_line_that_others_have_booked_to_those_who_gain_more_from
         return sum(aggregator(plan) == "mingenew" for plan in plans)
 
     assert 0 < merged_on_the_ground(StationPolicy()) < merged_on_the_ground(StationPolicy(line_time=0))
+
+
+@pytest.mark.parametrize(
+    "size_mb", [600, 3000, 9000], ids=["hours in orbit", "days in orbit", "a large tile"]
+)
+@pytest.mark.parametrize("tiles", [1, 4])
+def test_a_step_that_only_a_station_can_run_in_time_is_admitted(size_mb: float, tiles: int) -> None:
+    fleet = small_ground()
+    ops = fleet.ops | {"orthorectify": replace(fleet.ops["orthorectify"], mb_per_s=0.02)}
+    fleet = replace(fleet, ops=ops, ground=replace(fleet.ground, speedup=1000))
+    for lon in range(-170, 180, 90):
+        plan = Bench(fleet).admit(tiled("a", tiles, lon=lon, size_mb=size_mb))
+        assert all(fleet.is_station(task.node) for task in plan.tasks if task.op == "orthorectify")

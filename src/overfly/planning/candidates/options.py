@@ -96,7 +96,9 @@ def list_options(tier: Tier, work: Work, scenes: list[Scene]) -> list[Group]:
         if group.typical and group.captures:
             group.captures = _worth_evaluating(tier, group, group.typical, gathered_s)
             group.captures += _offloaded(tier, group, group.typical, gathered_s + _OFFLOAD_SLACK_S)
-            group.captures.sort(key=lambda opportunity: opportunity.ready_s)
+        if group.typical and tier.is_thorough:
+            group.captures += _only_elsewhere(tier, group, group.typical)
+        group.captures.sort(key=lambda opportunity: opportunity.ready_s)
     return groups
 
 
@@ -156,8 +158,34 @@ def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[
 
     That is of use only if the tile is ready by `by_s`, and about as soon as the capturing satellite finishes its last.
     """
+    if tier.problem.is_large(tile.size_mb):
+        return []
+    limits_s = {o.option: min(o.ready_s + 100, by_s) for o in group.captures}
+    return _offloads(tier, group, tile, limits_s)
+
+
+def _only_elsewhere(tier: Tier, group: Group, tile: TilePipeline) -> list[Opportunity]:
+    """Return the opportunities to offload a tile from the early overflights that have none so far.
+
+    Their satellites could not finish the tile in time, but a quicker node may. Without one, nothing is looked for.
+    """
+    problem, used = tier.problem, {o.option.flight for o in group.captures}
+    speedups = np.where(problem.stations.processors > 0, problem.stations.speedup, 0)
+    flights = list(enumerate(group.flights.satellite.tolist()))
+    wanted = int(tier.effort * problem.policy.search.opportunities_per_tile * (len(group.branches) + 1)) + 1
+    is_large = problem.is_large(tile.size_mb)
+    limits_s = {
+        Option(group.number, node, flight): tier.limit_s
+        for flight, node in flights[:wanted]
+        if (is_large or flight not in used) and speedups[node] < speedups.max()
+    }
+    return _offloads(tier, group, tile, limits_s)
+
+
+def _offloads(tier: Tier, group: Group, tile: TilePipeline, limits_s: dict[Option, int]) -> list[Opportunity]:
+    """Return the opportunities to offload the tile that each of these options captures, to be ready by its limit."""
     graph, steps, found = tier.problem.graph, tile.step_ids, []
-    if not steps or tier.problem.is_large(tile.size_mb):
+    if not steps or not limits_s:
         return []
     done_s = np.cumsum(graph.slots_s(steps)) - graph.slots_s(steps)
     halfway = int(np.abs(done_s - graph.slots_s(steps).sum() / 2).argmin())
@@ -166,8 +194,8 @@ def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[
     places = (cut for cut in (first, max(first, halfway)) if cut < len(steps))
     cuts = {cut: (graph.slots_s(steps[:cut]), _Offload(tier, steps[cut:])) for cut in places}
     firsts_s = group.flights.start_s.min(axis=1)
-    for option, busy_until_s in {o.option: o.ready_s for o in group.captures}.items():
-        node, limit_s = option.node, min(busy_until_s + 100, by_s)
+    for option, limit_s in limits_s.items():
+        node = option.node
         camera, capture_s = tier.net.resources[CAMERA, node], tier.problem.capture_s[node]
         captured_s = (
             first_gap(tier.timelines.busy, camera, firsts_s[option.flight], capture_s, limit_s) + capture_s
@@ -220,7 +248,9 @@ class _Offload:
         self._tier, self._batches_mb = tier, problem.batches_mb(graph.reads(steps))
         self.load = Load(graph.slots_s(steps), graph.size_mb([*graph.reads(steps), *steps]))
         self._buffer_s = graph.buffer_after_s(graph.reads(steps))
-        self._work_s = int(self.load.steps_s.sum())
+        quickest = problem.stations.speedup[problem.stations.processors > 0].max(initial=1)
+        self._work_s = int(self.load.steps_s.sum() / (quickest if tier.is_thorough else 1))
+        """The least time that the work takes. The quick tier saves effort by taking that to be the usual time."""
         self._net = tier.net._replace(max_nodes=_OFFLOAD_NODES)
         self._timelines = tier.timelines._replace(headroom=max(tier.timelines.headroom, _OFFLOAD_HEADROOM))
 

@@ -135,3 +135,15 @@ def test_the_overview_and_the_incidents_have_what_satellites_reported(tmp_path: 
     for failure in from_orbit:
         noticed_s = [event["t"] for event in stage.all("failure", node=failure.witness)]
         assert failure.noticed_s in noticed_s and failure.heard_s > failure.noticed_s
+
+
+def test_a_job_that_is_refused_for_planned_outages_is_told_so(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=3600))
+    stage.run(100)
+    for i, station in enumerate(stage.world.fleet.stations):
+        assert (
+            answer(stage, service(stage).announce(PlannedOutage(station.name, 900 + 300 * i, 120))).code
+            == 201
+        )
+    reason = stage.until("refused")["reason"]
+    assert "planned outage" in reason and "commanded" not in reason

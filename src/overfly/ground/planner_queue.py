@@ -20,6 +20,7 @@ from overfly.model.future import Future
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal, Refusal
 from overfly.model.ports import SiteHost
+from overfly.planning import refusals
 
 MakeRequest = Callable[[float], PlanRequest]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
@@ -154,6 +155,7 @@ class PlannerQueue:
         # The rest of the guard is for a write that is slower than expected.
         stale_s = self._state.fleet.settings.command_guard_s / 2
         will_be_out: set[str] = set()
+        clashed: set[str] = set()
         survey, moves_take_s, planning_s = Proposal(), 0.0, 0.0
         for tries in range(self._policy.max_tries):
             if not self._state.term.is_open:
@@ -175,7 +177,7 @@ class PlannerQueue:
                 survey, moves_take_s = proposal, _MOVES_TAKE * (host.now() - asked_s)
                 continue
             if isinstance(plan := proposal.answer, Refusal):
-                return plan
+                return replace(plan, reason=refusals.for_outages(plan, clashed)) if clashed else plan
             if too_large := refusal_for_size(plan):
                 return too_large
             if plan.delivery_s > by_s:
@@ -190,6 +192,7 @@ class PlannerQueue:
                 if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.
                     will_be_out |= outages.during(asked_s, plan.delivery_s)
                 will_be_out |= crossed
+                clashed |= crossed
             elif any(self._state.cancelled.are_used_by(new, host.now()) for new in change.plans):
                 continue
             elif not commit:

@@ -1,16 +1,18 @@
 """Explains to the analyst why a job was refused. If a plan exists but is late, the reason is its longest delay."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
-from overfly.model.plan import Plan
+from overfly.model.plan import Plan, Refusal
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.tier import CAMERAS, ENERGY, LINES, LINKS, PASSES, PROCESSORS, STORAGE, TURNS
 from overfly.resources.timelines import Ints
 
 _MAX_PIECES = 200_000
 """The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
+_MAX_NAMED = 6
 NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
 NO_STORAGE = "the satellites that could hold its data have too little storage left"
 _SHORTAGE = {
@@ -92,6 +94,14 @@ def no_access(capture: Step) -> str:
     terms += "" if view is None else f" at most {view:g} degrees off nadir"
     terms += " within its window and" if capture.window else ""
     return f"no satellite can be commanded in time to image '{capture.id}'{terms} before the deadline"
+
+
+def for_outages(refusal: Refusal, nodes: Collection[str]) -> str:
+    """Return the reason for a job that had a plan, but has this `refusal` once it keeps clear of planned outages."""
+    named = ", ".join(sorted(nodes)[:_MAX_NAMED]) + (" and others" if len(nodes) > _MAX_NAMED else "")
+    reason = f"it would need nodes that have a planned outage before it is done ({named})"
+    is_for_load = refusal.retry_after_s is not None or refusal.reason == NO_MARGIN
+    return f"{reason}, and without those {refusal.reason}" if is_for_load else reason
 
 
 def too_large(graph: JobGraph, fleet: Fleet) -> str | None:

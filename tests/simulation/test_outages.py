@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 import pytest
 
+from overfly.ground.estimation.outages import MARGIN_S
 from overfly.ground.service.operators import OperatorService
 from overfly.model.future import Future
 from overfly.model.incident import Incidents
@@ -147,3 +148,23 @@ def test_a_job_that_is_refused_for_planned_outages_is_told_so(tmp_path: Path) ->
         )
     reason = stage.until("refused")["reason"]
     assert "planned outage" in reason and "commanded" not in reason
+
+
+def test_commands_that_are_held_back_use_no_contact_that_opened_during_an_outage(tmp_path: Path) -> None:
+    """The outage is over, with its margin, when the commands leave."""
+    jobs = [chain(f"j{i}", lon=-140 + 35 * i, not_before_s=9000) for i in range(4)]
+    calm = Stage(tmp_path / "calm", *jobs)
+    calm.run(SUBMITTED_S + 60)
+    plan, hop = next(
+        (plan, hop)
+        for plan in (calm.plan(job["key"]) for job in jobs)
+        for way in plan.command_routes.values()
+        for hop in way.route
+        if hop.opens_s + 20 + MARGIN_S < plan.uplink_s
+    )
+    stage, until_s = Stage(tmp_path / "outage", *jobs), hop.opens_s + 10
+    stage.run(100)
+    take_out(stage, hop.to, until_s - 1500, 1500)
+    assert stage.keeps_every_promise().figures["delivered"] == len(jobs)
+    (booked,) = stage.all("booked", job=plan.job)
+    assert hop.to not in booked["spans"] or booked["spans"][hop.to][0] >= until_s

@@ -4,11 +4,14 @@
   loses the node's commands, and while a node is down ground control trusts no plan that counts on its return.
 - A relay or a station is needed until the last piece has passed through it. A node that runs a step or keeps a copy is
   needed until the delivery.
+- Both ends of a contact are needed from when it opens, even if that is before the plan's commands leave. A contact that
+  one end has missed counts as broken for all of its length.
 - An announcement is not a fault. It makes no node count as down, and excuses no late job.
 """
 
 import math
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from msgspec import msgpack
 
@@ -22,8 +25,12 @@ MARGIN_S = 120
 """The margin added before an outage, for the node's last telemetry to leave, and after it, for the node to start."""
 MAX_OUTAGES = 1000
 
-_Need = tuple[str, float]
-"""A node, and the time until which it is needed."""
+
+class _Need(NamedTuple):
+    node: str
+    until_s: float
+    opens_s: float = math.inf
+    """When the contact opens, if the node is needed for one."""
 
 
 def key_of(outage: PlannedOutage) -> str:
@@ -51,7 +58,7 @@ class Outages:
         self._of = {node: outages for node, outages in self._of.items() if outages}
 
     def during(self, from_s: float, to_s: float) -> set[str]:
-        return set(self._crossing(((node, to_s) for node in self._of), from_s))
+        return set(self._crossing((_Need(node, to_s) for node in self._of), from_s))
 
     def crossing(self, plan: Plan, now_s: float) -> dict[str, float]:
         """Return the nodes that have a planned outage while `plan` needs them, and when each becomes unusable."""
@@ -62,30 +69,33 @@ class Outages:
 
         Each comes with the time at which it becomes unusable.
         """
-        return self._crossing(_carriers(way.station, way.route), now_s) if self._of else {}
+        return self._crossing(list(_ends(way.station, way.route))[:-1], now_s) if self._of else {}
 
     def _crossing(self, needs: Iterable[_Need], now_s: float) -> dict[str, float]:
         out_s: dict[str, float] = {}
-        for node, to_s in needs:
+        for node, to_s, opens_s in needs:
             for outage in self._of.get(node, {}).values():
                 leaves_s = outage.from_s - MARGIN_S
-                if max(now_s, leaves_s) <= min(to_s, outage.until_s + MARGIN_S):
+                if max(now_s, leaves_s) <= to_s and min(now_s, opens_s) <= outage.until_s + MARGIN_S:
                     out_s[node] = min(leaves_s, out_s.get(node, math.inf))
         return out_s
 
 
 def _needs(plan: Plan) -> Iterator[_Need]:
     for holder in (*(task.node for task in plan.tasks), *(copy.node for copy in plan.copies)):
-        yield holder, plan.delivery_s
+        yield _Need(holder, plan.delivery_s)
     product = plan.tasks[-1].output
     for transfer in plan.transfers:
-        yield from _carriers(transfer.source, transfer.route)
-        yield transfer.destination, transfer.arrival_s if transfer.output == product else plan.delivery_s
+        yield from _ends(transfer.source, transfer.route)
+        yield _Need(
+            transfer.destination, transfer.arrival_s if transfer.output == product else plan.delivery_s
+        )
     for way in plan.command_routes.values():
-        yield from _carriers(way.station, way.route)
+        yield from _ends(way.station, way.route)
 
 
-def _carriers(source: str, route: Route) -> Iterator[_Need]:
+def _ends(source: str, route: Route) -> Iterator[_Need]:
     for hop in route:
-        yield source, hop.end_s
+        yield _Need(source, hop.end_s, hop.opens_s)
+        yield _Need(hop.to, hop.end_s, hop.opens_s)
         source = hop.to

@@ -14,6 +14,7 @@ from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.workloads.faults import Fault
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
+from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
 T = TypeVar("T")
 CROWD = [chain(f"j{i}", lon=-140 + 35 * i, deadline_s=20000) for i in range(8)]
@@ -168,3 +169,25 @@ def test_commands_that_are_held_back_use_no_contact_that_opened_during_an_outage
     assert stage.keeps_every_promise().figures["delivered"] == len(jobs)
     (booked,) = stage.all("booked", job=plan.job)
     assert hop.to not in booked["spans"] or booked["spans"][hop.to][0] >= until_s
+
+
+@pytest.mark.parametrize("leader_restarts", [False, True])
+def test_a_station_keeps_a_pass_that_its_satellite_cannot_be_told_to_give_up(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, leader_restarts: bool
+) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "passes-only", SHAPES["five-sites"]._replace(terminals=0, bookable=1))
+    stage = Stage(tmp_path, chain(lon=160, size_mb=100, deadline_s=6 * 3600), shape="passes-only")
+    stage.until("captured")
+    (booked,) = stage.plan("a").booked_passes()
+    assert (
+        answer(stage, service(stage).announce(PlannedOutage(booked.station, stage.now_s + 130, 10))).code
+        == 201
+    )
+    stage.until("replanned")
+    assert booked not in stage.plan("a").booked_passes()
+    if leader_restarts:
+        stage.strike("reboot", stage.leader(), for_s=5)
+    stage.run(booked.end_s + 60 - stage.now_s)
+    pointed = {event["node"] for event in stage.all("pointed", start_s=booked.start_s)}
+    assert pointed == {booked.satellite, booked.station}
+    assert stage.all("failure", kind="missed_contact") == []

@@ -38,7 +38,7 @@ class PassSchedule:
 
     def follow(self, plan: Plan) -> None:
         """Replace a job's passes with those of a plan that has been saved."""
-        self._replace(plan.job, plan.booked_passes())
+        self._replace(plan.job, (*plan.booked_passes(), *plan.unrecalled))
 
     def forget(self, job: str) -> None:
         self._replace(job, ())

@@ -45,6 +45,7 @@ def build_plan(
     if residual:
         rows = residual.storage.with_unvacated(rows)
     reservations = draft.problem.ledger.pack(key, ended_by_delivery(rows, draft.problem, delivery_s))
+    used = {transfer.booked_pass for transfer in transfers}
     return Plan(
         job=key,
         revision=revision,
@@ -59,6 +60,7 @@ def build_plan(
         uplink_s=uplink_s if uplink_s > draft.problem.request.now_s else 0,
         sites=_sites(draft),
         flight=(residual.plan.flight if residual else {}) | _flight_notes(draft),
+        unrecalled=tuple(booked for booked in residual.passes if booked not in used) if residual else (),
     )
 
 

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from overfly.model.artifact import Artifact, Holders
 from overfly.model.fleet import GROUND
 from overfly.model.job import CAPTURE, unneeded_steps
-from overfly.model.plan import Copy, Output, Progress, Task, Transfer
+from overfly.model.plan import BookedPass, Copy, Output, Progress, Task, Transfer
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.reopen import deliveries
@@ -237,7 +237,7 @@ class ResidualPlan:
         return purpose == tl.COMMAND
 
     def _is_pass_kept(self, row: Row, node: int) -> bool:
-        """Return whether a transfer that goes ahead uses a booked pass, or `node` points for it before it hears."""
+        """Return whether a booked pass goes ahead, or `node` points for it before it hears."""
         problem, fleet, name = self._problem, self._fleet, self._fleet.names[node]
         if not problem.usable[node]:
             return True
@@ -245,8 +245,22 @@ class ResidualPlan:
         told_s = problem.now_s + fleet.settings.command_guard_s if is_station else problem.commanded_s[node]
         return row.start_s - fleet.pointing_s < told_s or any(
             name in (booked.satellite, booked.station) and row.start_s <= booked.start_s < row.end_s
-            for booked in filter(None, (transfer.booked_pass for transfer in self._going_ahead))
+            for booked in self.passes
         )
+
+    @cached_property
+    def passes(self) -> list[BookedPass]:
+        """The booked passes that go ahead: a transfer that goes ahead uses one, or its satellite points before it hears."""
+        problem, used = self._problem, [transfer.booked_pass for transfer in self._going_ahead]
+        unheard = (
+            booked
+            for booked in self.plan.booked_passes()
+            if booked.start_s - self._fleet.pointing_s < self._told_s(booked.satellite)
+        )
+        passes = dict.fromkeys((*filter(None, used), *unheard, *self.plan.unrecalled))
+        return [
+            booked for booked in passes if booked.end_s + self._fleet.ground_link.repoint_s > problem.now_s
+        ]
 
     @cached_property
     def _going_ahead(self) -> list[Transfer]:

@@ -12,6 +12,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import parse_fleet
 from overfly.model.job import Job, Step
+from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations, Task
 from overfly.planning.moves import Proposer
 from overfly.planning.planner import Planner
@@ -96,6 +97,15 @@ def test_every_capture_leaves_time_to_turn_and_little_more() -> None:
     assert min(spare_s) > 0 and np.median(spare_s) < 2
     noted = [note.turn_deg for note in plans[0].flight.values() if note.turn_deg is not None]
     assert noted == pytest.approx([turn_deg for turn_deg, _ in turns(ground.fleet, plans[:1])], abs=1.5)
+
+
+def test_a_slow_turner_has_time_to_turn_even_if_a_capture_starts_late() -> None:
+    ground = Ground("slew_deg_per_s = 0.1\nsettle_s = 2")
+    plans = [ground.submit(snapshot(f"j{i}", lat=35 + 0.3 * i, hours=9)) for i in range(40)]
+    captures = sorted((plan.tasks[0] for plan in plans), key=lambda task: (task.node, task.start_s))
+    for a, b in pairwise(captures):
+        pair = replace(plans[0], tasks=(a, replace(b, start_s=b.start_s + ON_TIME_S)))
+        assert all(gap_s > 2 + turn_deg / 0.1 for turn_deg, gap_s in turns(ground.fleet, [pair]))
 
 
 def test_the_tiles_of_one_overflight_are_taken_in_an_order_that_turns_little() -> None:

@@ -4,6 +4,8 @@ B is in the Earth's shadow from 673 s to 2,696 s. Its battery has enough for the
 and not for two.
 """
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +14,7 @@ from overfly.model.fleet import OpCost, Power
 from overfly.model.messages import Command
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.model.variation import Variation
+from overfly.orbits.sky import Sky
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge
 from tests.dtn.samples import B
@@ -35,6 +38,11 @@ def processing(job: str, capture_s: float, step_s: float, issued_s: float = 0) -
     cap = capture(job, capture_s, issued_s=issued_s)
     mask = Task(Output(job, "mask", 1), "cloud_mask", B, step_s, step_s + 200, 50, issued_s, (cap.output,))
     return command(cap, mask)
+
+
+def below(sky: Sky, time_s: float) -> tuple[float, float]:
+    x, y, z = sky.position_km(B, time_s).tolist()
+    return math.degrees(math.atan2(z, math.hypot(x, y))), math.degrees(math.atan2(y, x))
 
 
 def starts_s(b: Bench, event: str) -> dict[str, float]:
@@ -67,6 +75,17 @@ def test_a_withdrawn_capture_leaves_a_later_booking_its_time_to_turn() -> None:
     b.is_told(command(capture("booked later", 117, north_deg=-6, issued_s=5)))
     b.until(200)
     assert starts_s(b, "captured") == {"booked later": 117}
+
+
+def test_a_capture_is_taken_if_the_next_can_start_on_time_though_it_could_not_start_late() -> None:
+    """The second target is where the camera points as the first capture ends, and moves away faster than it turns."""
+    b = Bench(fleet=replace(FLEET, satellite=replace(FLEET.satellite, slew_deg_per_s=0.1, settle_s=1)))
+    sky, second = Sky(FLEET), capture("b", 120, issued_s=5)
+    (lat, lon), (next_lat, next_lon) = (below(sky, time_s) for time_s in (115, 120))
+    b.is_told(command(replace(capture("a", 100), target=Target(lat, lon, 140))))
+    b.is_told(command(replace(second, target=Target(next_lat, next_lon, 160))))
+    b.until(200)
+    assert starts_s(b, "captured") == {"a": 100, "b": 120}
 
 
 def test_after_a_restart_it_allows_for_the_longest_turn() -> None:

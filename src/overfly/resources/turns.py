@@ -13,6 +13,7 @@ from numba import njit
 
 from overfly.model.fleet import Camera, Fleet
 from overfly.model.job import Step
+from overfly.model.messages import ON_TIME_S
 from overfly.orbits.earth import surface_km
 from overfly.orbits.ephemeris import interpolate
 from overfly.orbits.kernel import Floats
@@ -27,6 +28,7 @@ _LAT_STEPS, _LON_STEPS, _FLAG_BITS = 1 << 14, 1 << 15, 2
 _ROUNDING_KM = 0.9
 """A target is rounded to fit beside the flags of its reservation, which moves it by up to this much."""
 _GUARD_S = 0.1
+_LATE_S = int(ON_TIME_S)
 _ANYWHERE = -1 << _FLAG_BITS
 """The FLAGS of a capture whose target is not known."""
 
@@ -127,7 +129,7 @@ class Turns:
     def _mount(self, satellite: int, from_s: int, until_s: int) -> _Mount:
         camera: Camera | None = self._cameras[satellite]
         assert camera is not None
-        reach_s = camera.longest_turn_s + camera.capture_s + 2
+        reach_s = camera.longest_turn_s + camera.capture_s + _LATE_S + 2
         first_s, km, _ = self._sky.ephemeris(max(from_s - reach_s, 0), until_s + reach_s)
         figures = map(float, (camera.capture_s, camera.slew_deg_per_s, camera.settle_s))
         return _Mount(int(satellite), self._camera(satellite), *figures, first_s, km)  # type: ignore[call-arg,arg-type]
@@ -151,9 +153,15 @@ def _turn_deg(mount: _Mount, first: int, first_s: int, second: int, second_s: in
 
 @njit(cache=True)
 def _short_s(mount: _Mount, first: int, first_s: int, second: int, second_s: int) -> float:
-    """Return how much time is lacking to turn between captures of two targets that start at these times."""
-    turn_s = _turn_deg(mount, first, first_s, second, second_s, _ROUNDING_KM) / mount.deg_per_s
-    return first_s + mount.capture_s + turn_s + mount.settle_s + _GUARD_S - second_s
+    """Return how much time is lacking to turn between captures of two targets that start at these times.
+
+    The second must also be able to start a little late, which is harder if its target outruns the camera.
+    """
+    short_s = -math.inf
+    for start_s in (second_s, second_s + _LATE_S):
+        turn_s = _turn_deg(mount, first, first_s, second, start_s, _ROUNDING_KM) / mount.deg_per_s
+        short_s = max(short_s, first_s + mount.capture_s + turn_s + mount.settle_s + _GUARD_S - start_s)
+    return short_s
 
 
 @njit(cache=True)

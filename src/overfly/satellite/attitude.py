@@ -40,10 +40,7 @@ class Attitude:
 
     def ready_s(self, target: Target, from_s: float) -> float:
         """Return the first time from `from_s` at which the camera can be steady on `target`."""
-        time_s = max(from_s, self._known_s)
-        while (short_s := self._short_s(self._look(target, time_s))) > 0:
-            time_s += max(short_s / 2, _STEP_S)
-        return time_s
+        return self._steady_s(self._looks, target, max(from_s, self._known_s))
 
     def turn_deg(self, target: Target, time_s: float) -> float | None:
         """Return the angle from the last capture to one of `target` at `time_s`, or None if there was none of late."""
@@ -57,10 +54,17 @@ class Attitude:
         latest_s = min(other.start_s + ON_TIME_S, other.target.until_s - self._camera.capture_s)
         if not self._host.now() <= latest_s < end_s + self._camera.longest_turn_s:
             return False
-        return end_s + self._turn_s(self._look(target, end_s), self._look(other.target, latest_s)) > latest_s
+        # The target may move away faster than the camera turns, so a later start is not always an easier one.
+        return self._steady_s([self._look(target, end_s)], other.target, other.start_s) > latest_s
 
-    def _short_s(self, new: _Look) -> float:
-        return max((old.time_s + self._turn_s(old, new) - new.time_s for old in self._looks), default=0)
+    def _steady_s(self, looks: list[_Look], target: Target, time_s: float) -> float:
+        """Return the first time from `time_s` at which the camera can have turned from all of `looks` to `target`."""
+        while (short_s := self._short_s(looks, self._look(target, time_s))) > 0:
+            time_s += max(short_s / 2, _STEP_S)
+        return time_s
+
+    def _short_s(self, looks: list[_Look], new: _Look) -> float:
+        return max((old.time_s + self._turn_s(old, new) - new.time_s for old in looks), default=0)
 
     def _turn_s(self, old: _Look, new: _Look) -> float:
         return (

@@ -250,7 +250,7 @@ class ResidualPlan:
 
     @cached_property
     def passes(self) -> list[BookedPass]:
-        """The booked passes that go ahead: a transfer that goes ahead uses one, or its satellite points before it hears."""
+        """The booked passes that a transfer which goes ahead uses, or whose satellites point before they hear."""
         problem, used = self._problem, [transfer.booked_pass for transfer in self._going_ahead]
         unheard = (
             booked

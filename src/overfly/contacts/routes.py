@@ -46,7 +46,11 @@ _NOBODY = np.empty(0, np.int64)
 class Reach:
     """The earliest routes and arrival times at all satellites, for a command that leaves the ground at a given time."""
 
-    def __init__(self, fleet: Fleet, arrival_s: Floats, labels: NDArray[np.int64], times: Floats) -> None:
+    def __init__(
+        self, fleet: Fleet, arrival_s: Floats, labels: NDArray[np.int64], times: Floats, size_mb: float
+    ) -> None:
+        self.size_mb = size_mb
+        """How much data each hop has time for. With 0, commands must cross within their guard time."""
         self.arrival_s = arrival_s
         """The arrival time at each node, or infinity where there is no route."""
         self._fleet, self._labels, self._times = fleet, labels, times
@@ -109,14 +113,17 @@ class Router:
             return CommandRoute(*self._trace(node))
         return None
 
-    def from_ground(self, at_s: float, avoid: Collection[str] = (), until_s: float | None = None) -> Reach:
+    def from_ground(
+        self, at_s: float, avoid: Collection[str] = (), until_s: float | None = None, size_mb: float = 0
+    ) -> Reach:
         """Return the earliest route from the ground at `at_s` to each satellite that is reachable by `until_s`."""
         labels, avoided = self._labels, self._numbers(avoid)
-        self._search(ANY_STATION, EVERY_SATELLITE, at_s, math.inf if until_s is None else until_s, 0, avoided)
+        until_s = math.inf if until_s is None else until_s
+        self._search(ANY_STATION, EVERY_SATELLITE, at_s, until_s, size_mb, avoided)
         settled = labels.numbers[:, MARK] == 2 * labels.searches + 1
         arrival_s = np.where(settled, labels.times[:, ARRIVAL_S], math.inf)
         arrival_s[avoided] = math.inf
-        return Reach(self._fleet, arrival_s, labels.numbers.copy(), labels.times.copy())
+        return Reach(self._fleet, arrival_s, labels.numbers.copy(), labels.times.copy(), size_mb)
 
     def _numbers(self, names: Collection[str]) -> NDArray[np.int64]:
         index = self._index

@@ -104,6 +104,13 @@ def for_outages(refusal: Refusal, nodes: Collection[str]) -> str:
     return f"{reason}, and without those {refusal.reason}" if is_for_load else reason
 
 
+def with_slow_commands(refusal: Refusal) -> str:
+    """Return the reason for a job that has this `refusal` once it allows for the time that its commands take."""
+    if refusal.reason in (NO_MARGIN, CONGESTED, OVERCOMMITTED, NO_STORAGE, NO_UPLINK):
+        return refusal.reason
+    return f"{refusal.reason}, given the time that its commands take on slow links"
+
+
 def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
     """Return a reason for refusal if part of the job is too large even for an empty satellite, or else None.
 

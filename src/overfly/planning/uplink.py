@@ -3,21 +3,28 @@
 A satellite keeps its commands in memory, so a restart voids them. The commands of a job that begins hours from now are
 therefore held back until shortly before its first step. Until then the plan exists only on the ground, where it holds
 all its reservations, and nothing that befalls a satellite meanwhile can cost it anything.
+
+Commands are normally sent within their guard time, and a node's queue is full when those of one time bin would take
+half of that. Where links are too slow for this, the job is planned again with a slot for its commands on each hop.
 """
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from overfly.contacts.routes import Reach, Router
-from overfly.model.plan import CommandRoute, Task, Transfer
+from overfly.model.plan import CommandRoute, Hop, Task, Transfer
 from overfly.planning.placement.draft import Draft
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import COMMAND_QUEUE
 
 _TASK_BYTES, _POSITION_BYTES, _HOP_BYTES, _COMMAND_BYTES = 150, 20, 40, 200
 """Upper estimates of the encoded size of a task, a position of its outline, a hop, and a command's fixed part."""
+_GROWTH = 1.25
+"""A plan that is made again may have this many times as much to command."""
 
 Duties = dict[str, list[Task | Transfer]]
 
@@ -27,6 +34,25 @@ class UplinkFull(Exception):
 
     def __init__(self, leaves_s: float) -> None:
         self.leaves_s = leaves_s
+
+
+class SlowCommands(Exception):
+    """Raised when a plan must be made again, with time to send `size_mb` of commands on each hop."""
+
+    def __init__(self, size_mb: float) -> None:
+        self.size_mb = size_mb
+
+
+class _Send(NamedTuple):
+    """One hop of a command."""
+
+    queue: int
+    """The resource number of its sender's command queue."""
+    hop: Hop
+    queue_mb: float
+    """What this link sends in half of the guard time."""
+    leaves_s: float
+    """When the command leaves the ground."""
 
 
 class LateUplink(NamedTuple):
@@ -61,7 +87,7 @@ def late_uplink(draft: Draft, router: Router, duties: Duties) -> LateUplink | No
     first_s, lead_s = min(begins_s.values()), policy.uplink_lead_s
     while first_s > problem.now_s + policy.far_ahead_s and first_s - lead_s > problem.now_s + lead_s:
         mark, at_s = draft.mark(), first_s - lead_s
-        reach = router.from_ground(at_s, problem.request.avoid, max(begins_s.values()))
+        reach = router.from_ground(at_s, problem.request.avoid, max(begins_s.values()), problem.reach.size_mb)
         spare_s = min(by_s - reach.arrival_s[problem.fleet.index[node]] for node, by_s in begins_s.items())
         if spare_s >= policy.uplink_lead_s / 2:
             try:
@@ -73,19 +99,38 @@ def late_uplink(draft: Draft, router: Router, duties: Duties) -> LateUplink | No
 
 
 def command_routes(draft: Draft, reach: Reach, duties: Duties, before: Duties) -> dict[str, CommandRoute]:
-    """Reserve a route for a command to each satellite whose `duties` differ from `before`, and return the routes."""
-    routes = {}
+    """Reserve a route for a command to each satellite whose `duties` differ from `before`, and return the routes.
+
+    Raise `SlowCommands` if they take longer to send than `reach` and their guard time allow for.
+    """
+    routes, sizes_mb = {}, {}
     for satellite in duties | before:
         now, then = duties.get(satellite, []), before.get(satellite, [])
         if draft.problem.fleet.is_station(satellite) or (then and Counter(now) == Counter(then)):
             continue
         # A satellite gets new work only if a command can reach it. So one without a route is only losing work.
         if way := reach.command_route(satellite):
-            size = sum(map(_command_bytes, now))
-            if not _reserve_command(draft, way, _COMMAND_BYTES + size + _HOP_BYTES * len(way.route)):
-                raise UplinkFull(way.route[0].start_s)
-            routes[satellite] = way
+            routes[satellite], sizes_mb[satellite] = way, _command_mb(now, way)
+    hops = {satellite: list(_sends(draft, way)) for satellite, way in routes.items()}
+    every = [send for sends in hops.values() for send in sends]
+    # All of the plan's commands may queue for one contact, and each may be sent twice.
+    all_mb = 2 * sum(sizes_mb.values())
+    if all_mb > max(reach.size_mb, min((send.queue_mb for send in every), default=math.inf)):
+        raise SlowCommands(_GROWTH * all_mb)
+    if reach.size_mb:
+        _reserve_slots(draft, every, reach.size_mb)
+    else:
+        for satellite, sends in hops.items():
+            for send in sends:
+                parts = math.ceil(sizes_mb[satellite] / send.queue_mb * tl.FULL)
+                _reserve(draft, send.queue, int(send.hop.start_s), parts, send.leaves_s)
     return routes
+
+
+def _command_mb(duties: list[Task | Transfer], way: CommandRoute) -> float:
+    """Return an upper estimate of a command's size. Long names make it larger than the number of its duties says."""
+    duties_bytes = max(sum(map(_command_bytes, duties)), 3 * len(msgpack.encode(duties)) // 2)
+    return (_COMMAND_BYTES + duties_bytes + _HOP_BYTES * len(way.route)) / 1e6
 
 
 def _command_bytes(duty: Task | Transfer) -> int:
@@ -94,12 +139,7 @@ def _command_bytes(duty: Task | Transfer) -> int:
     return _TASK_BYTES + (_POSITION_BYTES * sum(map(len, duty.target.outline)) if duty.target else 0)
 
 
-def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:
-    """Reserve room for a command in the queue of each node that sends it along `way`.
-
-    Return whether it fits. A queue is full when the commands of one time bin would take half of `command_guard_s` to
-    transmit.
-    """
+def _sends(draft: Draft, way: CommandRoute) -> Iterator[_Send]:
     fleet, sender = draft.problem.fleet, way.station
     for hop in way.route:
         if fleet.is_station(sender):
@@ -107,10 +147,22 @@ def _reserve_command(draft: Draft, way: CommandRoute, size_bytes: int) -> bool:
         else:
             contacts = draft.problem.contacts.of(sender, hop.opens_s, hop.opens_s + 1)
             mbps = next(contact.out_mbps for contact in contacts if contact.peer == hop.to)
-        share = size_bytes * 8e-6 / mbps / max(1.0, fleet.settings.command_guard_s / 2)
-        queue, start_s = draft.tier.net.resources[COMMAND_QUEUE, fleet.index[sender]], int(hop.start_s)
-        parts = math.ceil(min(share, 0.25) * tl.FULL)
-        if not tl.try_reserve(draft.tier.timelines, queue, start_s, start_s + 1, parts, tl.COMMAND, -1, 0):
-            return False
+        queue = draft.tier.net.resources[COMMAND_QUEUE, fleet.index[sender]]
+        yield _Send(queue, hop, mbps / 8 * max(1.0, fleet.settings.command_guard_s / 2), way.route[0].start_s)
         sender = hop.to
-    return True
+
+
+def _reserve_slots(draft: Draft, sends: list[_Send], size_mb: float) -> None:
+    """Reserve each queue for as long as it takes to send `size_mb`. The plan's commands share these slots."""
+    most: dict[tuple[int, int], tuple[float, float]] = {}
+    for queue, hop, queue_mb, leaves_s in sends:
+        for at in range(int(hop.start_s) // tl.BIN_S, int(hop.end_s) // tl.BIN_S + 1):
+            most[queue, at] = max((min(size_mb / queue_mb, 1), leaves_s), most.get((queue, at), (0, 0)))
+    for (queue, at), (share, leaves_s) in most.items():
+        parts = math.ceil(share * (tl.FULL - draft.tier.timelines.headroom))
+        _reserve(draft, queue, at * tl.BIN_S, parts, leaves_s, tl.BIN_S)
+
+
+def _reserve(draft: Draft, queue: int, start_s: int, parts: int, leaves_s: float, for_s: int = 1) -> None:
+    if not tl.try_reserve(draft.tier.timelines, queue, start_s, start_s + for_s, parts, tl.COMMAND, -1, 0):
+        raise UplinkFull(leaves_s)

@@ -1,0 +1,31 @@
+"""Uplinks on which a command takes longer than its guard time."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.stage import Stage, chain, job
+from tests.swarm.fleets import ALL_SHAPES, SHAPES, Shape
+
+
+class SlowUplink(Shape):
+    def text(self) -> str:
+        return super().text().replace("up_mbps = 2", "up_mbps = 0.0012")
+
+
+@pytest.fixture(autouse=True)
+def slow_uplink(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "slow-uplink", SlowUplink(*SHAPES["five-sites"]))
+
+
+def test_no_job_is_set_back_by_the_time_that_commands_take(tmp_path: Path) -> None:
+    """The large jobs are for a place in view of a station, so their captures could begin at once."""
+    tiles = [step for i in range(12) for step in ((f"c{i}", "capture"), (f"m{i}", "cloud_mask", f"c{i}"))]
+    merge = "all", "mosaic", *(f"m{i}" for i in range(12))
+    jobs = [job(f"large{i}", *tiles, merge, size_mb=300) if i % 3 == 0 else chain(f"j{i}") for i in range(9)]
+    for asked in jobs[::3]:
+        for step in asked["steps"][:-2:2]:
+            step |= {"lat": 45.5, "lon": -120}
+    stage = Stage(tmp_path, *jobs, shape="slow-uplink", gap_s=365)
+    assert stage.keeps_every_promise().figures["delivered"] == len(jobs)
+    assert stage.all("failure") == []

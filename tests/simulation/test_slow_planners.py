@@ -5,12 +5,14 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.committer import Committer
 from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
-from overfly.model.plan import PlanRequest
+from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.policy import QueuePolicy
+from overfly.planning import refusals
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.workloads.workload import Submission
@@ -124,3 +126,65 @@ def test_ten_times_the_fleet_and_its_jobs_keep_few_more_plans_under_way(tmp_path
         return SimulatedPlanners(machine, fleet, world.replicas, []).duration_s(request)
 
     assert 10 * duration_s("kestrel-x10.toml") < 2 * duration_s("kestrel.toml")
+
+
+def plan_for_seven_seconds(stage: Stage, patch: Patch) -> None:
+    patch.setattr(planners, "PLANNING_S", 7 * stage.world.timeline.speed)
+
+
+def test_a_job_that_is_slow_to_plan_is_admitted(tmp_path: Path, monkeypatch: Patch) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=43_200))
+    plan_for_seven_seconds(stage, monkeypatch)
+    stage.until("admitted")
+    assert len(stage.world.plan_ms) == 2
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_a_job_whose_repair_is_slow_to_plan_is_repaired(tmp_path: Path, monkeypatch: Patch) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=1800, deadline_s=43_200))
+    stage.until("booked")
+    plan_for_seven_seconds(stage, monkeypatch)
+    stage.strike("dropout", stage.plan("a").tasks[0].node)
+    stage.until("replanned")
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_a_job_whose_deadline_passes_while_it_is_planned_is_told_so(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    calm = Stage(tmp_path / "calm", chain())
+    wait_s = calm.until("booked")["expected_s"] - SUBMITTED_S
+    stage = Stage(tmp_path / "slow", chain(deadline_s=wait_s + 1500))
+    monkeypatch.setattr(planners, "PLANNING_S", wait_s)
+    assert "so long to plan" in stage.until("refused")["reason"]
+
+
+def test_a_slow_job_that_others_keep_overtaking_is_refused(tmp_path: Path, monkeypatch: Patch) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=43_200))
+    plan_for_seven_seconds(stage, monkeypatch)
+    monkeypatch.setattr(Committer, "commit", lambda *_: False)
+    assert stage.until("refused")["reason"] == refusals.OVERTAKEN
+
+
+def test_new_jobs_wait_for_a_slow_repair_that_they_keep_overtaking(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    """Here every new plan that is committed conflicts with the repair that is being planned."""
+    jobs = (chain(f"j{i}", lon=i * 37 % 360 - 180, size_mb=50, deadline_s=43_200) for i in range(60))
+    stage = Stage(tmp_path, chain(not_before_s=1800, deadline_s=43_200), *jobs, gap_s=200)
+    stage.until("booked")
+    slow_s, commit, overtaken = 7 * stage.world.timeline.speed, Committer.commit, set()
+
+    def duration_s(_: SimulatedPlanners, request: PlanRequest) -> float:
+        overtaken.discard(request.job.key)
+        return slow_s if request.job.key == "a" else planners.PLANNING_S
+
+    def conflict(committer: Committer, change: PlanChange) -> bool:
+        overtaken.update(["a"] * (change.plan.revision == 1))
+        return change.plan.job not in overtaken and commit(committer, change)
+
+    monkeypatch.setattr(SimulatedPlanners, "duration_s", duration_s)
+    monkeypatch.setattr(Committer, "commit", conflict)
+    stage.strike("dropout", stage.plan("a").tasks[0].node)
+    stage.until("replanned", job="a")
+    assert not stage.all("admitted", job="j59"), "it had to wait until no more jobs came"

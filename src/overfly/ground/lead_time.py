@@ -35,11 +35,19 @@ class LeadTime:
         return min(faded_s, wall(self._policy.lead_wall_s[1]) / 2)
 
     def lead_s(self, kind: Hashable, planning_s: float = 0) -> float:
-        """Return the lead time for a request of this `kind`, which is allowed at least `planning_s` for planning."""
+        """Return the lead time for a request of this `kind`, which is allowed at least `planning_s` for planning.
+
+        Only the guess from other requests has a limit. A request that is known to need longer would never be in time.
+        """
         recent_s = sorted(self._planning_s.get(kind, (0,)))
-        planning_s = max(planning_s, recent_s[math.ceil(_ENOUGH_SHARE * len(recent_s)) - 1])
+        usual_s = recent_s[math.ceil(_ENOUGH_SHARE * len(recent_s)) - 1]
         least_s, most_s = map(self._state.wall, self._policy.lead_wall_s)
-        return min(max(planning_s + self.saving_s, least_s), most_s)
+        guess_s = min(max(usual_s + self.saving_s, least_s), most_s)
+        return max(guess_s, planning_s + self.saving_s) if planning_s else guess_s
+
+    def is_slow(self, planning_s: float) -> bool:
+        """Return whether a request that needs `planning_s` is beyond what any is allowed on its first try."""
+        return planning_s > self._state.wall(self._policy.lead_wall_s[1])
 
     def planned(self, kind: Hashable, took_s: float) -> None:
         self._planning_s.setdefault(kind, deque(maxlen=_SAMPLES)).append(took_s)

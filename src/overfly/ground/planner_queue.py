@@ -85,6 +85,8 @@ class PlannerQueue:
         self._planning = 0
         self._unsent: dict[str, _Unsent] = {}
         self._lead = LeadTime(state)
+        self._right_of_way: list[Future[None]] = []
+        """For each slow repair that new jobs must wait for, when it is over."""
 
     @property
     def is_behind(self) -> bool:
@@ -116,6 +118,7 @@ class PlannerQueue:
         if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
             return Refusal("ground control has more jobs than it can plan", retry_after_s=self.backlog_s)
         await self._take_turn(priority)
+        over: Future[None] = Future()
         try:
             kind = priority, len(job.steps) // _STEPS_PER_KIND
             return await self._plan_until_committed(
@@ -123,11 +126,15 @@ class PlannerQueue:
                 make_request,
                 by_s,
                 others,
+                over,
                 commit=priority != Priority.DRY_RUN,
                 may_overbook=may_overbook,
             )
         finally:
             self._end_turn()
+            if over in self._right_of_way:
+                self._right_of_way = [other for other in self._right_of_way if other is not over]
+                self._host.at(self._host.now(), partial(over.resolve, None))
 
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.
@@ -147,6 +154,7 @@ class PlannerQueue:
         make_request: MakeRequest,
         by_s: float,
         others: OtherJobs | None,
+        over: Future[None],
         *,
         commit: bool,
         may_overbook: bool,
@@ -157,7 +165,10 @@ class PlannerQueue:
         will_be_out: set[str] = set()
         clashed: set[str] = set()
         survey, moves_take_s, planning_s = Proposal(), 0.0, 0.0
+        is_repair, conflicts = kind[0] == Priority.REPAIR, 0
         for tries in range(self._policy.max_tries):
+            while self._right_of_way and commit and not is_repair:
+                await self._right_of_way[0]
             if not self._state.term.is_open:
                 break
             asked_s, others = host.now(), others if tries < _TRIES_WITH_MOVES or survey.refusal else None
@@ -177,6 +188,8 @@ class PlannerQueue:
                 survey, moves_take_s = proposal, _MOVES_TAKE * (host.now() - asked_s)
                 continue
             if isinstance(plan := proposal.answer, Refusal):
+                if self._lead.is_slow(planning_s):
+                    plan = replace(plan, reason=refusals.after_slow_planning(plan, request.now_s - asked_s))
                 return replace(plan, reason=refusals.for_outages(plan, clashed)) if clashed else plan
             if too_large := refusal_for_size(plan):
                 return too_large
@@ -208,6 +221,12 @@ class PlannerQueue:
                 unsent = _Unsent(host.now(), request.now_s, host.frozen_s)
                 self._unsent.update((new.job, unsent) for new in change.plans)
                 return change
+            elif (
+                self._lead.is_slow(planning_s) and (conflicts := conflicts + 1) == self._policy.slow_conflicts
+            ):
+                if not is_repair:
+                    return Refusal(refusals.OVERTAKEN, retry_after_s=planning_s)
+                self._right_of_way.append(over)
         raise Unavailable("the planners could not keep up")
 
     def _may_move(self, moved: Sequence[Plan], others: OtherJobs | None, from_s: float) -> bool:

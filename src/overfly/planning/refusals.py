@@ -44,6 +44,8 @@ CONGESTED = (
 OVERCOMMITTED = "the fleet has more work than its crosslinks can carry in time"
 NOT_RESERVED = "the plan that was to be repaired no longer holds its reservations"
 NO_SITES = "too few of the sites that could keep its product are up"
+OVERTAKEN = "it takes so long to plan that other jobs have each time taken what its plan needed; split it"
+TOO_SLOW_TO_PLAN = "it has taken longer to plan than Overfly allows one job; split it into smaller jobs"
 NO_UPLINK = "the uplinks have no room for its commands"
 
 
@@ -109,6 +111,11 @@ def with_slow_commands(refusal: Refusal) -> str:
     if refusal.reason in (NO_MARGIN, CONGESTED, OVERCOMMITTED, NO_STORAGE, NO_UPLINK):
         return refusal.reason
     return f"{refusal.reason}, given the time that its commands take on slow links"
+
+
+def after_slow_planning(refusal: Refusal, lead_s: float) -> str:
+    """Return the reason for a job that had a plan, but has this `refusal` once it allows for the time to make one."""
+    return f"it takes so long to plan that it could begin only in {lead_s:.0f} s, and then {refusal.reason}"
 
 
 def too_large(graph: JobGraph, fleet: Fleet) -> str | None:

@@ -13,6 +13,8 @@ from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
+from overfly.planning import refusals
+from overfly.runtime.node import planners
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
@@ -29,6 +31,10 @@ class EchoPlanner(dict[str, bytes]):
     def propose(self, request: PlanRequest) -> Proposal:
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)
+        if request.job.key == "endless":
+            signal.pause()
+        if request.job.key == "pid":
+            return Proposal.of(Refusal(str(os.getpid())))
         assert request.job.key != "poison"
         return Proposal.of(Refusal(b" ".join(sorted(filter(None, self.values()))).decode()))
 
@@ -87,3 +93,41 @@ def test_repairs_go_first_and_then_urgent_jobs() -> None:
         assert answered == ["repair", "urgent", "1", "2"]
 
     with_pool(1, scenario)
+
+
+def test_frozen_workers_are_replaced_and_their_requests_answered() -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        pool.apply([Reservations("a", b"a")])
+        pids: set[int] = set()
+        while len(pids) < 3:
+            answers = [pool.plan(request("pid")) for _ in range(3)]
+            pids.update([int((await awaited(answer)).answer.reason) for answer in answers])
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        answers = [pool.plan(request("k")) for _ in range(3)]
+        assert [(await awaited(answer)).answer for answer in answers] == [Refusal("a")] * 3
+
+    with_pool(3, scenario)
+
+
+def test_a_slow_request_keeps_no_other_waiting() -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        slow = pool.plan(request("endless"))
+        assert (await awaited(pool.plan(request("k")))).answer == Refusal("")
+        assert not slow.done
+
+    with_pool(1, scenario)
+
+
+def test_a_job_that_takes_too_long_to_plan_is_refused_and_a_repair_is_given_longer(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        repair = pool.plan(request("endless", progress=PROGRESS))
+        assert (await awaited(pool.plan(request("endless")))).answer == Refusal(refusals.TOO_SLOW_TO_PLAN)
+        assert not repair.done
+        monkeypatch.setattr(planners, "HUNG_WALL_S", 60)
+        assert (await awaited(pool.plan(request("k")))).answer == Refusal("")
+
+    monkeypatch.setattr(planners, "HUNG_WALL_S", 0.5)
+    with_pool(2, scenario)

@@ -18,6 +18,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from overfly.aio.rpc import Channel, Streams
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.frozen import until_frozen
 from overfly.runtime.node.planners import PlannerPool, Report, Worker, kill, start_worker
 
 IDLE_WALL_S = 30.0
@@ -125,7 +126,9 @@ class Lender:
         worker, ready = await start_worker(self._fork_server)
         Channel((reader, writer), None).send(ready)
         from_worker, to_worker = worker.streams
+        watching = asyncio.create_task(_kill_if_frozen(ready.pid))
         await asyncio.gather(self._relay(site, reader, to_worker), self._relay(site, from_worker, writer))
+        watching.cancel()
         kill(ready.pid)
         self._loans[site] -= 1
 
@@ -142,3 +145,8 @@ class Lender:
                     break
                 sink.write(chunk)
         sink.transport.abort()
+
+
+async def _kill_if_frozen(pid: int) -> None:
+    await until_frozen(pid)
+    kill(pid)

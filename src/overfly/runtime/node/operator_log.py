@@ -35,7 +35,9 @@ _LEVELS = {
         "warning",
     ),
     **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted"), "warning"),
-    **dict.fromkeys(("failed", "planner_died", "etcd_join_failed"), "error"),
+    **dict.fromkeys(
+        ("failed", "planner_died", "planner_hung", "planner_frozen", "etcd_join_failed"), "error"
+    ),
 }
 _ERROR_KINDS = (
     "crash",

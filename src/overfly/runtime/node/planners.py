@@ -3,9 +3,11 @@
 - Changes and requests go down one channel for each worker, so a plan sees every change made before it started.
 - A worker is given one request at a time. The rest wait here: repairs first, then urgent jobs, then the others.
 - Workers come from a fork server, which the site forks before it has threads and which has the planner loaded. A
-  worker that dies or hangs is replaced, and the new one is sent all reservations.
-- A new job on which the planner raises an exception is refused. Reporting a temporary error instead would make its
-  client retry for ever.
+  worker that dies, hangs or is frozen is replaced, and the new one is sent all reservations. A frozen worker's request
+  goes to another.
+- While every worker is held by a slow request, a spare one is started for those that wait.
+- A new job on which the planner raises an exception, or that takes too long, is refused. Reporting a temporary error
+  instead would make its client retry for ever.
 - A worker may be borrowed from another site: see `lending.py`. The site's own workers are asked first.
 """
 
@@ -28,10 +30,18 @@ from overfly.aio.rpc import BlockingChannel, Channel, Message, decoder, encode
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import PlanRequest, Proposal, Refusal, Reservations
+from overfly.planning import refusals
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
+from overfly.runtime.node.frozen import SAMPLE_WALL_S, until_frozen
 
 HUNG_WALL_S = 60.0
+"""How long a worker may plan one new job."""
+HUNG_REPAIR_WALL_S = 600.0
+"""The same for a repair. Its job has been promised, so only a planner that would never end is stopped."""
+SLOW_WALL_S = 2.0
+"""A request that a worker has had for this long is slow."""
+_MAX_SPARES = 4
 
 _BATCH = 16
 """The most ledger changes that are buffered for a worker.
@@ -147,6 +157,10 @@ class Worker:
         self.lender = lender
         self.task: _Task | None = None
         self.asked_wall_s = time.monotonic()
+        self.busy_wall_s = 0.0
+        """For how long it has had its task, without any time for which this site was frozen."""
+        self.is_dismissed = False
+        """Whether the pool has ended it."""
         self._unsent: list[bytes] = []
 
     def send(self, command: bytes, *, flush: bool = False) -> None:
@@ -157,14 +171,18 @@ class Worker:
 
     def ask(self, task: _Task) -> None:
         self.task, self.asked_wall_s = task, time.monotonic()
-        self._timeout = asyncio.get_running_loop().call_later(HUNG_WALL_S, self.end)
         self.send(encode(_Solve(Raw(encode(task.request)))), flush=True)
 
     def take_task(self) -> _Task:
-        task, self.task = self.task, None
+        task, self.task, self.busy_wall_s = self.task, None, 0.0
         assert task is not None
-        self._timeout.cancel()
         return task
+
+    def dismiss(self) -> None:
+        if not self.is_dismissed:
+            self.is_dismissed = True
+            self.end()
+            self.channel.close()
 
 
 class PlannerPool:
@@ -179,6 +197,9 @@ class PlannerPool:
         self._on_crash = on_crash
         self._held: dict[str, Reservations] = {}
         self._workers: list[Worker] = []
+        self._spares: list[Worker] = []
+        self._starting = 0
+        """How many local workers are being started."""
         self._queue: list[_Task] = []
         self._order = itertools.count()
         self._latest: PlanRequest | None = None
@@ -186,7 +207,13 @@ class PlannerPool:
     async def run(self, workers: int) -> None:
         """Keep `workers` local planner workers running, and replace any that dies, until cancelled."""
         self.workers += workers
-        await asyncio.gather(*(self._keep_worker() for _ in range(workers)))
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(workers):
+                tasks.create_task(self._keep_worker())
+            while True:
+                await asyncio.sleep(SAMPLE_WALL_S)
+                self._time_requests()
+                self._adjust_spares(tasks)
 
     @property
     def saturated(self) -> bool:
@@ -221,15 +248,43 @@ class PlannerPool:
         if self._latest is not None:
             worker.ask(_Task(0, 0, replace(self._latest, progress=None), Future()))
             is_warm = isinstance(await worker.channel.receive(), _Result)
-            worker.take_task()
+            if worker.task is not None:
+                worker.take_task()
             if not is_warm:
                 return self._remove(worker)
         self.workers += 1
         await self._serve(worker)
         self.workers -= 1
+        self._requeue(worker)
+
+    def _requeue(self, worker: Worker) -> None:
         if worker.task is not None:
             heapq.heappush(self._queue, worker.take_task())
             self._dispatch()
+
+    def _time_requests(self) -> None:
+        """Count another sample against each request that is being planned, and give up those that are hung."""
+        for worker in self._workers:
+            if (task := worker.task) is None or worker.is_dismissed:
+                continue
+            worker.busy_wall_s += SAMPLE_WALL_S
+            is_repair = task.request.progress is not None
+            if worker.busy_wall_s > (HUNG_REPAIR_WALL_S if is_repair else HUNG_WALL_S):
+                self._log("planner_hung", job=task.request.job.key)
+                worker.take_task()
+                worker.dismiss()
+                if is_repair:
+                    task.outcome.fail(Unavailable("the planner worker hung"))
+                else:
+                    task.outcome.resolve(Proposal.of(Refusal(refusals.TOO_SLOW_TO_PLAN)))
+
+    def _adjust_spares(self, tasks: asyncio.TaskGroup) -> None:
+        are_slow = [worker.busy_wall_s >= SLOW_WALL_S for worker in self._workers]
+        if self._queue and all(are_slow) and not self._starting and len(self._spares) < _MAX_SPARES:
+            tasks.create_task(self._run_worker(is_spare=True))
+        elif not any(are_slow):
+            for spare in (spare for spare in self._spares if spare.task is None):
+                spare.dismiss()
 
     def _broadcast(self, command: _Command) -> None:
         encoded = encode(command)
@@ -239,27 +294,43 @@ class PlannerPool:
     def _dispatch(self) -> None:
         # Always prefer the earliest workers in the list, so that a few do most of the work and keep their caches warm.
         for worker in self._workers:
-            if self._queue and worker.task is None:
+            if self._queue and worker.task is None and not worker.is_dismissed:
                 worker.ask(heapq.heappop(self._queue))
 
     async def _keep_worker(self) -> None:
         while True:
-            channel, ready = await start_worker(self._fork_server)
-            worker = Worker(channel, partial(kill, ready.pid))
-            self._add(worker)
+            await self._run_worker()
+
+    async def _run_worker(self, *, is_spare: bool = False) -> None:
+        """Start a local worker and use it until it ends. Then settle the request that it had."""
+        self._starting += 1
+        channel, ready = await start_worker(self._fork_server)
+        self._starting -= 1
+        worker = Worker(channel, partial(kill, ready.pid))
+        self._add(worker)
+        self._spares += [worker] * is_spare
+        watching = asyncio.create_task(self._dismiss_if_frozen(worker, ready.pid))
+        try:
             has_raised = await self._serve(worker)
-            self._on_crash()
-            self._log("planner_died", job=worker.task.request.job.key if worker.task else None)
-            if worker.task is not None:
-                _, _, request, outcome = worker.take_task()
-                if has_raised and request.progress is None:
-                    outcome.resolve(
-                        Proposal.of(
-                            Refusal("the planner failed on this job; the control site's log says why")
-                        )
-                    )
-                else:
-                    outcome.fail(Unavailable("the planner worker died"))
+        finally:
+            watching.cancel()
+        self._spares = [spare for spare in self._spares if spare is not worker]
+        if worker.is_dismissed:
+            return self._requeue(worker)
+        self._on_crash()
+        self._log("planner_died", job=worker.task.request.job.key if worker.task else None)
+        if worker.task is not None:
+            _, _, request, outcome = worker.take_task()
+            if has_raised and request.progress is None:
+                reason = "the planner failed on this job; the control site's log says why"
+                outcome.resolve(Proposal.of(Refusal(reason)))
+            else:
+                outcome.fail(Unavailable("the planner worker died"))
+
+    async def _dismiss_if_frozen(self, worker: Worker, pid: int) -> None:
+        await until_frozen(pid)
+        self._log("planner_frozen")
+        worker.dismiss()
 
     def _add(self, worker: Worker) -> None:
         for reservations in self._held.values():
@@ -275,7 +346,7 @@ class PlannerPool:
         """Handle a worker's results until its channel ends. Return whether its planner raised an exception."""
         self._dispatch()
         where = {"lender": worker.lender} if worker.lender else {}
-        while isinstance(result := await worker.channel.receive(), _Result):
+        while isinstance(result := await worker.channel.receive(), _Result) and not worker.is_dismissed:
             _, _, request, outcome = worker.take_task()
             self._log(
                 "planned", job=request.job.key, ms=result.ms, repair=request.progress is not None, **where

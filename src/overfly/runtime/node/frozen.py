@@ -1,0 +1,26 @@
+"""Tells a process that has been stopped from one that is only slow. Linux only."""
+
+import asyncio
+from pathlib import Path
+
+SAMPLE_WALL_S = 0.25
+_SAMPLES = 8
+"""Samples are counted, and not seconds, so that a pause of the watcher itself is held against nobody."""
+
+
+async def until_frozen(pid: int) -> None:
+    """Return once the process has stood stopped for about two seconds, without running at all in between."""
+    last, samples = None, 0
+    while samples < _SAMPLES:
+        await asyncio.sleep(SAMPLE_WALL_S)
+        ticks = _stopped_at_ticks(pid)
+        last, samples = ticks, samples + 1 if ticks is not None and ticks == last else 0
+
+
+def _stopped_at_ticks(pid: int) -> int | None:
+    """Return the processor time that the process has used if it is stopped, and otherwise None."""
+    try:
+        state, *fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    except (OSError, ValueError):
+        return None
+    return int(fields[10]) + int(fields[11]) if state in (b"T", b"t") else None

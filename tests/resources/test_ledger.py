@@ -127,8 +127,8 @@ def test_the_ledger_says_whose_steps_hold_a_processor() -> None:
 
 def test_the_totals_follow_cameras_and_processors_alone() -> None:
     ledger = Ledger(small())
-    uses = (CAMERA, RING_S - 5, RING_S + 10), (PROCESSOR, 60, 200), (LINK, 0, 100), (STORE, 0, 100, 7)
-    ledger.apply([reserve("a", *uses)])
+    uses = (CAMERA, -5, 10), (PROCESSOR, 60, 200), (LINK, 0, 100), (STORE, 0, 100, 7)
+    ledger.apply([reserve("a", *((name, RING_S + a, RING_S + b, *parts) for name, a, b, *parts in uses))])
     assert ledger.camera_s[[-1, 0], 1].tolist() == [5, 10] and ledger.camera_s.sum() == 15
     assert ledger.processor_s[:4, 2].tolist() == [4, 64, 64, 8] and ledger.processor_s.sum() == 140
     ledger.apply([Reservations("a")])

@@ -190,4 +190,4 @@ def test_a_station_keeps_a_pass_that_its_satellite_cannot_be_told_to_give_up(
     stage.run(booked.end_s + 60 - stage.now_s)
     pointed = {event["node"] for event in stage.all("pointed", start_s=booked.start_s)}
     assert pointed == {booked.satellite, booked.station}
-    assert stage.all("failure", kind="missed_contact") == []
+    assert [event for event in stage.all("failure") if event["t"] > booked.start_s] == []

@@ -158,7 +158,8 @@ def _short_s(mount: _Mount, first: int, first_s: int, second: int, second_s: int
     The second must also be able to start a little late, which is harder if its target outruns the camera.
     """
     short_s = -math.inf
-    for start_s in (second_s, second_s + _LATE_S):
+    for late_s in (0, _LATE_S):
+        start_s = second_s + late_s
         turn_s = _turn_deg(mount, first, first_s, second, start_s, _ROUNDING_KM) / mount.deg_per_s
         short_s = max(short_s, first_s + mount.capture_s + turn_s + mount.settle_s + _GUARD_S - start_s)
     return short_s

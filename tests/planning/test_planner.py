@@ -14,7 +14,7 @@ from overfly.planning import planner, refusals
 from overfly.planning.placement.draft import Draft
 from overfly.planning.tier import first_span_s
 from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, Row, to_array
-from tests.fleets import small, small_contacts
+from tests.fleets import EXAMPLES, small, small_contacts
 from tests.planning.bench import HOUR_S, Bench, dags, small_with, tiled
 
 
@@ -201,6 +201,34 @@ planner.warm_up()
 assert find_on_board.signatures and find_offloads.signatures
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_no_plan_compiles_a_kernel_after_the_warm_up() -> None:
+    """That would stop every worker in the middle of a run, for up to a minute."""
+    script = """
+import sys
+from numba.core.dispatcher import Dispatcher
+from overfly.model.performance import Factor, Performance
+from overfly.model.plan import PlanRequest
+from overfly.planning.planner import warm_up
+from tests.fleets import EXAMPLES, small_ground
+from tests.planning.bench import Bench, tiled
+
+def compiled():
+    names = [name for name in sys.modules if name.startswith(("overfly.planning", "overfly.resources"))]
+    kernels = [k for name in names for k in vars(sys.modules[name]).values() if isinstance(k, Dispatcher)]
+    return {(kernel.__name__, signature) for kernel in kernels for signature in kernel.signatures}
+
+warm_up()
+before, bench, job, slow = compiled(), Bench(), tiled("a", 4), Factor(0.9, 0.05, 100)
+plan = bench.admit(job)
+bench.mend(job, plan, {plan.tasks[-1].node}, plan.tasks[-1].start_s)
+Bench(small_ground()).admit(job)
+performance = Performance(link_rate={"crosslink": slow, "pass": slow})
+Bench().planner.plan(PlanRequest(job, 0.0, 0.0, 21600.0, performance=performance))
+assert compiled() == before, {name for name, _ in compiled() - before}
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, cwd=EXAMPLES.parent)
 
 
 def test_a_step_guard_keeps_the_steps_of_one_processor_apart() -> None:

@@ -14,7 +14,10 @@ _MAX_PIECES = 200_000
 """The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
 _MAX_NAMED = 6
 NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
-NO_STORAGE = "the satellites that could hold its data have too little storage left"
+NO_STORAGE = (
+    "the satellites that could hold its data have too little storage left for all its outputs at once, "
+    "beside the room that is kept for other jobs and for repairs"
+)
 _SHORTAGE = {
     CAMERAS: "the cameras that pass over its targets are fully booked",
     PROCESSORS: "the processors that could run its steps have too little time left",
@@ -123,20 +126,35 @@ def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
 
     A job is also refused if it has more pieces than can be planned.
     """
-    part, needs_mb = graph.largest_need()
-    storage_mb = fleet.largest_store_mb
-    spare_mb = storage_mb * fleet.settings.spare_storage_share
-    if needs_mb > storage_mb - spare_mb:
-        return (
-            f"Overfly books storage for {part} on one satellite, all at once: {needs_mb:,.0f} MB. "
-            f"A satellite has {storage_mb:,.0f} MB, of which {spare_mb:,.0f} MB is kept for repairs"
-        )
+    if reason := _no_store_for(*graph.largest_need(), fleet):
+        return reason
     if (pieces := sum(artifact.piece_count for artifact in graph.artifacts.values())) > _MAX_PIECES:
         return (
             f"its outputs make {pieces:,} pieces at this fleet's `piece_mb` of {fleet.settings.piece_mb:g}, "
             f"and Overfly plans at most {_MAX_PIECES:,} for one job"
         )
     return None
+
+
+def _no_store_for(part: str, needs_mb: float, fleet: Fleet) -> str | None:
+    storage_mb = fleet.largest_store_mb
+    spare_mb = storage_mb * fleet.settings.spare_storage_share
+    if needs_mb <= storage_mb - spare_mb:
+        return None
+    return (
+        f"Overfly books storage for {part} on one satellite, all at once: {needs_mb:,.0f} MB. "
+        f"A satellite has {storage_mb:,.0f} MB, of which {spare_mb:,.0f} MB is kept for repairs"
+    )
+
+
+def without_crosslinks(reason: str, graph: JobGraph, fleet: Fleet) -> str:
+    """Return `reason` as it applies to a fleet whose satellites can send each other nothing."""
+    if reason != _SHORTAGE[LINKS]:
+        return reason
+    if any(station.processors for station in fleet.stations):
+        return "the passes over ground stations cannot bring its inputs together in time"
+    whole = _no_store_for("all its steps", graph.size_mb(graph.position), fleet)
+    return f"the fleet has no crosslinks, and {whole or 'no one satellite can take all its captures in time'}"
 
 
 def no_plan(shortages: Ints, *, is_queueing: bool = False) -> str:

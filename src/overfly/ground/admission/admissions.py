@@ -202,11 +202,10 @@ class Admissions:
             return Answer(409, reason=f"refused: {why}", limit=why.limit)
         answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
         wait_s = why.retry_after_s
-        if wait_s is None and why.reason in (
-            refusals.NO_STORAGE,
-            refusals.RESERVED,
-            refusals.RESERVED_WITH_LINES,
-        ):
+        is_for_room = why.reason in (refusals.NO_STORAGE, refusals.RESERVED, refusals.RESERVED_WITH_LINES)
+        if (
+            wait_s is None and is_for_room and self._ledger.held
+        ):  # An idle fleet will have no more room later.
             wait_s = self._storage_wait_s()
         if wait_s is None:
             return answer

@@ -1,0 +1,13 @@
+# Frozen planner workers stopped admission
+
+**How it showed** (C18). While the leader's workers were stopped, no job was admitted, for 60 s a worker.
+
+**Cause.** A frozen worker looked like a slow one, and its request failed only when it was ended as hung.
+
+**Fix.** A site watches its workers, and those that it lends. One that has stood stopped for two seconds is replaced, and its
+request goes to another (`runtime/node/frozen.py`). A worker that is stuck in another way is a slow one, behind which a spare is
+started.
+
+**Test.** `test_frozen_workers_are_replaced_and_their_requests_answered` in `tests/runtime/node/test_planners.py`.
+
+**Cost.** Four reads of `/proc` a second for each worker. A debugger can no longer hold a worker.

@@ -1,0 +1,16 @@
+# A job that was slow to plan never got an answer
+
+**How it showed** (C6). A job that took over 5 s of wall time to plan got 503 for ever, and kept others from a single worker. A
+repair as slow was never taken. Past 60 s each try killed a worker.
+
+**Cause.** The lead time had a limit of 5 s, so each such plan was thrown away as stale. A worker that was ended for taking too
+long left its client to try again.
+
+**Fix.** The limit holds only for the guess on a first try. A slow plan conflicts more often, so after three conflicts a new job
+is refused with that reason, and a repair makes new jobs wait for it. A refusal that follows from the longer lead says so. While
+slow requests hold every worker, up to four spares are started. A new job is refused after 60 s, and a repair gets 600 s.
+
+**Test.** The last five in `tests/simulation/test_slow_planners.py`, and the last two in `tests/runtime/node/test_planners.py`.
+
+**Cost.** A slow job is planned twice, and starts one and a half times its planning time later. Admission stops while a slow
+repair that has had three conflicts is planned. A spare worker takes a process's memory.

@@ -1,0 +1,14 @@
+# A step that only a station could run was refused
+
+**How it showed** (W23). An idle fleet refused a step that takes hours in orbit and seconds at a station, and blamed its
+processors or its overflights.
+
+**Cause.** A tile was offloaded only from an overflight that could also finish it on board, and its transfer had to leave time for
+the step at a satellite's speed.
+
+**Fix.** The thorough tiers allow for the quickest node's time. They also offload from overflights that have no opportunity so
+far, and tiles that are too large for the quick tier to offload, if some node is quicker than the capturing satellite.
+
+**Test.** `test_a_step_that_only_a_station_can_run_in_time_is_admitted` in `tests/planning/test_ground.py`.
+
+**Cost.** More search in the thorough tiers of a fleet whose nodes differ in speed. The quick tier is as it was.

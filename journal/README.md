@@ -100,6 +100,12 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [later orders took today](bug-later-orders-took-today.md) | two days shared the cells of one ring |
+| [step only for stations](bug-step-only-for-stations.md) | a tile was offloaded only if it could also be finished on board |
+| [kept capacity blamed](bug-kept-capacity-blamed.md) | an idle fleet said that it was too busy |
+| [small store reason](bug-small-store-reason.md) | crosslinks were blamed for room that is kept |
+| [outage refusal](bug-outage-refusal.md) | planned outages were not named |
+| [horizon blamed](bug-horizon-blamed.md) | a fraction of a second counted as 30 hours |
 | [a revocation whose answer was lost was reported as failed](bug-lost-answer-to-a-revocation.md) | the client looks before it deletes |
 | [a misspelt field was ignored](bug-unknown-fields-ignored.md) | in a token, a STAPI body, and the query that withdraws an outage |
 | [a waking site carried out tries that had been given up](bug-given-up-tries-carried-out.md) | a change is made only if its client was still waiting, and nothing has been decided since |
@@ -120,6 +126,10 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 |---|---|
 | [no loss accepted after months](bug-loss-not-accepted-after-months.md) | a site took too long to list its products |
 | [a clock that was ahead](bug-clock-ahead-stopped-deliveries.md) | at low speeds it stopped all deliveries |
+| [slow to plan](bug-slow-to-plan.md) | a plan that took over 5 s was always thrown away |
+| [frozen planners](bug-frozen-planners.md) | stopped workers held admission for a minute each |
+| [kernels compiled again](bug-kernels-compiled-again.md) | the first slow link stopped the planner |
+| [shortest horizon hung](bug-shortest-horizon-hung.md) | a span of 0 s was doubled for ever |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
 | [a changed fleet was accepted with jobs under way](bug-changed-fleet-not-refused.md) | every control site knows whether jobs are open |
@@ -145,6 +155,10 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [stored long after a pause](bug-stored-long-after-a-pause.md) | pieces that had lain in a socket were logged as stored too late |
 | [a second copy with no second station](bug-second-copy-without-a-second-station.md) | the check asked for one |
 | [a download ignored the line](bug-download-ignored-the-line.md) | what one site fetched for a client crossed at no rate |
+| [slow turner dropped a capture](bug-slow-turner-dropped-a-capture.md) | only the latest start was tried |
+| [slow uplink](bug-slow-uplink.md) | commands were taken to need no time |
+| [pass withdrawn from its station](bug-pass-withdrawn-from-its-station.md) | its satellite could not be told |
+| [contact opened in an outage](bug-contact-opened-in-an-outage.md) | held-back commands used it |
 | [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |

@@ -9,6 +9,7 @@ half of that. Where links are too slow for this, the job is planned again with a
 """
 
 import math
+import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -16,6 +17,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from overfly.contacts.routes import Reach, Router
+from overfly.model.messages import COMPRESS_FROM_BYTES
 from overfly.model.plan import CommandRoute, Hop, Task, Transfer
 from overfly.planning.placement.draft import Draft
 from overfly.resources import timelines as tl
@@ -30,7 +32,10 @@ Duties = dict[str, list[Task | Transfer]]
 
 
 class UplinkFull(Exception):
-    """Raised when a command due to leave the ground at `leaves_s` finds a full command queue on its route."""
+    """Raised when a command due to leave the ground at `leaves_s` finds a full command queue on its route.
+
+    For commands that have slots, `leaves_s` is instead when that queue is next free.
+    """
 
     def __init__(self, leaves_s: float) -> None:
         self.leaves_s = leaves_s
@@ -51,8 +56,6 @@ class _Send(NamedTuple):
     hop: Hop
     queue_mb: float
     """What this link sends in half of the guard time."""
-    leaves_s: float
-    """When the command leaves the ground."""
 
 
 class LateUplink(NamedTuple):
@@ -123,13 +126,16 @@ def command_routes(draft: Draft, reach: Reach, duties: Duties, before: Duties) -
         for satellite, sends in hops.items():
             for send in sends:
                 parts = math.ceil(sizes_mb[satellite] / send.queue_mb * tl.FULL)
-                _reserve(draft, send.queue, int(send.hop.start_s), parts, send.leaves_s)
+                if not _reserve(draft, send.queue, int(send.hop.start_s), 1, parts):
+                    raise UplinkFull(routes[satellite].route[0].start_s)
     return routes
 
 
 def _command_mb(duties: list[Task | Transfer], way: CommandRoute) -> float:
     """Return an upper estimate of a command's size. Long names make it larger than the number of its duties says."""
-    duties_bytes = max(sum(map(_command_bytes, duties)), 3 * len(msgpack.encode(duties)) // 2)
+    encoded = msgpack.encode(duties)
+    encoded = zlib.compress(encoded, 1) if len(encoded) >= COMPRESS_FROM_BYTES else encoded
+    duties_bytes = max(sum(map(_command_bytes, duties)), 3 * len(encoded) // 2)
     return (_COMMAND_BYTES + duties_bytes + _HOP_BYTES * len(way.route)) / 1e6
 
 
@@ -148,21 +154,23 @@ def _sends(draft: Draft, way: CommandRoute) -> Iterator[_Send]:
             contacts = draft.problem.contacts.of(sender, hop.opens_s, hop.opens_s + 1)
             mbps = next(contact.out_mbps for contact in contacts if contact.peer == hop.to)
         queue = draft.tier.net.resources[COMMAND_QUEUE, fleet.index[sender]]
-        yield _Send(queue, hop, mbps / 8 * max(1.0, fleet.settings.command_guard_s / 2), way.route[0].start_s)
+        yield _Send(queue, hop, mbps / 8 * max(1.0, fleet.settings.command_guard_s / 2))
         sender = hop.to
 
 
 def _reserve_slots(draft: Draft, sends: list[_Send], size_mb: float) -> None:
     """Reserve each queue for as long as it takes to send `size_mb`. The plan's commands share these slots."""
-    most: dict[tuple[int, int], tuple[float, float]] = {}
-    for queue, hop, queue_mb, leaves_s in sends:
+    shares: dict[tuple[int, int], float] = {}
+    for queue, hop, queue_mb in sends:
         for at in range(int(hop.start_s) // tl.BIN_S, int(hop.end_s) // tl.BIN_S + 1):
-            most[queue, at] = max((min(size_mb / queue_mb, 1), leaves_s), most.get((queue, at), (0, 0)))
-    for (queue, at), (share, leaves_s) in most.items():
-        parts = math.ceil(share * (tl.FULL - draft.tier.timelines.headroom))
-        _reserve(draft, queue, at * tl.BIN_S, parts, leaves_s, tl.BIN_S)
+            shares[queue, at * tl.BIN_S] = max(size_mb / queue_mb, shares.get((queue, at * tl.BIN_S), 0))
+    for (queue, from_s), share in shares.items():
+        parts = math.ceil(min(share, 1) * (tl.FULL - draft.tier.timelines.headroom))
+        if not _reserve(draft, queue, from_s, tl.BIN_S, parts):
+            later_s = range(from_s + tl.BIN_S, draft.tier.limit_s, tl.BIN_S)
+            free_s = (at_s for at_s in later_s if _reserve(draft, queue, at_s, tl.BIN_S, parts))
+            raise UplinkFull(next(free_s, from_s + tl.BIN_S))
 
 
-def _reserve(draft: Draft, queue: int, start_s: int, parts: int, leaves_s: float, for_s: int = 1) -> None:
-    if not tl.try_reserve(draft.tier.timelines, queue, start_s, start_s + for_s, parts, tl.COMMAND, -1, 0):
-        raise UplinkFull(leaves_s)
+def _reserve(draft: Draft, queue: int, start_s: int, for_s: int, parts: int) -> bool:
+    return tl.try_reserve(draft.tier.timelines, queue, start_s, start_s + for_s, parts, tl.COMMAND, -1, 0)

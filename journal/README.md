@@ -87,6 +87,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [no copy over a slow network](bug-no-copy-over-a-slow-network.md) | heartbeats waited behind a product, so its fetch was cancelled |
 | [lost products behind new jobs](bug-lost-products-behind-new-jobs.md) | an erased site waited for hours while the lines were busy |
 | [deleted on a bad read](bug-deleted-on-a-bad-read.md) | read errors, one wrong part or a wrong checksum destroyed products |
+| [the clearest capture had one holder](bug-clearest-capture-had-one-holder.md) | a job that could settle lost its best, and deleted the rest |
+| [a saved capture that was never used](bug-saved-capture-never-used.md) | an attempt that was back was revived only to win time |
 | [check missed lost copies](bug-check-missed-lost-copies.md) | four holes and two excuses in the check of promise 2 |
 | [no spare beside a station](bug-no-spare-beside-a-station.md) | no spare was made without a leader if one holder was a station |
 | [relays were not told](bug-relays-were-not-told.md) | a piece stayed alone on a relay though its origin's loss was known |
@@ -109,6 +111,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a revocation whose answer was lost was reported as failed](bug-lost-answer-to-a-revocation.md) | the client looks before it deletes |
 | [a misspelt field was ignored](bug-unknown-fields-ignored.md) | in a token, a STAPI body, and the query that withdraws an outage |
 | [a waking site carried out tries that had been given up](bug-given-up-tries-carried-out.md) | a change is made only if its client was still waiting, and nothing has been decided since |
+| [false reasons for failing](bug-false-reasons-for-failing.md) | cloud was blamed on crosslinks, and a large output on healthy nodes |
+| [settling for too little](bug-settled-for-too-little.md) | one tile that ran out of time settled all the others |
 | [empty satellite was avoided](bug-empty-satellite-was-avoided.md) | one lost report kept a satellite out of all plans |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |
@@ -130,6 +134,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [frozen planners](bug-frozen-planners.md) | stopped workers held admission for a minute each |
 | [kernels compiled again](bug-kernels-compiled-again.md) | the first slow link stopped the planner |
 | [shortest horizon hung](bug-shortest-horizon-hung.md) | a span of 0 s was doubled for ever |
+| [a cloudy job that outlived its window](bug-cloudy-job-outlived-its-window.md) | it waited for days for a capture that could not come |
+| [looks that outgrew the records](bug-looks-outgrew-the-records.md) | a job that was cloudy for weeks made every leader resign |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
 | [a changed fleet was accepted with jobs under way](bug-changed-fleet-not-refused.md) | every control site knows whether jobs are open |

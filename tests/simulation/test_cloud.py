@@ -8,11 +8,15 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
+from overfly.ground.records.schema import LIVE, decode_live
+from overfly.model.plan import Output
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
+from tests.simulation.own_fleet import OwnFleet
 from tests.simulation.stage import SUBMITTED_S, Stage, chain, job
-from tests.simulation.test_capture_terms import asking
+from tests.simulation.test_capture_terms import asking, window
 from tests.swarm.jobs import Json
+from tests.swarm.trial import is_cloudy
 from tests.weather.files import write_grib
 
 HOUR_S = 3600
@@ -30,9 +34,22 @@ def under(folder: Path, percent_by_hour: dict, asked: Json, skill: float = 0) ->
     return Stage(folder, asked, weather=weather, policy="cloud.persistence_s = 3600")
 
 
+def impatient(folder: Path, percent_by_hour: dict, asked: Json) -> Stage:
+    """Every chance of a look is taken."""
+    weather = f'grib = "{write_grib(folder / "weather.grib2", percent_by_hour)}"\nforecast_skill = 0'
+    return Stage(folder, asked, weather=weather, policy="cloud = { persistence_s = 1, patience_s = 600 }")
+
+
 def looks(stage: Stage) -> dict[int, float]:
     """The cloud of each attempt that was too cloudy."""
     return {event["attempt"]: event["cloud_percent"] for event in stage.all("failure", kind="cloudy")}
+
+
+def holders_of(stage: Stage, attempt: int) -> list[str]:
+    """The satellites that have pieces of that capture."""
+    output, machines = Output("a", "cap", attempt), stage.world.machines
+    satellites = (name for name in machines if not stage.world.fleet.is_station(name))
+    return [name for name in satellites if machines[name].alive and machines[name].core.store.pieces(output)]
 
 
 def rules_broken(folder: Path) -> set[Rule]:
@@ -114,9 +131,111 @@ def test_a_job_whose_clearest_capture_is_lost_delivers_the_next_best(tmp_path: P
     stage = under(tmp_path, THINS_FOR_A_WHILE, order(if_cloudy="deliver_best"))
     stage.run(5 * HOUR_S)
     best = min(looks(stage), key=looks(stage).get)
-    stage.strike("dropout", stage.all("captured", attempt=best)[0]["node"], for_s=600)
+    stage.strike("dropout", *holders_of(stage, best), for_s=600)
     stage.keeps_every_promise()
     assert stage.all("delivered")[0]["attempts"]["cap"] in looks(stage).keys() - {best}
+
+
+def test_the_clearest_capture_is_saved_and_outlasts_its_satellite(tmp_path: Path) -> None:
+    stage = under(tmp_path, THINS_FOR_A_WHILE, order(if_cloudy="deliver_best"))
+    stage.run(5 * HOUR_S)
+    best = min(looks(stage), key=looks(stage).get)
+    [captured], [saved] = stage.all("captured", attempt=best), stage.all("saved", step="cap", attempt=best)
+    assert saved["t"] < captured["t"] + 1200
+    stage.strike("dropout", captured["node"], for_s=600)
+    stage.keeps_every_promise()
+    assert stage.all("delivered")[0]["attempts"]["cap"] == best
+
+
+def test_looks_that_clearer_ones_have_overtaken_are_freed(tmp_path: Path) -> None:
+    stage = impatient(tmp_path, {0: 100, 8: 45, 12: 45}, order(if_cloudy="deliver_best"))
+    stage.run(6 * HOUR_S)
+    assert len({event["attempt"] for event in stage.all("saved", step="cap")}) > 4
+    assert sum(bool(holders_of(stage, attempt)) for attempt in looks(stage)) <= 4
+    stage.keeps_every_promise()
+
+
+def test_no_capture_is_deleted_in_favour_of_one_that_is_lost(tmp_path: Path) -> None:
+    asked = asking(order(if_cloudy="deliver_best"), window=window(0, 5))
+    stage = under(tmp_path, OVERCAST, asked)
+    stage.strike("dropout", stage.until("failure", kind="cloudy")["node"], for_s=600)
+    stage.until("failure", kind="cloudy")
+    stage.until("replanned")
+    stage.strike("dropout", *holders_of(stage, max(looks(stage))), for_s=600)
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"
+
+
+def test_a_new_leader_waits_for_word_of_the_clearest_capture_before_it_settles(tmp_path: Path) -> None:
+    stage = under(tmp_path, THINS_FOR_A_WHILE, asking(order(if_cloudy="deliver_best"), window=window(0, 6)))
+    stage.listeners.append(
+        lambda event: (
+            is_cloudy(event) and event["t"] > 5 * HOUR_S and stage.strike("reboot", stage.leader(), for_s=20)
+        )
+    )
+    stage.keeps_every_promise()
+    assert stage.faults
+    assert stage.all("delivered")[0]["attempts"]["cap"] == min(looks(stage), key=looks(stage).get)
+
+
+@pytest.mark.parametrize("short", ["west", "east"])
+def test_a_tile_is_not_settled_for_because_another_has_run_out_of_time(tmp_path: Path, short: str) -> None:
+    tiles = ("west", "capture"), ("east", "capture"), ("w", "cloud_mask", "west"), ("e", "cloud_mask", "east")
+    mosaic = job("a", *tiles, ("join", "mosaic", "w", "e"), deadline_s=8 * HOUR_S, if_cloudy="deliver_best")
+    mosaic = asking(mosaic, max_cloud_percent=20)
+    # Tiles of one place are found cloudy together. Of two places, one has its next capture booked by then.
+    mosaic["steps"][short == "east"] |= {"window": window(0, 2 / 3), "lon": -95 if short == "east" else -140}
+    stage = under(tmp_path, CLEARS_UP, mosaic)
+    stage.keeps_every_promise()
+    attempts = stage.all("delivered")[0]["attempts"]
+    cloudy = {(event["step"], event["attempt"]) for event in stage.all("failure", kind="cloudy")}
+    assert {step for step, _ in cloudy} == {"west", "east"}
+    assert {step for step in ("west", "east") if (step, attempts[step]) in cloudy} == {short}
+
+
+@pytest.mark.parametrize(("if_cloudy", "status"), [("fail", "failed"), ("deliver_best", "delivered")])
+def test_a_cloudy_job_ends_once_its_window_has_closed(tmp_path: Path, if_cloudy: str, status: str) -> None:
+    asked = asking(order(if_cloudy=if_cloudy), window=window(0, 1)) | {"deadline_s": 240 * HOUR_S}
+    stage = under(tmp_path, OVERCAST, asked)
+    stage.run(2 * HOUR_S)
+    assert stage.record("a").status == status
+    stage.keeps_every_promise()
+
+
+def test_the_records_keep_only_a_few_looks_of_a_tile_and_still_count_them_all(tmp_path: Path) -> None:
+    ring = [[-140.05, -20.05], [-139.95, -20.05], [-139.95, -19.95], [-140.05, -19.95], [-140.05, -20.05]]
+    stage = impatient(tmp_path, OVERCAST, asking(order(), outline=[ring]))
+    stage.run(4 * HOUR_S)
+    kept = decode_live(stage.world.cluster.get(LIVE + "a").value).looks
+    assert len(kept) <= 4 < len(looks(stage)) and not any(look.capture.target.outline for look in kept)
+    stage.strike("reboot", stage.leader(), for_s=20)
+    stage.keeps_every_promise()
+    assert f"in {len(looks(stage))} captures" in stage.record("a").reason
+
+
+def test_a_job_whose_clearest_capture_cannot_come_down_fails_for_cloud(tmp_path: Path) -> None:
+    fleet = """
+name = "No crosslinks"
+epoch = 2027-01-04T00:00:00Z
+shell = [{ name = "s0", altitude_km = 1600, inclination_deg = 65.0, satellites = 12, planes = 3, phasing = 0 }]
+station = [
+  { name = "g0", lat = 45.85, lon = -119.63, antennas = 6, control = true },
+  { name = "g1", lat = 45.85, lon = -119.63, antennas = 1, control = true },
+]
+satellite = { storage_mb = 64000, max_off_nadir_deg = 51, capture_s = 15 }
+ground_link = { min_elevation_deg = 10, down_mbps = 400, up_mbps = 2, repoint_s = 30 }
+weather = { dark = false, seed = 663 }
+overfly = { byte_scale = 1_000_000, archive_after_h = 0.02 }
+op = { cloud_mask = { mb_per_s = 12, output_ratio = 0.6 }, mosaic = { mb_per_s = 20, output_ratio = 0.9 } }
+"""
+    tiles = ("c0", "capture"), ("c1", "capture"), ("m0", "cloud_mask", "c0"), ("m1", "cloud_mask", "c1")
+    asked = job("a", *tiles, ("join", "mosaic", "m0", "m1"), size_mb=300, deadline_s=6 * HOUR_S)
+    for step, (lat, lon) in zip(asked["steps"], [(-38.464, 110.671), (-38.385, 110.453)], strict=False):
+        step |= {"lat": lat, "lon": lon, "max_cloud_percent": 60, "min_sun_elevation_deg": 10}
+    stage = OwnFleet(tmp_path, fleet, 2995, asked | {"if_cloudy": "deliver_best"})
+    stage.busy_until_s = 14 * HOUR_S
+    stage.keeps_every_promise()
+    assert re.fullmatch("too cloudy: .*, nor could the clearest", stage.record("a").reason)
 
 
 def test_a_satellite_that_forgets_its_verdict_does_not_let_the_tile_through(tmp_path: Path) -> None:

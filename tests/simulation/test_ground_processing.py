@@ -159,7 +159,7 @@ def test_a_new_leader_leaves_a_plan_alone_whose_product_lands_at_one_of_its_two_
     )
     stage.run(400)
     plan = stage.plan("a0")
-    assert any(hop.to in plan.sites for transfer in plan.transfers for hop in transfer.route[:-1])
+    assert any(len(transfer.arrivals_s(stage.world.fleet)) > 1 for transfer in plan.transfers)
     stage.strike("reboot", stage.leader(), for_s=5)
     stage.run(1200)
     assert stage.all("failure", kind="plan_broken") == []

@@ -1,5 +1,6 @@
 """Steps, outputs and links that do not keep to their figures."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -59,3 +60,14 @@ def test_steps_that_are_a_little_slow_cause_no_repair_and_no_blame(tmp_path: Pat
     assert stage.keeps_every_promise().figures["delivered"] == 3
     assert {failure["kind"] for failure in stage.all("failure")} == {"slow_step"}
     assert not stage.all("replanned")
+
+
+@pytest.mark.parametrize("factor", [4, 12])
+def test_a_job_that_fails_for_an_oversize_output_says_so_and_names_no_node(
+    tmp_path: Path, factor: float
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="tight", variation=Variation(1, output_size=(factor, factor)))
+    stage.keeps_every_promise()
+    reason = stage.record("a").reason
+    assert re.search(r"; the output of '(mask|ortho)' was [\d,]+ MB, where", reason), reason
+    assert not any(node in reason for node in stage.world.fleet.names)

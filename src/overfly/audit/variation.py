@@ -93,7 +93,10 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
         return failure.start, until_s
     held = [e for e in events if isinstance(e, Stored | Kept | Released) and e.step == failure.step]
     if not held:
-        return never
+        # An output that has found no room was never stored. It was in the way just as its step was dropped for that.
+        dropped = ((f.kind, f.node, f.step, f.t) for f in audit.setbacks[job.key])
+        times_s = [t for *what, t in dropped if what == ["store_full", node, failure.step]]
+        return next(((t, t) for t in times_s if abs(t - failure.t) <= SKEW_S), never)
     left_mb = sum(-e.size_mb if isinstance(e, Released) else e.size_mb for e in held)
     until_s = held[-1].t if left_mb <= SIZE_MB else math.inf
     # A piece that has crossed a contact leaves the pieces behind it late for the rest of that contact.

@@ -95,7 +95,11 @@ class SatelliteCore(Worker):
         self._copies.link_up(contact)
 
     def _has_never_left(self, output: Output) -> bool:
-        return output.job in self._assignments and self._assignments[output.job].has_never_left(output)
+        """Return whether `output` has only ever been here, and may stay so. A cloudy look that is kept may not."""
+        assignment = self._assignments.get(output.job)
+        return (
+            assignment is not None and assignment.has_never_left(output) and output not in assignment.cloudy
+        )
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         return self._copies.surplus(release, assignment)

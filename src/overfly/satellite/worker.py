@@ -301,8 +301,11 @@ class Worker(Agent):
         self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)
         assignment.cloudy[source] = percent
         assignment.dropped.add(task.output)
-        if percent >= limit.keep_below_percent and is_only_here(source, assignment, self.store, self.custody):
-            self._free([source])
+        if is_only_here(source, assignment, self.store, self.custody):
+            if percent >= limit.keep_below_percent:
+                self._free([source])
+            else:  # The job may settle for it, and no plan saves it.
+                self.send_spares((Holding(source, tuple(self.store.pieces(source))),))
         self.report_setback(job)
         return False
 

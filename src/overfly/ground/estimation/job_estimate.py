@@ -129,6 +129,20 @@ class JobEstimate:
         holders = self._surviving(output).values()
         return min(sum(i in pieces for pieces in holders) for i in range(self._counts[output]))
 
+    def missing_steps(self) -> set[str]:
+        """Return the steps that must run again, since the product needs their outputs and no node will have those."""
+        inputs = {task.output: task.inputs for task in self._plan.tasks}
+        missing, pending = set[str](), [self._product]
+        while pending:
+            if (output := pending.pop()).step not in missing:
+                copies = self._surviving(output).items()
+                # Nothing goes back to orbit, so a spare at a station without processors is no input.
+                usable = (pieces for node, pieces in copies if node != GROUND or output == self._product)
+                if len(set[int]().union(*usable)) < self._counts[output]:
+                    missing.add(output.step)
+                    pending += inputs[output]
+        return missing
+
     def progress(self) -> Progress:
         """Return the estimate in the form that the planner repairs from.
 

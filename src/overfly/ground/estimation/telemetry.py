@@ -3,6 +3,7 @@
 The reports are kept in memory only. A new leader sends every command again, and rebuilds them from the answers.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -10,7 +11,7 @@ from typing import NamedTuple
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, Telemetry
-from overfly.model.plan import Output
+from overfly.model.plan import Output, Task
 
 _REPEATS_MISSED = 2.5
 """A station's report expires once it should have been repeated this many times."""
@@ -129,6 +130,18 @@ class JobTelemetry:
     def is_new(self, detour: Detour) -> bool:
         known = self.detours.get(detour.key)
         return known is None or known.at_s < detour.at_s
+
+    def holders(self, state: FleetState, task: Task) -> int:
+        """Return how many working nodes have reported the piece of the task's output that has the fewest holders."""
+        detector, counts = state.detector, Counter[int]()
+        for node, report in self.satellites.items():
+            if (
+                task.output in report.held
+                and node not in detector.down
+                and report.boot_s >= detector.boot_s(node)
+            ):
+                counts.update(report.held[task.output].keys())
+        return min(counts[piece] for piece in state.fleet.artifact(task.size_mb).pieces)
 
     def runs(self) -> tuple[Run, ...]:
         return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())

@@ -71,6 +71,8 @@ class RequestPlan(Struct):
     """The request to try next if this one yields no plan."""
     settle: frozenset[str] = frozenset()
     """The tiles that are to be made from their clearest capture, whatever their limits on cloud."""
+    is_trial: bool = False
+    """Whether this only asks if there is such a plan. The one that comes back is not committed."""
 
 
 class ExtendStorage(Struct):

@@ -39,12 +39,16 @@ class Attempts:
         if not self.replaced:
             return []
         chosen = {task.output for task in plan.tasks}
-        saved = {output.step: output for output in chosen if output in self._telemetry.saved}
+        saved = {o.step: o for o in chosen if o in self._telemetry.saved and o not in self._telemetry.cloudy}
         outputs = sorted(
             o
             for o in self.replaced - chosen - self._telemetry.cloudy.keys()
             if o.step in saved and not self.revival.is_awaited(o) and is_safe(saved[o.step])
         )
+        return self.discard(outputs)
+
+    def discard(self, outputs: list[Output]) -> list[Log]:
+        """Mark these replaced attempts as superseded, and return the events to log."""
         self.replaced.difference_update(outputs)
         self.superseded.update(outputs)
         self.revival.forget(outputs)

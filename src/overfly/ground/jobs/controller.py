@@ -116,6 +116,7 @@ class JobController:
         self._collection = Collection(live.job, fleet_state, self.telemetry, self._actions)
         self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
         self._attempts = Attempts(fleet_state, self.telemetry)
+        self._attempts.revival.inherit(live.revivable)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
         self._losses = Losses(fleet_state, self.telemetry)
         self._replanner = Replanner(
@@ -124,7 +125,7 @@ class JobController:
             self._attempts,
             self._copies,
             self._setbacks,
-            live.plan,
+            live,
             planners_are_behind,
         )
         self._is_cancelled = False
@@ -316,11 +317,7 @@ class JobController:
         if self._fleet_state.now_s < (sure_s := self._sure_s()):
             self._replanner.put_off(sure_s)
             return self._follow()
-        blamed = self._replanner.blamed or self.live.revisions[-1].about
-        cause = (
-            f"set back by {', '.join(blamed)}" if blamed else self._setbacks.latest or "the cause is unknown"
-        )
-        reason = decision.reason if decision.names_its_cause else f"{decision.reason}; {cause}"
+        reason = self._replanner.reason(decision, self.record, self.live)
         self._end(replace(self.record, status="failed", reason=reason))
 
     def _sure_s(self) -> float:
@@ -330,6 +327,8 @@ class JobController:
 
     def _planned(self, event: events.Planned) -> None:
         asked, plan, live = self._asked, event.outcome, self.live
+        if asked and asked.is_trial and plan is not None:
+            return self._decide(self._replanner.tried(fits=isinstance(plan, Plan)))
         if not isinstance(plan, Plan):
             decision = self._replanner.refused(asked, plan, self.record, live) if asked else None
             if self._collection.resend_s is not None:
@@ -346,8 +345,8 @@ class JobController:
 
     def _save_extension(self, plan: Plan) -> None:
         """Save a plan that differs only in its storage reservations. It is no repair, so nothing is said of it."""
-        record = replace(self.record, setback=self._setbacks.latest)
-        self._enter(State.SAVING_STORAGE, act.Save(record, replace(self.live, plan=plan)))
+        record, looks = replace(self.record, setback=self._setbacks.latest), self._replanner.retakes.to_save()
+        self._enter(State.SAVING_STORAGE, act.Save(record, replace(self.live, plan=plan, looks=looks)))
 
     def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
         live, chosen = self.live, {task.output for task in plan.tasks}
@@ -367,9 +366,10 @@ class JobController:
             plan=plan,
             relied_on=live.relied_on | plan.nodes(),
             reruns=live.reruns + (is_rerun and cause != "cloudy"),
-            looks=self._replanner.retakes.looks(live),
+            looks=self._replanner.retakes.to_save(),
+            revivable=self._attempts.revival.to_save(plan),
             settled=live.settled | settle,
-            revisions=(*live.revisions, revision),
+            revisions=live.revised(revision),
             replaced=live.replaced_by(plan, self.telemetry.runs(), self._fleet_state.fleet),
             runs=tuple(runs.values()),
             planned_by=self._fleet_state.site,
@@ -435,6 +435,7 @@ class JobController:
         with self._if_still_leading():
             self._commands.send_due()
             self._actions += self._attempts.supersede(plan, partial(self._copies.is_safe, plan))
+            self._actions += self._attempts.discard(self._replanner.retakes.surplus(plan))
             for node, order in self._copies.release_orders(plan).items():
                 self._commands.send(node, order)
         for node, word in self._losses.notices(plan, self._copies.unneeded(plan)).items():

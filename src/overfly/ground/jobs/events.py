@@ -40,7 +40,7 @@ class TimerFired(Struct):
 
 
 class Planned(Struct):
-    """The outcome of `RequestPlan` or `ExtendStorage`. If it is a plan, it is already committed to the ledger."""
+    """The outcome of `RequestPlan` or `ExtendStorage`. A plan is already committed, unless it is a trial's."""
 
     outcome: Plan | Refusal | None
     """The new plan, the reason why there is none, or None if the planners could not keep up."""

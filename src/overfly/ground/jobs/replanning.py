@@ -40,6 +40,7 @@ from overfly.ground.jobs.events import Reported
 from overfly.ground.jobs.precautions import Precautions
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
+from overfly.ground.jobs.settling import Settling
 from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
@@ -75,13 +76,14 @@ class Replanner:
         attempts: Attempts,
         copies: Copies,
         setbacks: Setbacks,
-        first: Plan,
+        live: LiveJob,
         planners_are_behind: Callable[[], bool],
     ) -> None:
         self._state, self._telemetry, self._attempts, self._setbacks = state, telemetry, attempts, setbacks
-        self._copies, self.retakes = copies, Retakes(state, telemetry, attempts.revival)
+        self._copies, self.retakes = copies, Retakes(state, telemetry, attempts, live)
+        self._settling: Settling | None = None
         self._policy, self._planners_are_behind = state.fleet.policy.repair, planners_are_behind
-        self._first_delivery_s, self._uplink_s = first.delivery_s, first.uplink_s
+        self._first_delivery_s, self._uplink_s = live.plan.delivery_s, live.plan.uplink_s
         self._not_before_s = 0.0
         self.needs_review = False
         self._may_improve = False
@@ -95,7 +97,7 @@ class Replanner:
         self._precautions = Precautions(state, telemetry)
         self.blamed: list[str] = []
         """The nodes that are blamed for the latest setback."""
-        self.check_outages(first)
+        self.check_outages(live.plan)
 
     @property
     def is_stalled(self) -> bool:
@@ -112,6 +114,7 @@ class Replanner:
     # What calls for a review
 
     def reported(self, event: Reported, plan: Plan) -> None:
+        self.retakes.reported(event.report.cloudy, plan)
         if self._attempts.revival.has_turned_up(event.telemetry.node, plan):
             self.needs_review, self._may_improve, self._improve_s = True, True, 0.0
         self.needs_review |= bool(event.report.behind)
@@ -237,7 +240,9 @@ class Replanner:
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
             return replace(request, by_s=record.due_s - live.unseen_s)
         if is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
-            return GiveUp(f"given up after {live.reruns} repairs that ran a step again")
+            return self._with_rescue(request, live) or GiveUp(
+                f"given up after {live.reruns} repairs that ran a step again"
+            )
         return request
 
     def _may_hold(self, live: LiveJob, causes: set[str]) -> bool:
@@ -305,7 +310,8 @@ class Replanner:
 
         It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
         """
-        basis = self.retakes.basis(asked.basis, live, asked.settle)
+        lost = live.settled & self._missing(asked.basis) if live.settled else ()
+        basis = self.retakes.basis(asked.basis, live, asked.settle, lost)
         leaving = self._state.outages.crossing(basis, self._state.now_s)
         estimate = JobEstimate(self._state, basis, self._telemetry, leaving)
         is_broken = asked.cause == "plan_broken" and estimate.is_delayed
@@ -323,8 +329,8 @@ class Replanner:
         )
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
-        due_s = min(record.due_s + self._policy.grace_s, asked.by_s if asked.cause == "cloudy" else math.inf)
-        cloudy_s = {look.capture.output.step: look.capture.start_s for look in self.retakes.looks(live)}
+        is_retake = asked.cause == "cloudy" or asked.settle
+        due_s = min(record.due_s + self._policy.grace_s, asked.by_s if is_retake else math.inf)
         return PlanRequest(
             live.job,
             from_s,
@@ -334,7 +340,7 @@ class Replanner:
             progress,
             afresh=asked.cause == "improved",
             broken=broken,
-            cloudy_s=cloudy_s,
+            cloudy_s=self.retakes.cloudy_s(),
         )
 
     def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
@@ -383,16 +389,20 @@ class Replanner:
             return None
         if asked.cause == "outage":
             return self._first_decision(record, live, self._if_good_news)
-        if asked.cause == "improved":
+        if asked.cause == "improved" or asked.otherwise:
             return asked.otherwise
         if asked.cause == "plan_broken" and asked.by_s < math.inf:
             self._wait(self._policy.retry_s, then_review=True)
             return None
-        if not asked.settle and (decision := self._out_of_looks(asked, record, live)):
-            return decision
         now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause in ("plan_broken", "cloudy")
+        if is_broken and not asked.settle:
+            rescue = self._with_rescue(asked, live) if asked.basis is live.plan else None
+            if decision := rescue or self._out_of_looks(asked, record, live):
+                return decision
         stall.since_s = now_s if stall.since_s is None else stall.since_s
         if is_broken and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
+            if tiles := self.retakes.too_cloudy(live):
+                return GiveUp(self.retakes.reason(live, tiles), names_its_cause=not self.blamed)
             return GiveUp(f"no new plan could be found ({refusal.reason})")
         if is_broken and refusal.retry_after_s is not None and refusal.earliest_deadline_s is not None:
             late_s = record.start_s + refusal.earliest_deadline_s - record.due_s
@@ -401,18 +411,52 @@ class Replanner:
         self._wait(max(self._policy.retry_s, refusal.retry_after_s or 0), then_review=True)
         return self._extend_storage(record, live) if is_broken else None
 
+    def tried(self, *, fits: bool) -> RequestPlan:
+        """Return what to ask for next, now that a trial has found a plan or has been refused."""
+        assert self._settling is not None
+        return self._settling.tried(fits=fits)
+
+    def reason(self, decision: GiveUp, record: JobRecord, live: LiveJob) -> str:
+        """Return what the client is told of a job that is given up."""
+        if decision.names_its_cause:
+            return decision.reason
+        blamed = self.blamed or live.revisions[-1].about
+        return f"{decision.reason}; {self._setbacks.cause(blamed, record, live)}"
+
+    def _with_rescue(self, asked: RequestPlan, live: LiveJob) -> RequestPlan | None:
+        """Return `asked` with replaced attempts that still exist in place of the plan's own, if there are any."""
+        revival = self._attempts.revival
+        missing = self._missing(live.plan) | self.retakes.too_cloudy(live)
+        basis = revival.rescue(live.plan, missing) or revival.revive(live.plan)
+        return replace(asked, basis=basis) if basis else None
+
+    def _missing(self, plan: Plan) -> set[str]:
+        return JobEstimate(self._state, plan, self._telemetry).missing_steps()
+
     def _out_of_looks(self, asked: RequestPlan, record: JobRecord, live: LiveJob) -> Decision:
         """Settle for the best, or give up, if tiles have been too cloudy and no plan can capture them again in time.
 
-        A deadline beyond the planner's horizon leaves the job stalled instead, so it tries again.
+        A deadline beyond the planner's horizon leaves the job stalled instead, so it tries again, until a tile's window
+        has closed. So does a clearer look whose holder may be about to report.
         """
-        if asked.cause == "copy_lost" or record.due_s > self._state.now_s + HORIZON_S:
+        state, retakes = self._state, self.retakes
+        may_settle, is_due = live.job.if_cloudy == "deliver_best", record.due_s <= state.now_s + HORIZON_S
+        stuck = retakes.stuck(live, self._missing(live.plan)) if may_settle else retakes.too_cloudy(live)
+        windows_s = {tile: live.job.step[tile].window_s(state.fleet.epoch) for tile in stuck}
+        tiles = frozenset(tile for tile in stuck if is_due or windows_s[tile][1] <= state.now_s)
+        if not may_settle:
+            return GiveUp(retakes.reason(live, tiles), names_its_cause=True) if tiles else None
+        if any(map(retakes.awaits_word, tiles)):
             return None
-        if live.job.if_cloudy == "deliver_best" and (tiles := self.retakes.unmet(live)):
-            return replace(asked, by_s=math.inf, settle=tiles)
-        return (
-            GiveUp(self.retakes.reason(live), names_its_cause=True) if self.retakes.too_cloudy(live) else None
-        )
+        # If nothing else helps, the tiles that are still waiting for a capture are settled for as well.
+        every = tiles | retakes.unmet(live) if is_due else tiles
+        for_every = replace(asked, basis=live.plan, by_s=math.inf, settle=every)
+        if not tiles:
+            return for_every if every else None
+        for_stuck = replace(asked, by_s=math.inf, settle=tiles)
+        for_stuck = replace(for_stuck, otherwise=None if for_stuck == for_every else for_every)
+        self._settling = Settling(state, retakes, for_stuck, retakes.by_s(record, live))
+        return self._settling.next_request()
 
     def _extend_storage(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:
         """Return an action that extends the storage reservations for the job's data while it waits for a repair.

@@ -4,40 +4,93 @@ Such a capture is a cloudy *look*. The mask yields no output for it, so it canno
 tile is captured again for as long as that can be delivered by the deadline. After that the job fails, or, if its order
 allows, it *settles* for the tile's clearest look that still exists. The mask then runs on that without a limit.
 
-The looks and the tiles that were settled for are saved with each plan, so a new leader knows them.
+A look that the job may settle for cannot be taken again, so its satellite saves it with a spare copy. A tile keeps its
+two clearest looks, and the others are superseded once the clearest is saved.
+
+The tiles that were settled for are saved with each plan, so a new leader knows them. So are a few looks of each tile,
+but not all, since a job can have thousands.
 """
 
 import math
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.ground.jobs.revival import Revival
+from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.revival import without_outline
 from overfly.ground.records.schema import LiveJob, Look
 from overfly.model.job import JobRecord
-from overfly.model.plan import Plan, Task
+from overfly.model.plan import Output, Plan, Task
+
+_KEPT = 2
+"""How many looks of a tile are kept in orbit."""
 
 
 class Retakes:
     """One job's cloudy looks, from its record and from the telemetry that has come since."""
 
-    def __init__(self, state: FleetState, telemetry: JobTelemetry, revival: Revival) -> None:
-        self._state, self._telemetry, self._revival = state, telemetry, revival
+    def __init__(self, state: FleetState, telemetry: JobTelemetry, attempts: Attempts, live: LiveJob) -> None:
+        self._state, self._telemetry, self._attempts = state, telemetry, attempts
+        self._looks: dict[str, dict[Output, Look]] = {}
+        """The looks of each tile."""
+        self._inherited = {look.capture.output for look in live.looks if look.holders}
+        """The looks that the last leader knew of, and had not given up for lost."""
+        for look in live.looks:
+            self._looks.setdefault(look.capture.output.step, {})[look.capture.output] = look
+            telemetry.cloudy[look.capture.output] = look.cloud_percent
 
-    def looks(self, live: LiveJob) -> tuple[Look, ...]:
-        """Return the job's cloudy looks, oldest first."""
-        if not (reported := self._telemetry.cloudy):
-            return live.looks
-        new = reported.keys() - {look.capture.output for look in live.looks}
-        return live.looks + tuple(
-            Look(task, reported[task.output]) for task in live.plan.tasks if task.output in new
-        )
+    def reported(self, cloudy: Collection[tuple[Output, float]], plan: Plan) -> None:
+        """Take in a satellite's verdicts. One may come after a repair has replaced its capture."""
+        for output, percent in cloudy:
+            known = self._looks.get(output.step, {})
+            if output not in known:
+                planned = (task for task in plan.tasks if task.output == output)
+                if capture := next(planned, None) or self._attempts.revival.task(output):
+                    look = Look(without_outline(capture), percent, _count(known.values()) + 1)
+                    self._looks.setdefault(output.step, {})[output] = look
 
-    def too_cloudy(self, live: LiveJob) -> set[str]:
-        """Return the tiles for which the plan still counts on a capture that has turned out too cloudy."""
-        outputs = {look.capture.output for look in self.looks(live)}
-        in_plan = (task.output.step for task in live.plan.tasks if task.output in outputs)
-        return set(in_plan) - live.settled if outputs else set()
+    def cloudy_s(self) -> dict[str, float]:
+        """Return when each tile's latest look was taken."""
+        return {tile: _latest(looks.values()).capture.start_s for tile, looks in self._looks.items()}
+
+    def to_save(self) -> tuple[Look, ...]:
+        """Return the looks for the next leader: each tile's latest, its clearest, and the clearest that may exist."""
+        saved: list[Look] = []
+        for tile, known in self._looks.items():
+            ranked = self._ranked(tile)
+            holders = {look: self._holders(look) or int(self._is_awaited(look)) for look in ranked}
+            kept = {_latest(known.values()), ranked[0], *[look for look in ranked if holders[look]][:_KEPT]}
+            number = _count(ranked)
+            saved += (replace(look, holders=holders[look], number=number) for look in ranked if look in kept)
+        return tuple(saved)
+
+    def surplus(self, plan: Plan) -> list[Output]:
+        """Return the looks that satellites still hold although their tile has enough clearer ones, the best saved."""
+        crowded = [tile for tile, looks in self._looks.items() if len(looks) > _KEPT]
+        if not crowded:
+            return []
+        held = {output for report in self._telemetry.satellites.values() for output in report.held}
+        chosen, surplus = {task.output for task in plan.tasks}, list[Output]()
+        for tile in crowded:
+            in_hand = [
+                look for look in self._ranked(tile) if look.capture.output in held and self._holders(look)
+            ]
+            if in_hand and self._holders(in_hand[0]) >= 2:
+                surplus += (look.capture.output for look in in_hand[_KEPT:])
+        return [output for output in surplus if output not in chosen]
+
+    def too_cloudy(self, live: LiveJob, plan: Plan | None = None) -> set[str]:
+        """Return the tiles for which the job's plan, or else `plan`, still counts on a capture that was too cloudy."""
+        outputs = (task.output for task in (plan or live.plan).tasks) if self._looks else ()
+        return {
+            output.step for output in outputs if output in self._looks.get(output.step, ())
+        } - live.settled
+
+    def stuck(self, live: LiveJob, missing: Collection[str]) -> frozenset[str]:
+        """Return the tiles that have been too cloudy, and have no other capture that is taken or is still to come."""
+        return frozenset(self.too_cloudy(live) | (self._looks.keys() & missing) - live.settled)
 
     def unmet(self, live: LiveJob) -> frozenset[str]:
         """Return the tiles that have been too cloudy, and whose latest capture is not known to have passed the mask."""
@@ -46,7 +99,20 @@ class Retakes:
             for task in live.plan.tasks
             if task.inputs and task.output in self._telemetry.made
         }
-        return frozenset(look.capture.output.step for look in self.looks(live)) - passed - live.settled
+        return frozenset(self._looks) - passed - live.settled
+
+    def cloudiest_first(self, tiles: Collection[str]) -> tuple[str, ...]:
+        """Return `tiles` in the order of how much each would gain from another capture."""
+        best = {
+            tile: look.cloud_percent if (look := self._best(tile)) else math.inf for tile in sorted(tiles)
+        }
+        return tuple(sorted(best, key=lambda tile: -best[tile]))
+
+    def awaits_word(self, tile: str) -> bool:
+        """Return whether a look that is clearer than any in hand may be about to be reported."""
+        best = self._best(tile)
+        clearer = (look for look in self._ranked(tile) if not best or look.cloud_percent < best.cloud_percent)
+        return any(map(self._is_awaited, clearer))
 
     def by_s(self, record: JobRecord, live: LiveJob) -> float:
         """Return by when a plan that captures a tile again must deliver. It leaves time to settle, if the job may."""
@@ -56,37 +122,58 @@ class Retakes:
         )
         return record.due_s - live.unseen_s - margin_s
 
-    def basis(self, plan: Plan, live: LiveJob, settle: Collection[str]) -> Plan:
-        """Return `plan` as a basis for the planner: without its cloudy captures, but with the best for `settle`."""
-        captures = {
-            step: self._best(step, live) if step in settle else None
-            for step in {*self.too_cloudy(live), *settle}
-        }
-        return self._revival.with_attempts(plan, captures) if captures else plan
+    def basis(self, plan: Plan, live: LiveJob, settle: Collection[str], lost: Collection[str]) -> Plan:
+        """Return `plan` as a basis for the planner: without its cloudy captures, but with the best for `settle`.
 
-    def reason(self, live: LiveJob) -> str:
-        """Return why the job fails, now that its cloudy tiles cannot be captured again."""
-        tiles = self.too_cloudy(live)
-        looks = [look for look in self.looks(live) if look.capture.output.step == min(tiles)]
-        most_percent = live.job.step[min(tiles)].max_cloud_percent
+        The tiles in `lost` were settled for a look that has gone since. They get the next best, if there is one.
+        """
+        captures: dict[str, Task | None] = dict.fromkeys((*self.too_cloudy(live, plan), *settle))
+        captures |= {tile: look.capture for tile in (*settle, *lost) if (look := self._best(tile))}
+        return self._attempts.revival.with_attempts(plan, captures) if captures else plan
+
+    def reason(self, live: LiveJob, tiles: Collection[str]) -> str:
+        """Return why the job fails, now that these cloudy tiles cannot be captured again."""
+        tile = min(tiles)
+        looks, most_percent = self._ranked(tile), live.job.step[tile].max_cloud_percent
         others = f" (and so with {len(tiles) - 1} more of its tiles)" if len(tiles) > 1 else ""
+        nor = ", nor could the clearest" if live.job.if_cloudy == "deliver_best" else ""
         return (
-            f"too cloudy: '{min(tiles)}' had {min(look.cloud_percent for look in looks):.0f}% cloud at best, in "
-            f"{len(looks)} capture{'s' * (len(looks) > 1)}, and may have {most_percent:g}%"
-            f"{others}; no further capture could be delivered by the deadline"
+            f"too cloudy: '{tile}' had {looks[0].cloud_percent:.0f}% cloud at best, in "
+            f"{_count(looks)} capture{'s' * (_count(looks) > 1)}, and may have {most_percent:g}%"
+            f"{others}; no further capture could be delivered by the deadline{nor}"
         )
 
-    def _best(self, step: str, live: LiveJob) -> Task | None:
-        """Return the capture of the tile's clearest look whose pieces working satellites have reported, if any."""
-        best, least_percent = None, math.inf
-        for look in (look for look in self.looks(live) if look.capture.output.step == step):
-            if look.cloud_percent < least_percent and self._exists(look.capture):
-                best, least_percent = look.capture, look.cloud_percent
-        return best
+    def _ranked(self, tile: str) -> list[Look]:
+        """Return the tile's looks, the clearest first."""
+        looks = self._looks.get(tile, {}).values()
+        return sorted(looks, key=lambda look: (look.cloud_percent, look.capture.output))
 
-    def _exists(self, capture: Task) -> bool:
-        detector, pieces = self._state.detector, set[int]()
-        for node, report in self._telemetry.satellites.items():
-            if node not in detector.down and report.boot_s >= detector.boot_s(node):
-                pieces.update(report.held.get(capture.output, ()))
-        return len(pieces) == self._state.fleet.artifact(capture.size_mb).piece_count
+    def _best(self, tile: str) -> Look | None:
+        """Return the tile's clearest look whose pieces working satellites have reported, if any."""
+        return next(filter(self._holders, self._ranked(tile)), None)
+
+    def _holders(self, look: Look) -> int:
+        is_superseded = look.capture.output in self._attempts.superseded
+        return 0 if is_superseded else self._telemetry.holders(self._state, look.capture)
+
+    def _is_awaited(self, look: Look) -> bool:
+        """Return whether a look that is not in hand may well exist, since its holders have not had time to say so."""
+        state, output = self._state, look.capture.output
+        if output in self._attempts.superseded:
+            return False
+        since_s = state.now_s - state.fleet.policy.cloud.wait_s
+        if output in self._inherited and state.term.since_s > since_s:
+            return True
+        return any(
+            output in report.held and state.detector.down.get(node, state.detector.boot_s(node)) > since_s
+            for node, report in self._telemetry.satellites.items()
+        )
+
+
+def _latest(looks: Collection[Look]) -> Look:
+    return max(looks, key=lambda look: look.capture.output.attempt)
+
+
+def _count(looks: Collection[Look]) -> int:
+    """Return how many looks a tile has had, of which `looks` are still known."""
+    return max([len(looks), *(look.number for look in looks)])

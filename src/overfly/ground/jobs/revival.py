@@ -1,17 +1,22 @@
 """Takes up again the attempts that a repair gave up for lost, if their outputs turn up.
 
 Most satellites that go down are back within minutes, with all that they held. By then a repair has planned those steps
-again, often half an hour later. So an attempt that was replaced is *revived* if a working satellite reports holding its
+again, often half an hour later. So an attempt that was replaced is *revived* if working satellites report holding its
 whole output. It comes back together with the attempts that it was made from, and whatever read their replacements runs
 again, so that a product never mixes two attempts of one step.
+
+That is tried to win time, and also when no repair can be found otherwise, since a capture's window may have closed. So
+the replaced attempts are saved with each plan. A new leader uses those only in place of outputs that are missing, for
+its predecessor may have superseded them since.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.records.schema import MAX_REVIVABLE_BYTES, encode
 from overfly.model.plan import Output, Plan, Task
 
 _NO_ATTEMPT = 0
@@ -26,6 +31,29 @@ class Revival:
         self._tasks: dict[Output, Task] = {}
         self._given_up_s: dict[Output, float] = {}
         self._found: set[Output] = set()
+        self._inherited: dict[Output, Task] = {}
+
+    def inherit(self, tasks: Iterable[Task]) -> None:
+        """Note that earlier leaders have replaced these tasks."""
+        self._inherited = {task.output: task for task in tasks}
+
+    def task(self, output: Output) -> Task | None:
+        return self._tasks.get(output) or self._inherited.get(output)
+
+    def to_save(self, plan: Plan) -> tuple[Task, ...]:
+        """Return the attempts for the next leader. If they are too many, those that exist and captures come first."""
+        chosen, cloudy = {task.output for task in plan.tasks}, self._telemetry.cloudy
+        held = {output for report in self._telemetry.satellites.values() for output in report.held}
+        tasks = sorted(
+            (task for task in (self._inherited | self._tasks).values() if task.output not in chosen),
+            key=lambda task: (task.output not in held, task.target is None, -task.output.attempt),
+        )
+        kept, size_bytes = [], 0
+        for task in (without_outline(task) for task in tasks if task.output not in cloudy):
+            if (size_bytes := size_bytes + len(encode(task))) > MAX_REVIVABLE_BYTES:
+                break
+            kept.append(task)
+        return tuple(kept)
 
     def given_up(self, tasks: Iterable[Task]) -> None:
         """Note that a repair has replaced these tasks."""
@@ -36,6 +64,7 @@ class Revival:
         """Note that these attempts are superseded. Neither they nor anything made from them can be revived."""
         for output in outputs:
             self._tasks.pop(output, None)
+            self._inherited.pop(output, None)
 
     def is_awaited(self, output: Output) -> bool:
         """Return whether `output` was replaced so recently that its satellite may still come back with it."""
@@ -44,7 +73,8 @@ class Revival:
 
     def has_turned_up(self, node: str, plan: Plan) -> bool:
         """Return whether the latest report of `node` is the first to show the whole output of a replaced attempt."""
-        found = self._whole_at(node).difference(self._found, (task.output for task in plan.tasks))
+        held = self._telemetry.satellites[node].held
+        found = self._whole(held, self._tasks).difference(self._found, (task.output for task in plan.tasks))
         self._found |= found
         return bool(found)
 
@@ -53,8 +83,13 @@ class Revival:
 
         It is only a basis for the planner. Every other step keeps its attempt, unless one of its inputs has changed.
         """
-        revived = self._choose(plan)
-        return self.with_attempts(plan, revived) if revived else None
+        made = self._telemetry.made
+        passed = {source.step for task in plan.tasks if task.output in made for source in task.inputs}
+        return self._revive(plan, {task.output.step for task in plan.tasks} - passed, self._tasks)
+
+    def rescue(self, plan: Plan, missing: Collection[str]) -> Plan | None:
+        """Return a basis like that of `revive`, in which earlier attempts stand in for the `missing` steps."""
+        return self._revive(plan, missing, self._inherited | self._tasks)
 
     def with_attempts(self, plan: Plan, attempts: Mapping[str, Task | None]) -> Plan:
         """Return `plan` with these steps put back to earlier attempts, or left for the planner where that is None."""
@@ -62,7 +97,10 @@ class Revival:
         for task in plan.tasks:
             step, inputs = task.output.step, tuple(tasks[source.step].output for source in task.inputs)
             unplanned = replace(task, output=Output(plan.job, step, _NO_ATTEMPT), inputs=inputs)
-            tasks[step] = attempts.get(step, task if inputs == task.inputs else None) or unplanned
+            earlier = attempts.get(step, task if inputs == task.inputs else None) or unplanned
+            if earlier.target and task.target:
+                earlier = replace(earlier, target=replace(earlier.target, outline=task.target.outline))
+            tasks[step] = earlier
         outputs = {task.output for task in tasks.values()}
         # No satellite has a command for the tasks that are put back. They count only by the outputs that exist.
         self._telemetry.dropped |= outputs.difference(task.output for task in plan.tasks)
@@ -73,36 +111,33 @@ class Revival:
             protected=tuple(output for output in plan.protected if output in outputs),
         )
 
-    def _choose(self, plan: Plan) -> dict[str, Task]:
-        """Return, by step, the attempts to revive and those that they were made from.
+    def _revive(self, plan: Plan, steps: Collection[str], replaced: dict[Output, Task]) -> Plan | None:
+        """Return `plan` with those of `steps` put back for which one of the `replaced` attempts is whole.
 
-        Later steps are chosen first, since they save most work. A step that the plan has already got beyond is left.
+        Later steps are chosen first, since they save most work. Each brings the attempts that it was made from.
         """
-        current, made = {task.output: task for task in plan.tasks}, self._telemetry.made
-        known = self._tasks | current
-        whole = {o for node in self._telemetry.satellites for o in self._whole_at(node) if o not in current}
-        passed = {source.step for task in plan.tasks if task.output in made for source in task.inputs}
+        current = {task.output: task for task in plan.tasks}
+        known = replaced | current
+        held = {output for report in self._telemetry.satellites.values() for output in report.held}
+        whole = self._whole(held - current.keys(), replaced)
         chosen: dict[str, Output] = {}
-        for step in (task.output.step for task in reversed(plan.tasks) if task.output.step not in passed):
+        for step in (task.output.step for task in reversed(plan.tasks) if task.output.step in steps):
             for output in sorted(output for output in whole if output.step == step):
                 lineage = _lineage(output, known)
                 if all(o in known and chosen.get(o.step, o) == o for o in lineage):
                     chosen.update((o.step, o) for o in lineage)
-        return {step: known[output] for step, output in chosen.items()}
+        return self.with_attempts(plan, {step: known[o] for step, o in chosen.items()}) if chosen else None
 
-    def _whole_at(self, node: str) -> set[Output]:
-        """Return the outputs of once replaced attempts of which `node`, if it works, has reported every piece."""
-        detector, report = self._state.detector, self._telemetry.satellites[node]
-        if not self._tasks or node in detector.down or report.boot_s < detector.boot_s(node):
-            return set()
-        artifact = self._state.fleet.artifact
-        return {
-            output
-            for output, pieces in report.held.items()
-            if output in self._tasks
-            and output not in self._telemetry.cloudy
-            and len(pieces) == artifact(self._tasks[output].size_mb).piece_count
-        }
+    def _whole(self, outputs: Iterable[Output], replaced: dict[Output, Task]) -> set[Output]:
+        """Return those of `outputs` that are of `replaced` attempts, and of which working nodes have every piece."""
+        telemetry = self._telemetry
+        usable = (output for output in outputs if output in replaced and output not in telemetry.cloudy)
+        return {output for output in usable if telemetry.holders(self._state, replaced[output])}
+
+
+def without_outline(task: Task) -> Task:
+    """Return `task` as the records keep it once it has left the plan. `Revival.with_attempts` puts the outline back."""
+    return replace(task, target=replace(task.target, outline=())) if task.target else task
 
 
 def _lineage(output: Output, tasks: dict[Output, Task]) -> set[Output]:

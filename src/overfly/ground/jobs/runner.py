@@ -151,16 +151,20 @@ class JobRunner:
     async def _plan(self, controller: JobController, asked: act.RequestPlan) -> None:
         try:
             outcome = await self._planners.plan(
-                Priority.REPAIR,
+                Priority.DRY_RUN if asked.is_trial else Priority.REPAIR,
                 controller.live.job,
                 partial(controller.plan_request, asked),
                 asked.by_s,
                 may_overbook=controller.is_set_back,
-                others=self.movable if controller.record.priority == "urgent" else None,
+                others=self.movable
+                if controller.record.priority == "urgent" and not asked.is_trial
+                else None,
             )
         except Unavailable:
             outcome = None
-        if isinstance(outcome, PlanChange):
+        if isinstance(outcome, PlanChange) and asked.is_trial:
+            self.handle(controller, events.Planned(outcome.plan))
+        elif isinstance(outcome, PlanChange):
             saves = self._move(outcome.moved)
             await self._save(saves | {controller: self._give_plan(controller, events.Planned(outcome.plan))})
         else:

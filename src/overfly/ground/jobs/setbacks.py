@@ -60,6 +60,24 @@ class Setbacks:
             about.add(self._state.site)  # It may be this site that was cut off from that station.
         return about
 
+    def cause(self, blamed: Collection[str], record: JobRecord, live: LiveJob) -> str:
+        """Return in words what has set back a job that fails, now that its broken plan points to the nodes `blamed`.
+
+        An output that is too large breaks a plan at nodes that are well, and those are not named for it.
+        """
+        state, oversize_mb = self._state, self._telemetry.oversize_mb
+        causes = [f"set back by {', '.join(blamed)}"] if blamed else []
+        if oversize := [task for task in live.plan.tasks if task.output.step in oversize_mb]:
+            task = max(oversize, key=lambda task: oversize_mb[task.output.step] - task.size_mb)
+            troubled = state.troubled_since(frozenset(blamed), record.submitted_s)
+            causes = [] if troubled.isdisjoint(blamed) else causes
+            causes.append(
+                f"the output of '{task.output.step}' was {oversize_mb[task.output.step]:,.0f} MB, "
+                f"where the fleet file's figures give {task.size_mb:,.0f} MB"
+            )
+        by_cloud = "set back by cloud" if self._telemetry.cloudy else "the cause is unknown"
+        return ", and ".join(causes) or self.latest or by_cloud
+
     def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
         """Log a setback if the product is expected late, but by too little to be worth a repair."""
         if estimate.delivery_s > live.plan.delivery_s + SLIP_S and (about := self.causes(estimate, live)):

@@ -59,13 +59,22 @@ MAX_MOVED_BYTES = 1_500_000
 
 _MOST_REPLACED = 200
 """How many replaced attempts a job remembers. The largest order has about as many steps."""
+MAX_REVIVABLE_BYTES = 400_000
+"""The most that the attempts which may yet be revived take of a job's entry."""
+MAX_REVISIONS = 200
+"""A job's entry lists its first plan and the latest ones, and no more than this in all."""
 
 
 class Look(Struct, frozen=True):
     """A capture that turned out too cloudy."""
 
     capture: Task
+    """The task, without the outline of its target, which the job has."""
     cloud_percent: float
+    number: int = 0
+    """How many cloudy looks its tile had had with this one."""
+    holders: int = 1
+    """How many satellites had all of it when the job was last planned. It is 1 if that was not known."""
 
 
 class LiveJob(Struct, frozen=True):
@@ -89,24 +98,34 @@ class LiveJob(Struct, frozen=True):
     rebooked_s: dict[str, float] = {}
     """For each step whose task has changed since the first plan, when its present slot was booked."""
     looks: tuple[Look, ...] = ()
-    """The captures that had turned out too cloudy when this plan was made: see `jobs/retakes.py`."""
+    """The captures that had turned out too cloudy when this plan was made, and still matter: see `jobs/retakes.py`."""
     settled: frozenset[str] = frozenset()
     """The captures whose limit on cloud has been lifted, so that the job delivers its best."""
     waits_for_captures: bool = False
     """Whether the job's start was put off until its captures would be possible."""
     unanswered: dict[str, frozenset[str]] = {}
     """For each node with a task that had not reported when this plan was made, the carriers of its earlier commands."""
+    revivable: tuple[Task, ...] = ()
+    """The attempts that repairs have replaced and that may yet be revived, without their outlines."""
     replaced: tuple[PlacedStep, ...] = ()
     """The latest attempts that repairs have replaced, oldest first. Their product may yet arrive and be accepted."""
+
+    def revised(self, revision: Revision) -> tuple[Revision, ...]:
+        """Return `revisions` with a new one, and without the oldest repairs if they are too many."""
+        return *self.revisions[:1], *self.revisions[1:][2 - MAX_REVISIONS :], revision
 
     def booked_s(self, step: str) -> float:
         return self.rebooked_s.get(step, self.revisions[0].at_s)
 
     def cloud_limit(self, capture: str) -> CloudLimit | None:
-        """Return what the mask is to hold the step `capture` to, if anything."""
+        """Return what the mask is to hold the step `capture` to, if anything.
+
+        Only a look that is saved is a reason to delete a later one for being no clearer.
+        """
         if (most_percent := self.job.step[capture].max_cloud_percent) is None or capture in self.settled:
             return None
-        earlier = (look.cloud_percent for look in self.looks if look.capture.output.step == capture)
+        saved = (look for look in self.looks if look.holders >= 2)
+        earlier = (look.cloud_percent for look in saved if look.capture.output.step == capture)
         return CloudLimit(
             most_percent, min(earlier, default=math.inf) if self.job.if_cloudy == "deliver_best" else 0
         )

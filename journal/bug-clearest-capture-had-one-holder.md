@@ -1,0 +1,18 @@
+# The clearest capture had one holder
+
+**How it showed (L5).** With `deliver_best`, the loss of one satellite took the clearest capture, hours after it was taken. Later captures
+were then deleted for being no clearer than the lost one, and the job failed with nothing.
+
+**Cause.** No plan protects a capture that has not passed its mask, and a satellite sent no spare of an output that had never left it.
+`LiveJob.cloud_limit` counted every earlier look, whether it existed or not.
+
+**Fix.** A satellite that keeps a cloudy look sends a spare of it at once. Only a look with two holders is a reason to delete a later one.
+Since saved looks cannot be evicted, ground control supersedes all but the two clearest of a tile. Before a job settles, it waits up to 40 minutes
+for a clearer look whose holders have just gone down, or have not yet reported to a new leader. If the look that it has settled for is lost, it takes the next best.
+
+**Tests.** In `tests/simulation/test_cloud.py`: `test_the_clearest_capture_is_saved_and_outlasts_its_satellite`,
+`test_no_capture_is_deleted_in_favour_of_one_that_is_lost`, `test_looks_that_clearer_ones_have_overtaken_are_freed` and
+`test_a_new_leader_waits_for_word_of_the_clearest_capture_before_it_settles`. The test of the next best now erases both holders, as one is no longer enough.
+
+**Cost.** Link time for each look that is kept, and room for two looks of a tile on two satellites each. The wait can make a job late after a fault.
+A look in the records has a new field, `holders`. A spare that reaches only a station is safe, but cannot be masked there.

@@ -1,0 +1,11 @@
+# A cloudy job that outlived its window
+
+**How it showed (C29).** A job with a deadline of ten days was still `processing` two days after the window of its cloudy tile had closed.
+
+**Cause.** A refusal proves nothing about times beyond the planner's horizon, so `_out_of_looks` waited until the deadline was within it. It did not look at the window.
+
+**Fix.** A tile whose window has closed is out of looks, however far off the deadline is.
+
+**Test.** `test_a_cloudy_job_ends_once_its_window_has_closed`.
+
+**Cost.** None.

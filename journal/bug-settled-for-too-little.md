@@ -1,0 +1,14 @@
+# Settling for too little
+
+**How it showed (W10).** With no fault, `deliver_best` delivered a tile with 100% cloud that could still have been captured clear, and one with 91%
+when 64% was in hand (seeds 60900030, 60900112, 63402393 and 63400712).
+
+**Cause.** Once one tile could not be captured again, `_out_of_looks` settled for every tile that had ever been cloudy. That included those whose next
+capture was booked, or had been taken and not yet judged. A verdict that came after a repair had replaced its capture was also dropped.
+
+**Fix.** Only tiles that need a capture are settled for. If there are several, `ground/jobs/settling.py` asks the planner about each in turn, in
+trials that reserve nothing, and keeps those that fit. A late verdict counts as a look.
+
+**Test.** `test_a_tile_is_not_settled_for_because_another_has_run_out_of_time`, for tiles that are found cloudy together and apart.
+
+**Cost.** One more search for each cloudy tile when a job settles, for at most ten minutes (`choose_s`). Such a job is delivered later, since it waits for its other tiles.

@@ -134,6 +134,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [frozen planners](bug-frozen-planners.md) | stopped workers held admission for a minute each |
 | [kernels compiled again](bug-kernels-compiled-again.md) | the first slow link stopped the planner |
 | [shortest horizon hung](bug-shortest-horizon-hung.md) | a span of 0 s was doubled for ever |
+| [one job crashed every leader](bug-one-job-crashed-every-leader.md) | a long chain recursed too deeply, and nothing kept an exception to its job |
 | [a cloudy job that outlived its window](bug-cloudy-job-outlived-its-window.md) | it waited for days for a capture that could not come |
 | [looks that outgrew the records](bug-looks-outgrew-the-records.md) | a job that was cloudy for weeks made every leader resign |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
@@ -165,6 +166,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [slow uplink](bug-slow-uplink.md) | commands were taken to need no time |
 | [pass withdrawn from its station](bug-pass-withdrawn-from-its-station.md) | its satellite could not be told |
 | [contact opened in an outage](bug-contact-opened-in-an-outage.md) | held-back commands used it |
+| [no new capture for a stranded product](bug-no-new-capture-for-a-stranded-product.md) | a job failed that a new capture would have delivered on time |
 | [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |

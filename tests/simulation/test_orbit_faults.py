@@ -12,6 +12,7 @@ from overfly.model.policy import RepairPolicy
 from overfly.satellite.payload import Camera
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
+from tests.simulation.own_fleet import OwnFleet
 from tests.simulation.stage import Stage, chain, diamond, job, slow_join
 from tests.swarm import fleets
 from tests.swarm.trial import Trial
@@ -230,3 +231,35 @@ def test_the_second_copy_of_a_command_does_not_revive_a_job_that_ended_hours_ago
     trial.busy_until_s = 8 * 3600
     outcome = trial.judge()
     assert outcome.figures["delivered"] == 1 and outcome.problems == []
+
+
+@pytest.mark.parametrize("steps", [(), (("mask", "cloud_mask", "cap"),)])
+def test_a_tile_is_captured_again_if_its_product_cannot_come_down_in_time(
+    tmp_path: Path, steps: tuple
+) -> None:
+    fleet = """
+name = "No crosslinks"
+epoch = 2027-01-04T00:00:00Z
+shell = [
+  { name = "s0", altitude_km = 1600, inclination_deg = 65.0, satellites = 24, planes = 4, phasing = 1 },
+  { name = "s1", altitude_km = 1600, inclination_deg = 65.0, satellites = 24, planes = 4, phasing = 2 },
+]
+station = [
+  { name = "g0", lat = 38.67, lon = -4.16, antennas = 1, control = true },
+  { name = "g1", lat = 45.85, lon = -119.63, antennas = 2, control = true },
+  { name = "g2", lat = -52.94, lon = -70.85, antennas = 1 },
+  { name = "g3", lat = 78.23, lon = 15.41, antennas = 2, bookable = 1 },
+]
+satellite = { storage_mb = 64000, max_off_nadir_deg = 51, capture_s = 15 }
+ground_link = { min_elevation_deg = 10, down_mbps = 10, up_mbps = 2, repoint_s = 900 }
+overfly = { byte_scale = 1_000_000, archive_after_h = 0.02 }
+op = { cloud_mask = { mb_per_s = 500, output_ratio = 1 } }
+"""
+    asked = job("a", ("cap", "capture"), *steps, size_mb=137, lon=-129.181, deadline_s=7200)
+    asked["steps"][0] |= {"lat": 29.017}
+    stage = OwnFleet(tmp_path, fleet, 1751, asked)
+    stage.until("booked")
+    last = stage.plan("a").tasks[-1]
+    stage.inject(Fault(last.end_s + 1, "reboot", last.node, for_s=300))
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered" and len(stage.all("captured")) == 2

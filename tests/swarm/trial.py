@@ -40,6 +40,12 @@ def is_cloudy(event: Event) -> bool:
     return event["event"] == "failure" and event["kind"] == "cloudy"
 
 
+def raise_internal_error(event: Event) -> None:
+    """A leader outlives an exception about one job. A test must not."""
+    if event.get("kind") == "internal_error" and event["event"] == "failure":
+        raise AssertionError(event["detail"])
+
+
 def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
     """Yield the events that are not only about jobs which have had a cloudy capture by then."""
     clouded: set[str] = set()
@@ -81,7 +87,7 @@ class Trial:
         self.world = self._simulation.world
         self.faults: list[Fault] = []
         self.events: list[Event] = []
-        self.listeners: list[Callable[[Event], None]] = []
+        self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0)
         """No job comes and no fault ends after this."""
         self._invariants = Invariants(self.world)

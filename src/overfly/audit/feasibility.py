@@ -17,7 +17,7 @@ A step, output or contact that is worse than its figure is a fault too, but only
 it says it has held up: see `variation.py`.
 
 In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
-plug-in is behind it.
+plug-in is behind it. No run may have an `internal_error`.
 """
 
 import math
@@ -46,6 +46,8 @@ _TOO_LATE = "was logged only once the job was late"
 
 
 def check_feasibility(audit: Audit, log: JobLog) -> None:
+    if error := next((f for f in audit.setbacks[log.key] if f.kind == "internal_error"), None):
+        audit.flag(Rule.SET_BACK, f"job {log.key}: {_named(error)}, which is a bug in Overfly")
     if log.ending == "failed" or log.late(by_s=SKEW_S):
         _check_excuse(audit, log)
     elif not (

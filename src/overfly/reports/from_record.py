@@ -29,6 +29,7 @@ _FAILURES = {
     "paused_sender": "{node} was paused while it had data to send",
     "operation_failed": "{node} could not run a step",
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
+    "internal_error": "{node} met an error in Overfly's own code as it followed the job",
     "plan_broken": "{node} saw that the plan could no longer be kept ({about})",
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "product_lost": "{node} found that no site has a copy of the product any more",

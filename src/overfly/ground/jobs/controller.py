@@ -31,7 +31,7 @@ from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.network.messages import Ended, StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
-from overfly.model.history import Cause, Revision
+from overfly.model.history import Cause, JobHistory, Revision
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.messages import EXPIRY_S, Telecommand
 from overfly.model.plan import Plan, PlanRequest
@@ -134,6 +134,10 @@ class JobController:
         self._timer = 0
         """The serial number of the current timer. Timers with earlier numbers are ignored when they fire."""
         self._asked: act.RequestPlan | None = None
+        self._is_acting = False
+        """Whether the event that the controller was waiting for has come, and it has not yet chosen what to do next."""
+        self._errors = 0
+        """How many exceptions have cut that short since the job was last planned."""
         self._on_ground_s = -math.inf
         """When the whole product was last known to be on the ground."""
 
@@ -180,6 +184,36 @@ class JobController:
             self._act_on(event, expected[type(event)])
         else:
             raise UnexpectedEvent(f"{self.record.key} got {type(event).__name__} while {self.state.name}")
+        return self._take_actions()
+
+    def survive(self, error: Exception, *, was_planning: bool = False) -> list[act.Action]:
+        """Carry on after an exception in `handle`, or else in the work that was to end in a `Planned` event.
+
+        The satellites follow the saved plan meanwhile, and may deliver by it. So the job is only looked at again later.
+        It fails if that has raised `max_errors` times, and its product is overdue.
+        """
+        state, policy = self._fleet_state, self._fleet_state.fleet.policy.repair
+        self._actions[:] = (
+            action for action in self._actions if isinstance(action, act.Log | act.LogFailure)
+        )
+        if not (self._is_acting or was_planning):
+            return self._take_actions()
+        self._is_acting, self._errors, self._timer = False, self._errors + 1, self._timer + 1
+        overdue_s = max(self.live.plan.delivery_s + policy.overdue_s, self._sure_s())
+        if self.record.ended:
+            self._drained_s = max(state.now_s, self.live.plan.delivery_s)
+            self._enter(State.DRAINING, act.AnswerCancellations(), act.MarkLogged())
+        elif self._errors >= policy.max_errors and state.now_s >= overdue_s:
+            reason = (
+                f"ground control could not follow it, for an error in Overfly itself ({type(error).__name__})"
+            )
+            self._end(replace(self.record, status="failed", reason=reason))
+        else:
+            self._replanner.put_off(state.now_s + policy.min_gap_s)
+            self._enter(State.FOLLOWING, act.SetTimer(state.now_s + policy.min_gap_s, self._timer))
+        return self._take_actions()
+
+    def _take_actions(self) -> list[act.Action]:
         actions = self._actions.copy()
         self._actions.clear()
         return actions
@@ -189,6 +223,7 @@ class JobController:
         return self._replanner.plan_request(asked, self.record, self.live, from_s)
 
     def _act_on(self, event: events.Event, next_states: set[State]) -> None:
+        self._is_acting = True
         match event:
             case events.Started():
                 self._start(is_inherited=event.is_inherited)
@@ -206,6 +241,7 @@ class JobController:
             case _:
                 self._evaluate()
         assert self.state in next_states, f"{type(event).__name__} left {self.record.key} {self.state.name}"
+        self._is_acting = False
 
     def _enter(self, state: State, *actions: act.Action) -> None:
         self.state = state
@@ -392,7 +428,7 @@ class JobController:
             return self._wait()
         if state is State.SAVING_STORAGE:
             return self._follow()
-        cause = self.live.revisions[-1].cause
+        cause, self._errors = self.live.revisions[-1].cause, 0
         self._actions.append(
             act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision, "cause": cause})
         )
@@ -475,7 +511,10 @@ class JobController:
 
     def _end(self, record: JobRecord) -> None:
         record = replace(record, ended_s=self._fleet_state.now_s, setback=self._setbacks.latest)
-        history = self.live.history(record, self.telemetry.runs(), self._fleet_state.fleet)
+        if self._errors < self._fleet_state.fleet.policy.repair.max_errors:
+            history = self.live.history(record, self.telemetry.runs(), self._fleet_state.fleet)
+        else:  # It may be the history that raises.
+            history = JobHistory(record, self.live.job, self.live.revisions, (), ())
         self._enter(State.SAVING_END, act.SaveEnd(history, earliest_due_s=record.due_s - self.live.unseen_s))
 
     def _announce_end(self) -> None:

@@ -1,5 +1,12 @@
-"""Runs the controllers of all live jobs: passes them their events, and carries out their actions."""
+"""Runs the controllers of all live jobs: passes them their events, and carries out their actions.
 
+An exception about one job is a bug, but must not stop the leader: the next one would meet it too, and no job would be
+served. It is logged as a `failure` of kind `internal_error`, which `overfly check` and the tests never let pass, and
+that job alone pays for it: see `JobController.survive`.
+"""
+
+import traceback
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import partial
 
@@ -16,7 +23,7 @@ from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob, refusal_for_size
-from overfly.ground.records.writer import FencedWriter
+from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.turns import InTurns
 from overfly.ground.uplink import Uplinks
 from overfly.model.errors import Unavailable
@@ -27,6 +34,9 @@ from overfly.model.plan import Plan, PlanChange
 from overfly.model.ports import SiteHost
 from overfly.model.trail import Act
 from overfly.planning.problem.storage import HeldStorage
+
+_FRAMES = 8
+"""How many of an exception's innermost frames are logged."""
 
 
 class JobRunner:
@@ -46,12 +56,13 @@ class JobRunner:
         self.passes = passes
         self.controllers: dict[str, JobController] = {}
         self.vacating = Vacating(host, state, writer, committer, uplinks)
-        self.movable = MovableJobs(self.controllers)
+        self.movable = MovableJobs(self.controllers, self._log_error)
         self._dependents = Dependents()
         self._fence = OrderFence(state, writer)
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
+        self._errors: Counter[str] = Counter()
 
     def add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController:
         """Create and return the controller for a job that is in the records.
@@ -107,7 +118,29 @@ class JobRunner:
         return self._endings[key]
 
     def handle(self, controller: JobController, event: events.Event) -> None:
-        self._perform_all(controller, controller.handle(event))
+        self._perform_all(controller, self._actions_for(controller, event))
+
+    def _actions_for(self, controller: JobController, event: events.Event) -> list[act.Action]:
+        try:
+            return controller.handle(event)
+        except Exception as error:
+            self._log_error(controller, error)
+            if isinstance(event, events.Planned | events.Moved):
+                self._committer.adopt([controller.live.plan])  # A new plan will not be saved.
+            return controller.survive(error)
+
+    def _planning_failed(self, controller: JobController, error: Exception) -> None:
+        self._log_error(controller, error)
+        self._perform_all(controller, controller.survive(error, was_planning=True))
+
+    def _log_error(self, controller: JobController, error: Exception) -> None:
+        """Log an exception about one job, unless enough of that job's have been logged to show the bug."""
+        key, site = controller.record.key, self._host.name
+        self._errors[key] += 1
+        if self._errors[key] <= self._state.fleet.policy.repair.max_errors:
+            detail = "".join(traceback.format_exception(error, limit=-_FRAMES))
+            self._host.log("failure", kind="internal_error", about=[site], jobs=[key], detail=detail)
+            self._incidents.alarm("internal_error", [site], [key], site, self._host.now())
 
     def _perform_all(self, controller: JobController, actions: Iterable[act.Action]) -> None:
         for action in actions:
@@ -134,19 +167,24 @@ class JobRunner:
             case act.RequestPlan():
                 spawn(partial(self._plan, controller, action))
             case act.ExtendStorage():
-                state, committer = self._state, self._committer
-                plan = HeldStorage(
-                    state.fleet, committer.ledger, action.progress, state.now_s, action.until_s
-                ).extended()
-                if (too_large := refusal_for_size(plan)) is None:
-                    committer.adopt([plan])
-                self.handle(controller, events.Planned(too_large or plan))
+                self._extend_storage(controller, action)
             case act.Save():
                 spawn(partial(self._save, {controller: action}))
             case act.SaveEnd() | act.MarkLogged():
                 spawn(partial(self._write_end, controller, action))
             case act.Close():
                 spawn(partial(self._close, key))
+
+    def _extend_storage(self, controller: JobController, action: act.ExtendStorage) -> None:
+        state, committer = self._state, self._committer
+        try:
+            held = HeldStorage(state.fleet, committer.ledger, action.progress, state.now_s, action.until_s)
+            plan = held.extended()
+        except Exception as error:
+            return self._planning_failed(controller, error)
+        if (too_large := refusal_for_size(plan)) is None:
+            committer.adopt([plan])
+        self.handle(controller, events.Planned(too_large or plan))
 
     async def _plan(self, controller: JobController, asked: act.RequestPlan) -> None:
         try:
@@ -162,26 +200,34 @@ class JobRunner:
             )
         except Unavailable:
             outcome = None
+        except Deposed:
+            raise
+        except Exception as error:
+            return self._planning_failed(controller, error)
         if isinstance(outcome, PlanChange) and asked.is_trial:
             self.handle(controller, events.Planned(outcome.plan))
         elif isinstance(outcome, PlanChange):
             saves = self._move(outcome.moved)
-            await self._save(saves | {controller: self._give_plan(controller, events.Planned(outcome.plan))})
+            if saves := saves | self._give_plan(controller, events.Planned(outcome.plan)):
+                await self._save(saves)
         else:
             self.handle(controller, events.Planned(outcome))
 
     def _move(self, plans: Sequence[Plan]) -> dict[JobController, act.Save]:
         """Give the jobs that have made way their new plans, and return the writes that they ask for."""
-        jobs = ((self.controllers[plan.job], events.Moved(plan)) for plan in plans)
-        return {controller: self._give_plan(controller, moved) for controller, moved in jobs}
+        saves: dict[JobController, act.Save] = {}
+        for plan in plans:
+            saves |= self._give_plan(self.controllers[plan.job], events.Moved(plan))
+        return saves
 
-    def _give_plan(self, controller: JobController, event: events.Planned | events.Moved) -> act.Save:
+    def _give_plan(
+        self, controller: JobController, event: events.Planned | events.Moved
+    ) -> dict[JobController, act.Save]:
         """Pass a controller its new plan, and carry out its actions up to the write of that plan, which is returned."""
-        *actions, save = controller.handle(event)
-        assert isinstance(save, act.Save), "a controller saves a new plan before it says anything of it"
-        for action in actions:
-            self._perform(controller, action)
-        return save
+        actions = self._actions_for(controller, event)
+        saves = [action for action in actions if isinstance(action, act.Save)]
+        self._perform_all(controller, (action for action in actions if not isinstance(action, act.Save)))
+        return {controller: saves[0]} if saves else {}
 
     async def _save(self, saves: dict[JobController, act.Save], *new: tuple[JobRecord, LiveJob]) -> None:
         """Write what these controllers have asked for, and any `new` job, in one transaction."""
@@ -216,4 +262,5 @@ class JobRunner:
         self._dependents.forget(key)
         self.passes.forget(key)
         self._cancelled_by.pop(key, None)
+        self._errors.pop(key, None)
         del self.controllers[key], self._endings[key]

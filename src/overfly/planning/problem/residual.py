@@ -107,8 +107,23 @@ class ResidualPlan:
 
         That data keeps its storage, but no longer has to be sent anywhere.
         """
+        return self._without({step for step, root in self._graph.capture_of.items() if root in captures})
+
+    def without_product(self) -> "ResidualPlan | None":
+        """Return the residual plan of a repair that makes the product again, so that any tile may be captured again.
+
+        Return None if this one does so already, or if the product is on the ground.
+        """
+        problem, product = self._problem, self._graph.job.product
+        has_landed = all(
+            any(node >= problem.satellites and time_s <= problem.now_s for node, time_s in holders.items())
+            for holders in self._artifacts[product].holders
+        )
+        steps = {product, *self._graph.merge}
+        return None if has_landed or steps <= self.to_redo else self._without(steps)
+
+    def _without(self, lost: set[str]) -> "ResidualPlan":
         progress, now_s = self._progress, self._problem.now_s
-        lost = {step for step, capture in self._graph.capture_of.items() if capture in captures}
         left = (copy for copy in progress.copies if copy.output.step in lost and copy.ready_s <= now_s)
         progress = replace(
             progress,

@@ -41,6 +41,7 @@ _LEVELS = {
 }
 _ERROR_KINDS = (
     "crash",
+    "internal_error",
     "product_lost",
     "archive_lost",
     "records_lost",

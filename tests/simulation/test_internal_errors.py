@@ -1,0 +1,65 @@
+"""A bug that one job meets costs that job at most, and never the leader. Nor does it go unseen."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.jobs.controller import JobController
+from tests.simulation.stage import Stage, chain
+from tests.swarm.trial import raise_internal_error
+
+Plant = Callable[[str], None]
+
+
+@pytest.fixture
+def plant(monkeypatch: pytest.MonkeyPatch) -> Plant:
+    """Make one of the controller's methods raise for the job `a`."""
+
+    def plant_in(name: str) -> None:
+        method = getattr(JobController, name)
+
+        def faulty(controller: JobController, *arguments: object) -> object:
+            if controller.record.key == "a":
+                raise RecursionError("planted")
+            return method(controller, *arguments)
+
+        monkeypatch.setattr(JobController, name, faulty)
+
+    return plant_in
+
+
+def judged(stage: Stage) -> Stage:
+    stage.listeners.remove(raise_internal_error)
+    problems = stage.judge().problems
+    assert any("internal_error" in problem for problem in problems)
+    assert all(problem.startswith(("promise-5", "calm")) for problem in problems), problems
+    assert len(stage.all("elected")) == 1 and stage.record("b").status == "delivered"
+    assert "planted" in stage.all("failure", kind="internal_error", jobs=["a"])[0]["detail"]
+    return stage
+
+
+@pytest.mark.parametrize("method", ["_decide", "plan_request", "_save_plan"])
+def test_a_job_whose_repair_raises_fails_with_that_reason(tmp_path: Path, plant: Plant, method: str) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b", lon=20))
+    stage.until("booked", job="b")
+    plant(method)
+    stage.strike("dropout", stage.plan("a").tasks[0].node, for_s=3000)
+    assert "an error in Overfly itself (RecursionError)" in judged(stage).record("a").reason
+
+
+@pytest.mark.parametrize("method", ["_decide", "_reported", "_announce_end"])
+def test_a_job_whose_plan_still_works_is_delivered_by_it(tmp_path: Path, plant: Plant, method: str) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b", lon=20))
+    stage.until("booked", job="b")
+    plant(method)
+    stage.listeners.remove(raise_internal_error)
+    stage.run(3 * 3600)
+    assert stage.all("failure", kind="internal_error")
+    assert [record.status for record in stage.records()] == ["delivered", "delivered"]
+
+
+def test_any_other_test_stops_at_such_an_error(tmp_path: Path, plant: Plant) -> None:
+    plant("_decide")
+    with pytest.raises(AssertionError, match="planted"):
+        Stage(tmp_path, chain("a")).judge()

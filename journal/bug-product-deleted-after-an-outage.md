@@ -15,3 +15,5 @@ hour if a station is silent. Meanwhile the leader reviews the plan, and logs wha
 
 **Cost.** A hopeless job may fail up to an hour later than it did, if the leader has just changed and a station is down. A product that
 is only on stations which stay silent for longer than that is still lost with its job.
+
+The story of the planted bug "write without the fence" needed a woken leader that gives its job up at once. It now turns the wait off, so that the fence alone is tested.

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody, Transit
+from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.jobs.replanning import Replanner
 from overfly.ground.records.schema import LiveJob
@@ -66,7 +67,11 @@ def acknowledge_before_the_commit(patch: Patch) -> None:
 
 
 def a_leader_paused_for_hours(folder: Path, patch: Patch) -> Stage:
-    """It wakes to find its job long overdue, and gives it up. Its successor has delivered it."""
+    """It wakes to find its job long overdue, and gives it up. Its successor has delivered it.
+
+    A leader that wakes would first listen to the stations. This one does not, so that only the fence can stop it.
+    """
+    patch.setattr(FleetState, "informed_s", 0.0)
     stage = Stage(folder, chain(deadline_s=3000))
     stage.strike("pause", stage.until("booked")["node"], for_s=3000 + RepairPolicy().grace_s + 60)
     return stage

@@ -2,9 +2,13 @@
 
 import hashlib
 import os
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 _SPARE = ".spare"
+_DRAFT = ".unfinished"
 
 
 def sync_folder(folder: Path) -> None:
@@ -25,6 +29,33 @@ def write_durably(path: Path, data: bytes) -> None:
         os.fsync(file.fileno())
     draft.replace(path)
     sync_folder(path.parent)
+
+
+@contextmanager
+def replacing_files(folder: Path) -> Iterator[Path]:
+    """Yield an empty draft of `folder`. If the block succeeds, each file in it takes the place of its namesake.
+
+    So a kill or a full disk leaves every file whole, either old or new. The deepest files go first, since those above
+    may name them.
+    """
+    draft = folder / _DRAFT
+    shutil.rmtree(draft, ignore_errors=True)
+    draft.mkdir(mode=0o700, parents=True)
+    try:
+        yield draft
+        files = sorted(filter(Path.is_file, draft.rglob("*")), key=lambda path: (-len(path.parts), path))
+        for path in files:
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
+        for path in files:
+            target = folder / path.relative_to(draft)
+            target.parent.mkdir(parents=True, exist_ok=True)
+            path.replace(target)
+        for inner, _, _ in os.walk(draft):
+            if (changed := folder / Path(inner).relative_to(draft)).is_dir():
+                sync_folder(changed)
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
 
 
 def write_with_spare(path: Path, data: bytes) -> None:

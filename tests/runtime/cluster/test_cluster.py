@@ -1,5 +1,6 @@
 """The cluster file, the bundles, and the clock that hosts share."""
 
+import errno
 import json
 import time
 from datetime import UTC, datetime
@@ -122,3 +123,22 @@ def test_the_clock_follows_a_step_forward_and_stands_through_a_step_back(
         clock.align(lambda reference_s=reference_s: reference_s)
         seen_s.append(clock.now())
     assert seen_s == [0, 0, 0, 10, 100, 110, 120, 120, 120, 125]
+
+
+@pytest.mark.parametrize("name", ["cluster.toml", "fleet.toml"])
+def test_bundles_that_cannot_be_issued_to_the_end_keep_the_operator_s_files(
+    bundle: HostBundle, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    write_text, before = Path.write_text, (bundle.folder / name).read_bytes()
+
+    def cut_short(path: Path, text: str, encoding: str) -> int:
+        if path.name == name:
+            path.write_bytes(b"")
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return write_text(path, text, encoding)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(Path, "write_text", cut_short)
+        credentials.renew_for_restore(bundle.folder)
+    assert (bundle.folder / name).read_bytes() == before
+    assert credentials.renew_for_restore(bundle.folder).cluster.restored

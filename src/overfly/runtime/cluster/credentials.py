@@ -30,7 +30,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
-from overfly.runtime.durable import write_durably
+from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, issue_credentials
@@ -133,14 +133,18 @@ def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Host
         (issued / _WORLD).write_bytes(msgspec.json.encode(_world(fleet, cluster)))
 
         def fill(bundle: Path, nodes: tuple[str, ...]) -> None:
-            (bundle / CREDENTIALS).mkdir(parents=True, exist_ok=True)
+            bundle.mkdir(parents=True, exist_ok=True)
             bundle.chmod(0o700)
-            copy_fleet(fleet_path, bundle)
-            (bundle / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
-            for name in (AUTHORITY, _WORLD, *(f"{node}.{part}" for node in nodes for part in ("pem", "key"))):
-                shutil.copy(issued / name, bundle / CREDENTIALS)
-            if bundle == folder or set(nodes) & set(fleet.sites):
-                write_durably(bundle / _TOKEN, f"{token}\n".encode())
+            keys = [f"{node}.{part}" for node in nodes for part in ("pem", "key")]
+            # The operator's cluster file and fleet file are the originals, and nothing can make them again.
+            with replacing_files(bundle) as draft:
+                (draft / CREDENTIALS).mkdir()
+                copy_fleet(fleet_path, draft)
+                (draft / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
+                for name in (AUTHORITY, _WORLD, *keys):
+                    shutil.copy(issued / name, draft / CREDENTIALS)
+                if bundle == folder or set(nodes) & set(fleet.sites):
+                    write_durably(draft / _TOKEN, f"{token}\n".encode())
 
         fill(folder, ())
         shutil.rmtree(folder / HOSTS, ignore_errors=True)

@@ -80,6 +80,17 @@ def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts,
     assert deliver(hosts, "second")
 
 
+def test_hosts_that_have_all_lost_their_folders_are_no_new_fleet(hosts: Hosts) -> None:
+    hosts.start(*NAMES)
+    hosts.await_serving()
+    hosts.stop(*NAMES)
+    for name in NAMES:
+        hosts.erase(name)
+    hosts.start(*NAMES)
+    with hosts.client() as client:
+        assert client.accept_loss()
+
+
 def test_a_backup_of_a_serving_cluster_restores_it_and_shuts_the_lost_one_out(
     hosts: Hosts, tmp_path: Path
 ) -> None:

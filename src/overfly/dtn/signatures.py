@@ -43,6 +43,8 @@ class Signed(Struct, frozen=True, array_like=True):
     from_ground: bool
     sent_s: float
     serial: int
+    marks: bytes
+    """As in `Witnessing.sealed`."""
     body: bytes
 
 
@@ -66,8 +68,9 @@ class Signer:
         """Return the signed body of a control bundle to or from that satellite."""
         if (key := self._host.signing_key) is None:
             return encode(message)
+        now_s, marks = self._host.now(), self._host.witness.sealed
         content = msgpack.encode(
-            Signed(satellite, self._on_ground, self._host.now(), next(self._serial), encode(message))
+            Signed(satellite, self._on_ground, now_s, next(self._serial), marks, encode(message))
         )
         return self._tag(key, satellite, content) + content
 
@@ -90,6 +93,7 @@ class Signer:
         except (_Rejected, DecodeError, UnicodeDecodeError) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return None
+        self._host.witness.hear(signed.satellite, signed.marks)
         return message
 
     def _verify(self, key: bytes, data: bytes) -> Signed | None:

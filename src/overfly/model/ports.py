@@ -135,6 +135,17 @@ DAMAGE = "damage"
 """After a salvage this bucket has one blob, whose key is the bucket's name and whose label says what was wrong."""
 
 
+class Witnessing(Protocol):
+    """A node's memory of how far the job records had got: see `runtime/etcd/witnesses.py`."""
+
+    @property
+    def sealed(self) -> bytes:
+        """What this node adds to each control bundle that it signs."""
+
+    def hear(self, satellite: str, sealed: bytes, /) -> None:
+        """Take in what came with a control bundle to or from that satellite."""
+
+
 class Host(NodeClock, Protocol):
     """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
 
@@ -157,6 +168,10 @@ class Host(NodeClock, Protocol):
 
         It is None in a simulation, and at a station that is not a control site.
         """
+
+    @property
+    def witness(self) -> Witnessing:
+        """It is used only together with a `signing_key`."""
 
     def reject(self, service: str, caller: str, why: str, /) -> None:
         """Log that `service` has rejected a request or message from `caller`, for the reason `why`."""

@@ -13,6 +13,15 @@ from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
 
+class _NoWitness:
+    """The model of the records never forgets a write, so no node need remember how far they had got."""
+
+    sealed = b""
+
+    def hear(self, satellite: str, sealed: bytes) -> None:
+        pass
+
+
 class Events(Protocol):
     def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None: ...
 
@@ -25,6 +34,7 @@ class Machine:
     computer: Computer
     gauge: Gauge
     signing_key: bytes | None = None
+    witness = _NoWitness()
 
     def __init__(
         self,

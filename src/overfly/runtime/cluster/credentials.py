@@ -5,6 +5,7 @@
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
+    SITE.started                                     there too, once the site has been started from it
 
 Whenever the bundles are issued, they get a new certificate authority, whose key is not kept. So a host with an old
 bundle cannot talk to hosts with new ones, and a retired node's key is useless.
@@ -40,6 +41,7 @@ FLEET = "fleet.toml"
 CREDENTIALS = "credentials"
 HOSTS = "hosts"
 _TOKEN = "token"
+_STARTED = ".started"
 _WORLD = "world.json"
 
 
@@ -71,6 +73,20 @@ class HostBundle(Struct, frozen=True):
             return None
         except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy this bundle again") from None
+
+    def note_start(self, site: str) -> bool:
+        """Note that a control site is started from this bundle, and return whether this may be its first start.
+
+        It may not if the note cannot be written, since every later start would then pass for the first too.
+        """
+        note = self.folder / f"{site}{_STARTED}"
+        if note.exists():
+            return False
+        try:
+            write_durably(note, b"")
+        except OSError:
+            return False
+        return self.cluster.restored is None
 
     @property
     def credentials(self) -> Path:
@@ -147,9 +163,12 @@ def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Host
                     write_durably(draft / _TOKEN, f"{token}\n".encode())
 
         fill(folder, ())
+        started = {note.stem for note in folder.glob(f"{HOSTS}/*/*{_STARTED}")}
         shutil.rmtree(folder / HOSTS, ignore_errors=True)
         for host in cluster.hosts:
             fill(folder / HOSTS / host.name, host.nodes)
+            for site in started.intersection(host.nodes):
+                write_durably(folder / HOSTS / host.name / f"{site}{_STARTED}", b"")
     urls = list(cluster.layout(fleet).urls(tls=True).values())
     endpoints = Endpoints(urls, token, f"{CREDENTIALS}/{AUTHORITY}")
     write_durably(folder / ENDPOINTS, msgspec.json.encode(endpoints) + b"\n")

@@ -2,7 +2,8 @@
 
 - A host never initialises the job records by itself. An empty disk may belong to a new fleet or to a replaced machine,
   and nothing on the machine can tell which. So even a first start goes through the recovery in `etcd/rules.py`: it
-  waits for every control site, and the records start empty only if all of them are new.
+  waits for every control site, and the records start empty only if all of them are new. A site is new only on the first
+  start from its bundle, so a data folder that is missing later, such as a volume that is not mounted, counts as lost.
 - Mission time is read from the wall clock. If the wall clock steps back, mission time stops until the wall clock
   catches up.
 - One host cannot slow the clock for the other hosts, so a node that falls behind the clock only reports an overrun.
@@ -90,7 +91,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         left = _last_status(data / STATUS, bundle)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
         for site in set(names) & set(bundle.fleet.sites):
-            if not (data / STATUS).exists() and not folders.node(site).exists():
+            if bundle.note_start(site) and not (data / STATUS).exists() and not folders.node(site).exists():
                 mark_new(folders.node(site) / RECORDS_FOLDER)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)

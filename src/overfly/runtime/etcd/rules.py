@@ -23,7 +23,8 @@ never forgets, so:
    sees the other. A paused or cut-off member therefore needs no fencing: no new generation starts until it has stood
    down.
 6. **Generations rise.** Every site writes a generation's number to disk before the generation starts, so rule 3's order
-   holds across generations. A damaged file of that number counts as an erased one.
+   holds across generations. A damaged file of that number counts as an erased one. The number is also at least the Unix
+   time in milliseconds, so it exceeds those on disks that are missing now, and one that comes back cannot win.
 7. **A copy counts only as far as it can be verified.** A copy consists of a checkpoint, whose single checksum reveals
    any wrong or missing record, and the later log, which has a running checksum (`copies.py`). A damaged copy is thus an
    older log or none, which rule 4 allows for. Reads and the conditions of commits depend on no file at all: a running
@@ -37,7 +38,11 @@ never forgets, so:
    then a whole one has any acknowledged write. Otherwise the records count as *lost*, and the sites wait. An operator
    may accept the loss, and rule 4 then goes ahead. That consent names the sites' present labels, so it is good for one
    recovery. The only sites that need no copy are those of a new fleet, all of which say that they have never served.
-   A disk that was rolled back as a whole looks like that of a site that lagged, so this rule cannot count it.
+10. **The newest log must have all that a node remembers.** A disk that was rolled back as a whole looks like that
+   of a site that lagged, so rule 9 cannot count it. But sites that serve keep telling other nodes how far the records
+   have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one
+   proves that the limit was passed, and the records count as lost. If that proof comes after the recovery, every member
+   stands down. So it does if two nodes report work on a job that the records lack (`ground/records/strays.py`).
 
 Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
 linearizable read of the membership. If it were frozen between the read and the removal, and woke during another site's
@@ -53,6 +58,8 @@ from enum import Enum
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
+
+from overfly.runtime.etcd.lineage import Mark
 
 
 class Position(NamedTuple):
@@ -106,6 +113,8 @@ class MemberStatus(Struct, frozen=True):
     """The labels that all the sites had when an operator accepted a loss of the records at this site."""
     bad_snapshot: bool = False
     """Whether the site's last member took the leader's database, and could not catch up from it."""
+    lacks: frozenset[Mark] = frozenset()
+    """The marks that some node remembers, and that the site's records fall short of."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -130,6 +139,12 @@ def next_generation(statuses: Statuses) -> int:
     return 1 + max(max(status.generation, status.newest.generation) for status in statuses.values())
 
 
+def new_generation(statuses: Statuses, unix_s: float) -> int:
+    """Return the number of a generation that begins at the time `unix_s` (rule 6)."""
+    witnessed = [mark.generation + 1 for status in statuses.values() for mark in status.lacks]
+    return max(next_generation(statuses), int(unix_s * 1000), *witnessed)
+
+
 def labels_of(statuses: Statuses) -> frozenset[str]:
     return frozenset(status.label for status in statuses.values())
 
@@ -139,13 +154,17 @@ def without_whole_copy(statuses: Statuses) -> list[str]:
     return sorted(site for site, status in statuses.items() if status.damaged or status.newest == Position())
 
 
+def _newest_lacks_a_mark(statuses: Statuses) -> bool:
+    newest = max(status.newest for status in statuses.values())
+    return any(status.lacks for status in statuses.values() if status.newest == newest)
+
+
 def is_lost(statuses: Statuses, sites: int) -> bool:
-    """Return whether all sites are idle, and too few have a whole copy to be sure of every commit (rule 9)."""
-    return (
-        _all_idle(statuses, sites)
-        and len(without_whole_copy(statuses)) > sites // 2
-        and not all(status.new for status in statuses.values())
-    )
+    """Return whether all sites are idle, and their newest log may lack a commit (rule 9) or does (rule 10)."""
+    if not _all_idle(statuses, sites):
+        return False
+    is_new = all(status.new for status in statuses.values())
+    return _newest_lacks_a_mark(statuses) or (len(without_whole_copy(statuses)) > sites // 2 and not is_new)
 
 
 def awaits_operator(statuses: Statuses, sites: int) -> bool:

@@ -14,6 +14,7 @@ from msgspec import Struct, msgpack
 
 from overfly.model.ports import Entry, first_page
 from overfly.runtime.etcd.checksums import checksum_of, verified, with_checksum
+from overfly.runtime.etcd.lineage import Lineage, Mark
 
 _MSGPACK_ARRAY = b"\xdd"
 
@@ -41,6 +42,11 @@ class Progress(Struct, frozen=True):
     """The checksum of the last commit of this generation."""
     revision: int = 1
     """The revision that clients see. It counts the commits that wrote something, across generations."""
+    lineage: Lineage = Lineage()
+
+    @property
+    def mark(self) -> Mark:
+        return Mark(self.generation, self.revision)
 
 
 class Snapshot(Struct, frozen=True):
@@ -89,7 +95,7 @@ class State:
         holds = all(self._revision_of(key) == revision for key, revision in commit.expect.items())
         was = self.progress
         revision = was.revision + bool(holds and (commit.put or commit.delete))
-        self.progress = Progress(was.generation, was.applied + 1, checksum_of(encoded), revision)
+        self.progress = Progress(was.generation, was.applied + 1, checksum_of(encoded), revision, was.lineage)
         if not holds:
             return None
         for key, value in commit.put.items():

@@ -11,8 +11,9 @@ from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Clock, Planners, PlugIns, Records
+from overfly.model.ports import Clock, Planners, PlugIns, Records, Witnessing
 from overfly.runtime.clock import MissionClock
+from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.gauge import FileGauge
@@ -39,6 +40,8 @@ def store_deadline_s(clock: Clock, closes_s: float) -> float:
 
 class ProcessHost:
     """The services that every node's core is given in a real process: the clock, disk, radio and event log."""
+
+    witness: Witnessing
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         fleet, folders = deployment.fleet, deployment.folders
@@ -119,6 +122,7 @@ class ProcessHost:
 class SatelliteProcessHost(ProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         super().__init__(deployment, name, contacts)
+        self.witness = SatelliteWitness(deployment.folders.node(name))
         self.gauge = FileGauge(deployment.folders.gauges / name)
         self.plug_ins = ForkedPlugIns(deployment.fleet)
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation)
@@ -132,6 +136,7 @@ class StationProcessHost(ProcessHost):
         self.network = Terrestrial(
             name, deployment.layout.addresses("terrestrial"), self.link_faults.cut, self.identity
         )
+        self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:
         self.network.tell(station, message)

@@ -5,15 +5,18 @@
   its sender would be taken for lost.
 - A connection uses mutual TLS, and the sender is the node that the certificate names.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
-- A connection may instead become a two-way stream, which is how a site borrows a planner worker.
+- A connection may instead become a two-way stream, which is how a site borrows a planner worker, and how it asks a
+  station how far the job records had got.
 """
 
 import asyncio
 import socket
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
+from overfly.runtime.etcd.witnesses import Witness
 from overfly.security.identity import Address, Handler, Identity
 
 BACKLOG_BYTES = 64 * 1024 * 1024
@@ -31,6 +34,7 @@ Without it, TCP's exponential backoff would keep a connection silent long after 
 _RETRY_WALL_S = 0.02
 _SERVICE = "terrestrial"
 _STREAM = b"stream"
+_WITNESS = b"witness"
 
 
 class _Peer:
@@ -59,6 +63,7 @@ class Terrestrial:
         self.long_bytes = dict.fromkeys(addresses, 0)
         """How many bytes of long messages have come from each station, whether or not their message is whole."""
         self.on_stream: Handler | None = None
+        self.witness: Witness | None = None
 
     def start(self, hear: Callable[[str, bytes], None]) -> None:
         """Start listening for other stations. `hear` gets each sender and message, but never before this returns."""
@@ -90,6 +95,15 @@ class Terrestrial:
         reader, writer = await self._call(station)
         if not writer.is_closing():
             writer.write(frame(_STREAM))
+        return reader, writer
+
+    async def call_witness(self, station: str) -> Streams:
+        """Open a stream to a station's `witness`. Raises OSError if the station cannot be reached."""
+        if self._cut(self._name, station):
+            raise ConnectionRefusedError
+        reader, writer = await self._call(station)
+        if not writer.is_closing():
+            writer.write(frame(_WITNESS))
         return reader, writer
 
     async def _keep(self, peer: _Peer, station: str) -> None:
@@ -134,6 +148,12 @@ class Terrestrial:
         while (message := await self._next_message(sender, reader)) is not None and not self._cut(
             sender, self._name
         ):
+            if message == _WITNESS:
+                if self.witness is not None:
+                    await self.witness.answer(
+                        sender, (reader, writer), partial(self._cut, sender, self._name)
+                    )
+                return
             if message == _STREAM:
                 if self.on_stream is not None:
                     await self.on_stream(sender, reader, writer)

@@ -1,0 +1,168 @@
+"""Has other nodes remember how far the job records have got, so that sites on old disks are found out.
+
+A site that serves leaves the records' latest `Mark` with each station, several times a second. It reads the station's
+mark first, and never replaces one that its own records lack. See rule 10 in `rules.py`.
+
+Each telecommand takes a mark to its satellite, and each telemetry brings back what the satellite has. The leader's
+station passes that on to the next site that asks.
+
+The sites seal each mark with a key that only they have. So a node that is damaged, old or dishonest can prove
+less than it was told, but never more, and its file needs no sync.
+"""
+
+import asyncio
+import hmac
+import os
+import time
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from overfly.aio.rpc import Channel, Message, Streams
+from overfly.runtime.etcd.lineage import Mark
+
+ASK_EVERY_S = 0.25
+SILENT_AFTER_S = 2.0
+FIRST_WAIT_S = 3.0
+"""How long a site that has just started waits for the stations that it has not heard, before it may recover."""
+_FILE = "witness"
+_LIMIT_BYTES = 1 << 20
+_NUMBER_BYTES = 8
+_TAG_BYTES = 16
+_SEALED_BYTES = 2 * _NUMBER_BYTES + _TAG_BYTES
+
+
+class _Swap(Message, frozen=True):
+    """Asks a station for its sealed mark, after it has taken `new` in its place if it still has `old`."""
+
+    old: bytes = b""
+    new: bytes = b""
+
+
+class _Held(Message, frozen=True):
+    sealed: bytes
+    relayed: tuple[bytes, ...]
+    """What satellites have shown since the station was last asked."""
+
+
+def _read(path: Path, marks: int) -> bytes:
+    with suppress(OSError), path.open("rb") as file:
+        return file.read(marks * _SEALED_BYTES)
+    return b""
+
+
+def _write(path: Path, sealed: bytes) -> None:
+    """Write in place, so that a kill never leaves the file empty."""
+    with suppress(OSError), os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.write(sealed)
+
+
+class SatelliteWitness:
+    """A satellite's memory of the highest mark of each of the last two generations. It is given the node's folder.
+
+    The earlier one is kept because a new generation's command comes before the telemetry that answers it.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / _FILE
+        self.sealed = _read(self._path, 2)
+
+    def hear(self, satellite: str, sealed: bytes) -> None:
+        latest, earlier = self.sealed[:_SEALED_BYTES], self.sealed[_SEALED_BYTES:]
+        if len(sealed) == _SEALED_BYTES:
+            if sealed[:_NUMBER_BYTES] == latest[:_NUMBER_BYTES]:
+                self.sealed = max(sealed, latest) + earlier
+            elif sealed[:_NUMBER_BYTES] == earlier[:_NUMBER_BYTES]:
+                self.sealed = latest + max(sealed, earlier)
+            else:
+                self.sealed = sealed + latest
+            _write(self._path, self.sealed)
+
+
+class Witness:
+    """A station's memory of the latest mark. It is given the station's folder."""
+
+    def __init__(self, folder: Path, sites: Collection[str]) -> None:
+        self._path, self._sites = folder / _FILE, sites
+        self.sealed = _read(self._path, 1)
+        self._relayed: dict[str, bytes] = {}
+
+    def hear(self, satellite: str, sealed: bytes) -> None:
+        self._relayed[satellite] = sealed[: 2 * _SEALED_BYTES]
+
+    async def answer(self, caller: str, streams: Streams, is_cut: Callable[[], bool]) -> None:
+        channel = Channel[_Swap](streams, _Swap, _LIMIT_BYTES)
+        with suppress(msgspec.DecodeError):
+            while caller in self._sites and (swap := await channel.receive()) and not is_cut():
+                if len(swap.new) == _SEALED_BYTES and swap.old == self.sealed:
+                    self.sealed = swap.new
+                    _write(self._path, swap.new)
+                relayed, self._relayed = tuple(self._relayed.values()), {}
+                await channel.send_and_drain(_Held(self.sealed, relayed))
+
+
+class Witnesses:
+    """One site's dealings with the witnesses at `stations`, to each of which `call` opens a connection."""
+
+    def __init__(
+        self,
+        key: bytes,
+        stations: Collection[str],
+        awaited: Collection[str],
+        call: Callable[[str], Awaitable[Streams]],
+    ) -> None:
+        """`awaited` are the stations that are worth waiting for, since they answer while the records are down."""
+        self._key, self._stations, self._call = key, stations, call
+        self._unheard, self._until_s = set(awaited), time.monotonic() + FIRST_WAIT_S
+        self.marks: dict[int, Mark] = {}
+        """The highest mark of each generation that a node has shown."""
+
+    @property
+    def have_had_time(self) -> bool:
+        return not self._unheard or time.monotonic() > self._until_s
+
+    def hear(self, sealed: bytes) -> Mark | None:
+        """Take in a sealed mark, and return it if it is genuine."""
+        numbers = sealed[:_NUMBER_BYTES], sealed[_NUMBER_BYTES : 2 * _NUMBER_BYTES]
+        mark = Mark(*map(int.from_bytes, numbers))
+        if not hmac.compare_digest(sealed, self._seal(mark)):
+            return None
+        self.marks[mark.generation] = max(mark, self.marks.get(mark.generation, mark))
+        return mark
+
+    async def run(self, reached: Callable[[], Mark | None]) -> None:
+        """Keep asking every station, for ever.
+
+        `reached` returns how far the records have got, or None unless they serve and have all of `marks`.
+        """
+        await asyncio.gather(asyncio.Future(), *(self._keep_asking(name, reached) for name in self._stations))
+
+    async def _keep_asking(self, station: str, reached: Callable[[], Mark | None]) -> None:
+        while True:
+            with suppress(OSError, msgspec.DecodeError):
+                async with asyncio.timeout(SILENT_AFTER_S):
+                    channel = Channel[_Held](await self._call(station), _Held, _LIMIT_BYTES)
+                with closing(channel):
+                    while True:
+                        held = self.hear(sealed := await self._ask(channel, _Swap()))
+                        self._unheard.discard(station)
+                        if (mark := reached()) and (held is None or held < mark):
+                            await self._ask(channel, _Swap(sealed, self._seal(mark)))
+                        await asyncio.sleep(ASK_EVERY_S)
+            await asyncio.sleep(ASK_EVERY_S)
+
+    async def _ask(self, channel: Channel[_Held], swap: _Swap) -> bytes:
+        channel.send(swap)
+        async with asyncio.timeout(SILENT_AFTER_S):
+            if (held := await channel.receive()) is None:
+                raise ConnectionResetError
+        for sealed in held.relayed:
+            self.hear(sealed[:_SEALED_BYTES])
+            self.hear(sealed[_SEALED_BYTES:])
+        return held.sealed
+
+    def _seal(self, mark: Mark) -> bytes:
+        numbers = b"".join(number.to_bytes(_NUMBER_BYTES) for number in mark)
+        return numbers + hmac.digest(self._key, numbers, "sha256")[:_TAG_BYTES]

@@ -1,0 +1,91 @@
+"""What a station's memory of the job records proves, and what it cannot."""
+
+import asyncio
+import socket
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.aio.rpc import Streams
+from overfly.dtn.signatures import Signer, satellite_key
+from overfly.model.messages import Telecommand, Telemetry
+from overfly.runtime.etcd import rules
+from overfly.runtime.etcd.lineage import MAX_ENDS, Lineage, Mark
+from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses
+from tests.runtime.etcd.test_rules import NEW, idle
+
+
+@pytest.mark.parametrize(
+    ("mark", "lacks"),
+    [
+        ((9, 99), False),
+        ((10, 50), False),
+        ((10, 51), True),
+        ((15, 1), True),
+        ((20, 70), False),
+        ((20, 71), True),
+        ((21, 1), True),
+    ],
+)
+def test_a_copy_lacks_a_mark_beyond_where_it_left_that_generation(mark: tuple[int, int], lacks: bool) -> None:
+    assert Lineage(since=10).after(Mark(10, 50)).lacks(Mark(*mark), Mark(20, 70)) == lacks
+
+
+def test_a_lineage_that_forgets_its_oldest_generations_lacks_none_of_them() -> None:
+    lineage, ends = Lineage(), [Mark(generation, generation) for generation in range(3 * MAX_ENDS)]
+    for end in ends[:-1]:
+        lineage = lineage.after(end)
+    assert len(lineage.ends) == MAX_ENDS and not any(lineage.lacks(end, ends[-1]) for end in ends)
+
+
+def test_the_records_are_lost_only_if_the_newest_log_lacks_a_mark() -> None:
+    lacks = frozenset([Mark(7, 60)])
+    behind = replace(idle(2, 4), lacks=lacks)
+    assert not rules.is_lost({"a": idle(2, 5), "b": behind, "c": behind}, 3)
+    assert rules.is_lost({"a": replace(idle(2, 5), lacks=lacks), "b": behind, "c": behind}, 3)
+    assert rules.is_lost({"a": NEW, "b": NEW, "c": replace(NEW, lacks=lacks)}, 3)
+    assert rules.new_generation({"a": behind}, unix_s=0) == 8
+
+
+async def leave(mark: Mark, witness: Witness) -> set[Mark]:
+    """Leave `mark` with a station as a site does, and return the marks that the site then knows of."""
+
+    async def call(_: str) -> Streams:
+        ours, theirs = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
+        tasks.append(asyncio.create_task(witness.answer("site", theirs, lambda: False)))
+        return ours
+
+    witnesses = Witnesses(b"key", ["station"], ["station"], call)
+    tasks = [asyncio.create_task(witnesses.run(lambda: mark))]
+    while mark not in witnesses.marks.values():
+        await asyncio.sleep(0.01)
+    return set(witnesses.marks.values())
+
+
+def test_a_station_cannot_show_a_mark_that_it_was_not_given(tmp_path: Path) -> None:
+    asyncio.run(leave(Mark(7, 60), Witness(tmp_path, ["site"])))
+    sealed = Witness(tmp_path, ["site"]).sealed
+
+    def shown(held: bytes, key: bytes = b"key") -> Mark | None:
+        return Witnesses(key, [], [], asyncio.open_connection).hear(held)
+
+    assert shown(sealed) == Mark(7, 60)
+    flipped = [sealed[:at] + bytes([sealed[at] ^ 1]) + sealed[at + 1 :] for at in range(len(sealed))]
+    assert {*map(shown, [*flipped, sealed[:-1], b""]), shown(sealed, b"another fleet's")} == {None}
+
+
+def test_a_satellite_answers_sites_on_old_disks_with_what_they_told_it_before(tmp_path: Path) -> None:
+    def signer(witness: Witness | SatelliteWitness) -> Signer:
+        on_ground = isinstance(witness, Witness)
+        key = b"ground" if on_ground else satellite_key(b"ground", "a-001")
+        return Signer(SimpleNamespace(signing_key=key, witness=witness, now=lambda: 0.0), on_ground=on_ground)
+
+    for mark in (Mark(7, 60), Mark(8, 50)):
+        station = Witness(tmp_path / "erased", ["site"])
+        asyncio.run(leave(mark, station))
+        restarted = signer(SatelliteWitness(tmp_path))
+        assert restarted.open_telecommand(signer(station).sign("a-001", Telecommand()))
+    assert signer(station).open_telemetry(restarted.sign("a-001", Telemetry("a-001", 0, 0, (), ())))
+    assert Mark(7, 60) in asyncio.run(leave(Mark(8, 51), station))

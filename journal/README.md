@@ -93,6 +93,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [no spare beside a station](bug-no-spare-beside-a-station.md) | no spare was made without a leader if one holder was a station |
 | [relays were not told](bug-relays-were-not-told.md) | a piece stayed alone on a relay though its origin's loss was known |
 | [saved counted a lost copy](bug-saved-counted-a-lost-copy.md) | `saved` counted a copy on a node that had failed |
+| [old disks raised no alarm](bug-old-disks-raised-no-alarm.md) | sites on old disks forgot jobs with no alarm; who can tell, and when nobody can |
+| [old disk won after a loss](bug-old-disk-won-after-a-loss.md) | an old disk that came back after `accept-loss` undid later jobs |
 | [deposed leader deleted data](bug-deposed-leader-deleted-data.md) | orders that follow from no write had no fence |
 | [one control site](bug-one-control-site.md) | a job was acknowledged on one disk |
 | [files written over](bug-files-written-over.md) | `demo`, `up` and others replaced or deleted files that were not theirs |
@@ -116,6 +118,11 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [settling for too little](bug-settled-for-too-little.md) | one tile that ran out of time settled all the others |
 | [empty satellite was avoided](bug-empty-satellite-was-avoided.md) | one lost report kept a satellite out of all plans |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
+| [analyst s cursor was refused](bug-analyst-s-cursor-was-refused.md) | an analyst's cursor got 422 after a restore |
+| [cursors fell at a restore](bug-cursors-fell-at-a-restore.md) | cursors fell after a restore, an accepted loss and another restore |
+| [old archive hid later jobs](bug-old-archive-hid-later-jobs.md) | an archive that came back after `accept-loss` hid later jobs |
+| [forgotten job s product was delivered](bug-forgotten-job-s-product-was-delivered.md) | a new job under a forgotten key got the forgotten job's picture |
+| [empty folders were a new fleet](bug-empty-folders-were-a-new-fleet.md) | a cluster on empty folders took itself for new, and answered 404 |
 | [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |
 | [change from the future](bug-change-from-the-future.md) | a `--since` after the capture reported losses as gains |
 | [alpha ignored](bug-alpha-ignored.md) | a capture showed the colour under a transparent part |
@@ -138,6 +145,9 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [one job crashed every leader](bug-one-job-crashed-every-leader.md) | a long chain recursed too deeply, and nothing kept an exception to its job |
 | [a cloudy job that outlived its window](bug-cloudy-job-outlived-its-window.md) | it waited for days for a capture that could not come |
 | [looks that outgrew the records](bug-looks-outgrew-the-records.md) | a job that was cloudy for weeks made every leader resign |
+| [restore onto a full disk](bug-restore-onto-a-full-disk.md) | a restore onto a full disk printed a traceback |
+| [backup failed after a loss](bug-backup-failed-after-a-loss.md) | `backup` failed after `accept-loss` |
+| [lost archive stopped admission](bug-lost-archive-stopped-admission.md) | a lost archive could not be accepted |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
 | [a changed fleet was accepted with jobs under way](bug-changed-fleet-not-refused.md) | every control site knows whether jobs are open |

@@ -338,9 +338,9 @@ class Client:
         return self._ask(AdmissionStatus, "DELETE", "/v1/admission/pause")
 
     def accept_loss(self) -> bool:
-        """Let a fleet whose job records are lost go on with what is left, and wait until it serves.
+        """Let a fleet whose job records or archive are lost go on with what is left, and wait until it serves.
 
-        Return False, and change nothing, if no records are lost. This needs the fleet's first token.
+        Return False, and change nothing, if nothing is lost. This needs the fleet's first token.
         """
         accepted = bool(self._call("POST", "/v1/records/accept-loss").json()["accepted"])
         self.token_holders()

@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+import sqlite3
 from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
@@ -15,13 +16,14 @@ from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
-from overfly.model.errors import InputError, NoAnswer
+from overfly.model.errors import InputError, NoAnswer, OverflyError, Refused
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord, Parts, Step
 from overfly.model.listing import Change
 from overfly.model.ports import PARTS
 from overfly.model.principal import Principal
 from overfly.model.trail import TrailEntry
+from overfly.runtime.node.database import connect
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL, small
 
@@ -152,3 +154,38 @@ def test_a_restore_with_bad_input_says_what_is_wrong_and_writes_nothing(tmp_path
     with pytest.raises(InputError, match="no event logs"):
         read_later_events([backup.folder])
     assert list(tmp_path.iterdir()) == [Backup.verified(backup.folder).folder]
+
+
+def test_a_job_that_has_no_history_since_a_loss_is_backed_up_and_restored(tmp_path: Path) -> None:
+    class AfterLoss(Api):
+        def history(self, key: str) -> JobHistory:
+            if not self.records[key].fingerprint:
+                raise Refused("it has no history")
+            return super().history(key)
+
+        def segment(self, number: int) -> list[SavedJob]:
+            return []  # Its loss was accepted.
+
+    api = AfterLoss()
+    api.records["recent"] = replace(api.records["recent"], fingerprint="")
+    backup = take_backup(api, tmp_path / "backup")
+    assert products_in(backup) == {"recent": product_of("recent")}
+    assert restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events(())).products == 1
+
+
+def test_a_restore_onto_a_full_disk_says_so_and_leaves_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def with_no_room(path: Path) -> sqlite3.Connection:
+        db = connect(path)
+        db.execute("PRAGMA max_page_count = 1")
+        return db
+
+    api = Api()
+    for number in range(50):
+        api.deliver(f"job {number}")
+    backup = take_backup(api, tmp_path / "backup")
+    monkeypatch.setattr("overfly.runtime.node.disk.connect", with_no_room)
+    with pytest.raises(OverflyError, match=r"disk is full.*make room"):
+        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events(()))
+    assert [path.name for path in tmp_path.iterdir()] == ["backup"]

@@ -335,3 +335,26 @@ def test_the_commands_name_a_damaged_file_and_write_nothing(loss: Loss, tmp_path
     assert product.name in run("restore", copy, "--verify", code=1)
     assert product.name in run("restore", copy, "--fleet", loss.fleet, "--data", tmp_path / "new", code=1)
     assert list(tmp_path.iterdir()) == [copy]
+
+
+def test_watchers_miss_nothing_through_restores_and_an_accepted_loss(tmp_path: Path) -> None:
+    fleet, backup = three_site_fleet(tmp_path), tmp_path / "backup"
+    first, second, third = (tmp_path / name for name in "123")
+    with up(fleet, first) as client:
+        token = client.add_token(Principal("ada", "analyst"))
+        with connect(first, token) as ada:
+            ada.submit(JOB | {"key": "tomorrow", "not_before_s": 200_000})
+        hidden = get(first, "/v1/jobs", token).json()["cursor"]
+        run("backup", backup, "--data", first)
+    run("restore", backup, "--fleet", fleet, "--data", second)
+    for site in ("svalbard", "oregon"):
+        shutil.rmtree(second / "disks/nodes" / site / "etcd")
+    with up(fleet, second) as client:
+        assert client.accept_loss()
+        plain = get(second, "/v1/jobs").json()["cursor"]
+
+    run("restore", backup, "--fleet", fleet, "--data", third, "--keep-token", "ada")
+    with up(fleet, third), connect(third, token) as ada:
+        assert get(third, "/v1/jobs").json()["cursor"] > plain
+        assert next(iter(ada.changes(after=hidden))).job.status == "failed"
+        assert get(third, "/v1/changes?after=nonsense", token).status_code == 422

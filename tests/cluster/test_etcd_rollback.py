@@ -87,3 +87,25 @@ def test_our_sites_wait_for_the_only_good_copy(tmp_path: Path) -> None:
         assert not [call for call in sites.events("bc", "wrote", "read") if call["sent"] > struck_s]
         sites.start("a")
         sites.check()
+
+
+def test_an_old_disk_that_returns_after_an_accepted_loss_undoes_no_later_write(tmp_path: Path) -> None:
+    with Sites(tmp_path, 3) as sites:
+        for _ in range(2):  # Each restart of all sites begins a generation.
+            sites.wait_for_writes("abc")
+            sites.kill("abc")
+            sites.start("abc")
+        sites.wait_for_writes("abc")
+        sites.back_up("a")
+        sites.kill("abc")
+        sites.erase("abc")
+        struck_s = time.monotonic()
+        sites.start("abc")
+        sites.wait_for_loss(struck_s)
+        sites.accept_loss()
+        sites.kill("abc")
+        later = {write["key"] for write in sites.events("abc", "wrote", since_s=struck_s)}
+        sites.roll_back("a")
+        sites.start("abc")
+        sites.wait_for_writes("abc")
+        assert later <= sites.records("b").keys()

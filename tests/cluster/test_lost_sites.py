@@ -11,8 +11,10 @@ import psutil
 import pytest
 
 from overfly.client import Client
+from overfly.model.fleet_file import load_fleet
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import Principal
+from overfly.runtime.etcd.witnesses import Witness
 from overfly.runtime.node.disk import DiskReader
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, survivors, three_site_fleet
 from tests.cluster.test_damaged_nodes import running
@@ -139,3 +141,52 @@ def test_a_running_fleet_that_loses_most_of_its_sites_waits_for_the_operator(tmp
         accept_loss(fleet, data, "a")
         assert fleet.product("a") == product
         assert deliver(fleet, "b")
+
+
+def roll_back_past_a_job(file: Path, data: Path, old: Path) -> None:
+    """Leave every control site with its disk as it was before the job `late` was acknowledged."""
+    nodes, waiting = data / "disks/nodes", JOB | {"not_before_s": 200_000}
+    with running(file, data) as fleet:
+        assert fleet.ask("POST", "", waiting | {"key": "early"}).is_success
+    shutil.copytree(nodes, old)
+    with running(file, data) as fleet:
+        assert fleet.ask("POST", "", waiting | {"key": "late"}).is_success
+        before = remembered(old)
+        eventually(lambda: remembered(nodes) != before)
+    for site in SITES:
+        shutil.rmtree(nodes / site)
+        shutil.copytree(old / site, nodes / site)
+
+
+def remembered(nodes: Path) -> bytes:
+    return Witness(nodes / "singapore", SITES).sealed
+
+
+def test_a_station_shows_that_all_sites_are_on_old_disks(tmp_path: Path) -> None:
+    file, data = three_site_fleet(tmp_path), tmp_path / "data"
+    roll_back_past_a_job(file, data, tmp_path / "old")
+    with running(file, data) as fleet:
+        eventually(lambda: "accept-loss" in str(readiness(fleet, fleet.urls[0])))
+        accept_loss(fleet, data, "late")
+        assert fleet.ask("GET", "/early").json()["status"] == "failed"
+    with running(file, data) as fleet:  # What the stations remember of the lost records is now past.
+        assert fleet.ask("GET", "/early").json()["status"] == "failed"
+
+
+def test_a_station_that_is_heard_only_after_the_recovery_stops_the_sites(tmp_path: Path) -> None:
+    file, data = three_site_fleet(tmp_path), tmp_path / "data"
+    nodes = data / "disks/nodes"
+    roll_back_past_a_job(file, data, tmp_path / "old")
+    (nodes / "singapore").rename(tmp_path / "witness")
+    for other in set(load_fleet(file).names) - {*SITES, "singapore"}:
+        shutil.rmtree(nodes / other)
+    with running(file, data) as fleet:
+        assert fleet.ask("GET", "/early").status_code == 200
+        (station,) = fleet.named("singapore")
+        station.suspend()
+        shutil.rmtree(nodes / "singapore")
+        (tmp_path / "witness").rename(nodes / "singapore")
+        station.kill()
+        eventually(lambda: all("accept-loss" in str(readiness(fleet, url)) for url in fleet.urls))
+        accept_loss(fleet, data, "late")
+        assert deliver(fleet, "new")

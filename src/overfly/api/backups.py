@@ -4,6 +4,7 @@ from collections.abc import Awaitable
 
 import msgspec
 from fastapi import APIRouter, Request, Response
+from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
@@ -77,9 +78,9 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
 
 
 async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:
-    count = head_of(await site.host.records.get(HEAD)).count
-    if not 1 <= number <= count:
-        return Answer(404, reason=f"there is no segment {number}; the archive has {count}")
-    await site.archive.catch_up(number)
+    head = head_of(await site.host.records.get(HEAD))
+    if not 1 <= number <= head.count:
+        return Answer(404, reason=f"there is no segment {number}; the archive has {head.count}")
+    await site.archive.follow(replace(head, count=number))
     segment = await site.archive.segment(number)
     return [SavedJob(filed.revision, unpack(filed.history)) for filed in segment.jobs]

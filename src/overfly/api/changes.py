@@ -26,7 +26,7 @@ from starlette.responses import StreamingResponse
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
-from overfly.api.cursors import Cursors
+from overfly.api.cursors import Cursors, UnreadableCursor
 from overfly.api.replies import respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
@@ -122,7 +122,14 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
     ) -> Response:
         """Stream each job's record whenever it changes, as server-sent events. An analyst gets only their own jobs."""
         cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
-        revision = None if cursor is None else cursors.read(cursor, who)
+        try:
+            revision = None if cursor is None else cursors.read(cursor, who)
+        except UnreadableCursor:
+            if isinstance(is_restored := await awaited(service.is_restored()), Answer):
+                return respond(is_restored)
+            if not is_restored:
+                raise
+            revision = 0
         first = await awaited(service.changes(revision, who))
         if isinstance(first, Answer):
             return respond(first)

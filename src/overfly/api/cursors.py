@@ -4,6 +4,9 @@ Within a site a cursor is a revision of the records, which counts everybody's wr
 gets that number.
 An analyst gets it encrypted, with a new nonce each time, so two cursors do not even show whether anything happened
 between them. All sites have the same key, so a cursor can be taken to any of them.
+
+A restore replaces that key. So in a restored fleet, an analyst's cursor that cannot be read may be from before, and
+stands for the start of the stream: its watcher is told of every job again, and misses none.
 """
 
 import base64
@@ -18,6 +21,11 @@ from overfly.model.principal import Principal
 
 _NONCE_BYTES = 12
 _REVISION_BYTES = 8
+_TAG_BYTES = 16
+
+
+class UnreadableCursor(HTTPException):
+    """An analyst has sent what looks like a cursor, but was not made for them with this fleet's key."""
 
 
 class Cursors:
@@ -39,11 +47,13 @@ class Cursors:
         """
         if cursor == "0" or (who.sees_all and cursor.isascii() and cursor.isdigit() and len(cursor) < 19):
             return int(cursor)
+        data = b""
         try:
             data = base64.urlsafe_b64decode(cursor)
             nonce, hidden = data[:_NONCE_BYTES], data[_NONCE_BYTES:]
             return int.from_bytes(self._cipher.decrypt(nonce, hidden, who.name.encode()))
         except (ValueError, InvalidTag):
-            raise HTTPException(
+            has_the_form = not who.sees_all and len(data) == _NONCE_BYTES + _REVISION_BYTES + _TAG_BYTES
+            raise (UnreadableCursor if has_the_form else HTTPException)(
                 422, "after: give 0, the `cursor` of a list, or an event's id, as it was sent to this token"
             ) from None

@@ -5,9 +5,13 @@ Tokens are in the records, so only the fleet's first token works then.
 
 from collections.abc import Callable
 
+from fastapi import APIRouter, Request, Response
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api.replies import as_json
+from overfly.aio.bridge import awaited
+from overfly.api.access import OPERATORS_ONLY, holder_of
+from overfly.api.replies import as_json, respond_with_json
+from overfly.ground.service.operators import OperatorService
 from overfly.model.errors import Unavailable
 
 ACCEPT_LOSS = "/v1/records/accept-loss"
@@ -30,13 +34,16 @@ def explaining_loss(front: ASGIApp, is_lost: Callable[[], bool]) -> ASGIApp:
 
 
 def with_acceptance(site: ASGIApp, accept_loss: Callable[[], bool]) -> ASGIApp:
-    """Wrap `site` with the call that accepts a loss. `accept_loss` returns whether there was one."""
+    """Wrap `site` with the call that accepts a loss. `accept_loss` returns whether the records were lost.
+
+    If they were not, the call goes on to the site, as the archive may be.
+    """
 
     def accept(scope: Scope) -> ASGIApp:
         if not scope["holder"].is_operator:
             return as_json(403, {"reason": "only an operator's token may do this"})
         try:
-            return as_json(200, {"accepted": accept_loss()})
+            return as_json(200, {"accepted": True}) if accept_loss() else site
         except Unavailable as error:
             return as_json(503, {"reason": str(error)})
 
@@ -45,3 +52,14 @@ def with_acceptance(site: ASGIApp, accept_loss: Callable[[], bool]) -> ASGIApp:
         await answer(scope, receive, send)
 
     return route
+
+
+def loss_routes(service: OperatorService) -> APIRouter:
+    routes = APIRouter(tags=["operators"], dependencies=[OPERATORS_ONLY])
+
+    @routes.post(ACCEPT_LOSS)
+    async def accept_loss(request: Request) -> Response:
+        """Go on without the job records, or the segments of the archive, that the sites have lost."""
+        return respond_with_json(await awaited(service.give_up_archive(holder_of(request))))
+
+    return routes

@@ -6,6 +6,7 @@ from overfly.api.admission import admission_routes
 from overfly.api.console import console_routes
 from overfly.api.fleet import fleet_routes
 from overfly.api.incidents import incident_routes
+from overfly.api.loss import loss_routes
 from overfly.api.metrics import Metrics
 from overfly.api.monitoring import monitoring_routes
 from overfly.api.outages import outage_routes
@@ -21,6 +22,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         outages,
         incident_routes(site.operators),
         admission_routes(site.operators),
+        loss_routes(site.operators),
         trail_routes(site.operators),
         monitoring_routes(site, metrics),
         console_routes(),

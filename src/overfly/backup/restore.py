@@ -17,8 +17,10 @@ Nobody knows what the lost fleet did after the backup, so a restore assumes the 
 So every restored job has ended, and all of them go straight into the archive.
 """
 
+import sqlite3
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import chain
 from pathlib import Path
 
@@ -35,11 +37,12 @@ from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, OverflyError
 from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory
+from overfly.model.inventory import Damaged
 from overfly.model.job import Job, JobRecord
 from overfly.model.trail import Act, appending, records_of
 from overfly.runtime.cluster import credentials
@@ -73,7 +76,7 @@ def restore_fleet(
     fleet = load_fleet(fleet_path)
     _check_fleet(backup, fleet, fleet_path)
     now_s = max(backup.manifest.mission_s, later.last_s)
-    with new_private_folder(data) as draft:
+    with _new_data_folder(data) as draft:
         folders = prepare_restored(fleet_path, draft, now_s)
         sites = {site: folders.node(site) for site in fleet.sites}
         return _fill(backup, fleet, sites, now_s, keep_tokens, later)
@@ -102,13 +105,24 @@ def restore_cluster(
     hosts = {
         node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites
     }
-    with new_private_folder(data) as draft:
+    with _new_data_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
         restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, later)
         renewed = credentials.renew_for_restore(bundles_folder)
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
+
+
+@contextmanager
+def _new_data_folder(data: Path) -> Iterator[Path]:
+    try:
+        with new_private_folder(data) as draft:
+            yield draft
+    except (sqlite3.Error, Damaged) as error:
+        raise OverflyError(
+            f"{data}: could not be written ({error}), so nothing was restored; make room, or name another disk"
+        ) from None
 
 
 def _check_fleet(backup: Backup, fleet: Fleet, place: Path) -> None:
@@ -226,6 +240,8 @@ class _Sites:
         self.segments = self.products = self.last_cursor = 0
 
     def archive(self, jobs: list[SavedJob]) -> None:
+        if not jobs:  # The loss of this segment was accepted.
+            return
         for job in jobs:
             self._put_product(job.history.record)
         self.segments, self.last_cursor = self.segments + 1, jobs[-1].cursor

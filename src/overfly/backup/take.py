@@ -25,7 +25,7 @@ from overfly.client import Client
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.history import JobHistory
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.job import Delivery, Job, JobRecord
 from overfly.runtime.durable import write_durably
 
 MAX_ROUNDS = 5
@@ -109,6 +109,8 @@ class _Copier:
 
         The history is fetched after the snapshot, so the record that comes with it may be too new for the backup.
         """
+        if not record.fingerprint:  # The job was found again after a loss, and has nothing but this record.
+            return JobHistory(record, Job(record.key, ()), (), (), ())
         known = self._histories.get(record.key)
         if known is None or (record.ended and not known.record.ended):
             known = self._histories[record.key] = self._client.history(record.key)

@@ -90,19 +90,24 @@ def restore(
 
 
 def accept_loss(address: FleetAddress, as_json: AsJson = False) -> None:
-    """Go on with the job records that are left, after most control sites have lost theirs. This cannot be undone."""
+    """Go on with what is left, after the sites have lost the job records or the archive. This cannot be undone."""
     with address.connect() as client:
         accepted = client.accept_loss()
     if as_json:
         return print_json({"accepted": accepted})
     if not accepted:
-        return print("The fleet has its job records, so nothing was changed.")
+        return print("The fleet has its job records and its archive, so nothing was changed.")
     _print_section(
         "The loss is accepted, and the fleet serves again.",
         [
-            "Every job that is archived, or whose product is on a disk, is still known.",
-            "Other jobs that were under way are now failed. Those that the records no longer have are forgotten, "
-            "and answer 404. Tell your clients to use new keys.",
+            "Every job that is in what is left of the archive, or whose product is on a disk, is still known.",
+            "Jobs of which nothing is left are forgotten, and answer 404. Tell your clients to use new keys.",
+        ],
+    )
+    _print_section(
+        "\nIf the alarm was `records_lost`, and not only `archive_lost`:",
+        [
+            "Other jobs that were under way are now failed.",
             "Only the fleet's first token works, since any other may have been revoked. `overfly token add NAME` "
             "makes a new one that owns the same jobs.",
             "The latest changes to planned outages may be forgotten: see `overfly outage list`.",

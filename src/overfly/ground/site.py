@@ -17,7 +17,7 @@ from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
-from overfly.ground.records.schema import HEAD
+from overfly.ground.records.schema import HEAD, head_of
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.station import StationCore
@@ -127,7 +127,10 @@ class SiteCore(StationCore):
             spawn(self._replicate_segments(message))
         elif self.leader is not None:
             self.leader.handle(message)
-        elif isinstance(message, msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.OperatorMessage):
+        elif isinstance(
+            message,
+            msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.GiveUpArchive | msg.OperatorMessage,
+        ):
             self.calls.reply(message, UNSURE)
 
     def heartbeat(self) -> msg.Heartbeat:
@@ -152,7 +155,8 @@ class SiteCore(StationCore):
 
     async def _replicate_segments(self, request: msg.ReplicateSegments) -> None:
         try:
-            await self.archive.catch_up(request.segments)
+            head = head_of(await self.host.records.get(HEAD))
+            await self.archive.follow(replace(head, count=request.segments))
         except Unavailable:
             return self.calls.reply(request, UNSURE)
         self.calls.reply(request, Answer(200))

@@ -23,7 +23,8 @@ def build_plan(
     draft: Draft, router: Router, delivery_s: int, protected: set[str], residual: ResidualPlan | None
 ) -> Plan:
     """Return the plan that `draft` describes. Raise `UplinkFull` if a command finds no room on its route."""
-    key, revision = draft.graph.job.key, residual.plan.revision + 1 if residual else 1
+    key = draft.graph.job.key
+    revision = residual.plan.revision + 1 if residual else draft.problem.request.first_revision
     tasks = _tasks(draft, revision, residual)
     transfers = _transfers(draft, tasks, delivery_s)
     if residual:

@@ -176,7 +176,8 @@ class Admissions:
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state = self._state
-        return PlanRequest(job, from_s, start_s, due_s, state.to_avoid(), performance=state.performance)
+        request = PlanRequest(job, from_s, start_s, due_s, state.to_avoid(), performance=state.performance)
+        return replace(request, first_revision=self._registry.first_revision)
 
     def _first_revision(self, plan: Plan) -> Revision:
         return Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")

@@ -267,7 +267,7 @@ class Replanner:
         foreseen = JobEstimate(self._state, plan, self._telemetry, leaving)
         if not foreseen.is_delayed and not self._copies.wants_backup(plan, foreseen):
             return None
-        if live.reruns + 1 >= policy.max_reruns or plan.revision > policy.many_revisions:
+        if live.reruns + 1 >= policy.max_reruns or plan.ordinal > policy.many_revisions:
             return None
         self._outage_review_s = now_s + policy.retry_s
         by_s = max(record.due_s - live.unseen_s - SAFE_MARGIN_S, plan.delivery_s)
@@ -298,7 +298,7 @@ class Replanner:
         worthwhile_s = max(
             self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
         )
-        has_repairs = plan.revision <= policy.many_revisions and 2 * live.reruns <= policy.max_reruns
+        has_repairs = plan.ordinal <= policy.many_revisions and 2 * live.reruns <= policy.max_reruns
         return plan.delivery_s >= worthwhile_s and has_repairs
 
     # The planner's turn

@@ -23,6 +23,7 @@ from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob, refusal_for_size
+from overfly.ground.records.strays import own_report
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.turns import InTurns
 from overfly.ground.uplink import Uplinks
@@ -94,6 +95,7 @@ class JobRunner:
         return controller if controller and not controller.record.ended else None
 
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
+        report = own_report(report, controller.live.plan)
         self._incidents.report(telemetry, report, controller.telemetry, controller.record.submitted_s)
         self._dependents.add(report.job, (telemetry.node,))
         self.handle(controller, events.Reported(telemetry, report))

@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from msgspec import json
+
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.dtn.signatures import Signer
@@ -24,7 +26,18 @@ from overfly.ground.network.tickets import Overtaken
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
-from overfly.ground.records.schema import BACKED_UP, LEARNED, LIVE, PAUSE, decode_live, encode, read_all
+from overfly.ground.records.schema import (
+    BACKED_UP,
+    HEAD,
+    LEARNED,
+    LIVE,
+    PAUSE,
+    decode_live,
+    encode,
+    head_of,
+    read_all,
+)
+from overfly.ground.records.strays import Strays, own_station_report
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
@@ -33,10 +46,10 @@ from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
-from overfly.model.messages import MissedContact, Telecommand, Telemetry
+from overfly.model.messages import MissedContact, Report, Telecommand, Telemetry
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
-from overfly.model.trail import TOPICS, count_key
+from overfly.model.trail import TOPICS, Act, count_key
 from overfly.model.vetting import Implausible, check_telemetry
 
 JOBS_PER_READ = 250
@@ -84,6 +97,7 @@ class Leader:
         self.admissions = Admissions(
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
+        self._strays = Strays(host, registry.archive, lambda key: key in self.admissions.submissions.open)
         self._admin = Admin(
             host,
             state,
@@ -171,9 +185,9 @@ class Leader:
                     self._node_changed(message.station)
             case msg.StationReport():
                 if controller := self.jobs.under_way(message.job):
-                    self.jobs.handle(controller, message)
+                    self.jobs.handle(controller, own_station_report(message, controller.live.plan))
                 else:
-                    self.term.spawn(partial(self._tell_station_if_ended, message.station, message.job))
+                    self.term.spawn(partial(self._tell_station_if_ended, message.station, message))
             case (
                 msg.Admit()
                 | msg.DryRun()
@@ -184,6 +198,7 @@ class Leader:
                 | msg.Withdraw()
                 | msg.SetPause()
                 | msg.NoteBackup()
+                | msg.GiveUpArchive()
             ):
                 spawn(self._reply(message))
             case msg.AskRuns():
@@ -193,7 +208,9 @@ class Leader:
 
     # Clients
 
-    async def _reply(self, request: msg.Admit | msg.DryRun | msg.Cancel | msg.OperatorMessage) -> None:
+    async def _reply(
+        self, request: msg.Admit | msg.DryRun | msg.Cancel | msg.GiveUpArchive | msg.OperatorMessage
+    ) -> None:
         answer = Answer(503, reason="ground control could not be sure; ask again")
         try:
             match request:
@@ -205,6 +222,8 @@ class Leader:
                     answer = await self.admissions.dry_run(request.job, request.received_s, request.who)
                 case msg.Cancel():
                     answer = await self._cancel(request.key, request.by)
+                case msg.GiveUpArchive():
+                    answer = await self._give_up_archive(request.by)
                 case _:
                     answer = await self._admin.answer(request)
         except Overtaken as overtaken:
@@ -222,6 +241,16 @@ class Leader:
         if record is None or not record.ended:
             raise Unavailable
         return answer_cancel(record)
+
+    async def _give_up_archive(self, by: str) -> Answer:
+        """Accept the loss of the segments that no site has, if there are any. Nothing else is given up."""
+        entry, now_s = await self._host.records.get(HEAD), self._host.now()
+        lost = await self._registry.archive.find_lost(head_of(entry))
+        if entry is not None and lost:
+            act = Act(now_s, by, "loss_accepted", detail=f"segments of the archive given up: {len(lost)}")
+            await self.writer.enact_if(act, {HEAD: encode(head_of(entry).after_loss(lost, now_s))}, entry)
+            self._host.log("loss_accepted", about=[], segments=len(lost))
+        return Answer(200, body=json.encode({"accepted": bool(lost)}))
 
     # Telemetry
 
@@ -254,7 +283,7 @@ class Leader:
         for other in changed:
             self._node_changed(other)
         if unknown:
-            self.term.spawn(partial(self._tell_satellite_if_ended, node, unknown))
+            self.term.spawn(partial(self._tell_satellite_if_ended, telemetry, unknown))
 
     def _take_station_telemetry(self, telemetry: Telemetry) -> None:
         """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
@@ -265,21 +294,27 @@ class Leader:
             if controller := self.jobs.under_way(report.job):
                 self.jobs.reported(controller, telemetry, report)
             else:
-                self.term.spawn(partial(self._tell_station_if_ended, station, report.job))
+                self.term.spawn(partial(self._tell_station_if_ended, station, report))
         if has_restarted:
             self._node_changed(station)
 
-    async def _tell_satellite_if_ended(self, satellite: str, jobs: list[str]) -> None:
+    async def _tell_satellite_if_ended(self, telemetry: Telemetry, jobs: list[str]) -> None:
         """Tell a satellite which of `jobs` have ended, according to the replicated records.
 
         This leader's own list is not enough, because a newer leader may have admitted jobs that it does not know.
         """
-        if ended := [record.key for record in await self._registry.records(jobs) if record and record.ended]:
-            self._uplinks.send(satellite, Telecommand(ended=tuple(ended)))
+        records = dict(zip(jobs, await self._registry.records(jobs), strict=True))
+        if ended := [key for key, record in records.items() if record and record.ended]:
+            self._uplinks.send(telemetry.node, Telecommand(ended=tuple(ended)))
+        for report in telemetry.reports:
+            if report.job in records and records[report.job] is None:
+                await self._strays.reported(telemetry.node, report)
 
-    async def _tell_station_if_ended(self, station: str, job: str) -> None:
-        if (record := await self._registry.record(job)) and record.ended:
-            self._tell(station, msg.Ended(job, record.delivery))
+    async def _tell_station_if_ended(self, station: str, report: Report | msg.StationReport) -> None:
+        if (record := await self._registry.record(report.job)) is None:
+            await self._strays.reported(station, report)
+        elif record.ended:
+            self._tell(station, msg.Ended(report.job, record.delivery))
 
     def _hear(self, node: str, boot_s: float, at_s: float) -> bool:
         detector = self.state.detector

@@ -357,6 +357,12 @@ class NoteBackup(Request, frozen=True):
     by: str
 
 
+class GiveUpArchive(Request, frozen=True):
+    """Asks the leader to accept the loss of the archive's segments that no site has."""
+
+    by: str
+
+
 OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | NoteBackup
 
 
@@ -392,6 +398,7 @@ Message = (
     | AskRuns
     | FetchSegment
     | ReplicateSegments
+    | GiveUpArchive
     | OperatorMessage
     | Reply
 )

@@ -182,7 +182,8 @@ class Scrubber:
             self._mend_soon(key, delivery)
         try:
             entries = [entry async for entry in read_all(self._host.records, JOB)]
-            count = self._segments = head_of(await self._host.records.get(HEAD)).count
+            head = head_of(await self._host.records.get(HEAD))
+            count = self._segments = head.count
             self.incomplete_segments.update(range(self._counted + 1, count + 1))
             self._counted, self._jobs_to_check = count, len(entries)
             for entry in entries:
@@ -190,7 +191,7 @@ class Scrubber:
                 self._jobs_to_check -= 1
                 if self._jobs_to_check % JOBS_PER_TURN == 0:
                     await next_turn(self._host)
-            await self._archive.catch_up(count)
+            await self._archive.follow(head)
             for number in sorted(self.incomplete_segments, reverse=True):
                 for filed in (await self._archive.segment(number)).jobs:
                     await self._check(filed.record, reading=False)

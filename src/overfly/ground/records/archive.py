@@ -6,11 +6,15 @@ with no gap, so one number says all that it has. `archiver.py` makes the segment
 Salvaging a damaged disk may lose any segment, or any row of the indexes. So after a salvage the count starts again
 from 0, and catching up rebuilds the indexes from the segments that remain. Until then the site cannot say that a key
 is unknown.
+
+An accepted loss is the one exception: the numbers of lost segments are used again, or stand for empty ones. So each
+segment names its era, and a site removes those that the head does not include before it trusts its count.
 """
 
 import hashlib
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec import Struct, msgpack
@@ -18,7 +22,7 @@ from msgspec import Struct, msgpack
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import FetchSegment
-from overfly.ground.records.schema import SEGMENT, decode_record, encode
+from overfly.ground.records.schema import SEGMENT, Head, decode_record, encode
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
@@ -53,6 +57,8 @@ class Segment(Struct, frozen=True, array_like=True):
     """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
     """The segment's jobs, in the order in which they ended. None ended after a job of the next segment."""
+    era: float = 0.0
+    """As in `Head.era_of`."""
 
     def encoded(self) -> bytes:
         """Return the segment's bytes, preceded by their SHA-256."""
@@ -63,16 +69,20 @@ class Segment(Struct, frozen=True, array_like=True):
 class _IndexEntry(Struct, frozen=True, array_like=True):
     segment: int
     record: JobRecord
+    era: float = 0.0
 
 
-class _Summary(Struct, frozen=True, array_like=True):
+class Summary(Struct, frozen=True, array_like=True):
+    """What a disk can tell of a segment without reading it."""
+
     last_revision: int
     keys: tuple[str, ...]
+    era: float = 0.0
 
 
 _decode_segment = msgpack.Decoder(Segment).decode
 _decode_entry = msgpack.Decoder(_IndexEntry).decode
-_decode_summary = msgpack.Decoder(_Summary).decode
+_decode_summary = msgpack.Decoder(Summary).decode
 
 
 @dataclass(eq=False)
@@ -89,6 +99,42 @@ class Archive:
         if self._disk.label(DAMAGE, DAMAGE) is not None:
             self._disk.delete(_COUNT, _COUNT)
         self.count = int(self._disk.label(_COUNT, _COUNT) or 0)
+        self.head = Head()
+        """A head from the latest era that this site has heard of. Its count may be out of date."""
+        self._lost: set[int] = set()
+        """The segments that no site had when they were last asked for."""
+
+    async def follow(self, head: Head) -> None:
+        """Make this site's archive hold what `head` says. Raise `Unavailable` if a segment cannot be fetched."""
+        if (head.lost_s or 0) > (self.head.lost_s or 0):
+            self.head = head
+            self._remove_others()
+        await self.catch_up(head.count)
+
+    def _remove_others(self) -> None:
+        """Remove the segments that an accepted loss has left out of the archive, with their index rows."""
+        for number, summary in summaries_in(self._disk.labels).items():
+            if not _belongs(self.head, number, summary.era, is_empty=not summary.keys):
+                for label in [self._disk.label(_BY_KEY, key) for key in summary.keys]:
+                    if label and (entry := _decode_entry(label)).segment == number:
+                        self._disk.delete(_BY_KEY, entry.record.key)
+                        for bucket in (_bucket_of(None), _bucket_of(entry.record.owner)):
+                            self._disk.delete(bucket, place_of(entry.record))
+                self._disk.delete(_SEGMENTS, _name(number))
+                self.count = min(self.count, number - 1)
+        self._disk.put(_COUNT, _COUNT, str(self.count).encode(), b"")
+        self._disk.sync()
+
+    async def find_lost(self, head: Head) -> list[int]:
+        """Return the segments that this site lacks or has found corrupt, and that no other site has either."""
+        with suppress(SegmentLost):
+            await self.follow(head)
+        for number in sorted(self._lost.union(range(self.count + 1, head.count + 1))):
+            with suppress(SegmentLost):
+                self._lost.discard(number)
+                if self._intact(number) is None:
+                    await self._fetch(number)
+        return sorted(self._lost)
 
     async def catch_up(self, count: int) -> None:
         """Fetch segments until the first `count` are on this site's disk.
@@ -110,16 +156,17 @@ class Archive:
             fetching.resolve(None)
 
     async def _take_next(self) -> None:
-        number = self.count + 1
+        number, head = self.count + 1, self.head
         if (segment := self._intact(number)) is not None:
             await next_turn(self._host)
         else:
             segment = await self._fetch(number)
-        append_segment(self._disk, segment)
-        self.count = number
+        if self.head is head:
+            append_segment(self._disk, segment)
+            self.count = number
 
     def record(self, key: str) -> JobRecord | None:
-        return record_in(self._disk.label, key)
+        return record_in(self._disk.label, key, self.head)
 
     async def history(self, key: str) -> bytes:
         label = self._disk.label(_BY_KEY, key)
@@ -144,7 +191,7 @@ class Archive:
 
     def _intact(self, number: int) -> Segment | None:
         try:
-            return _verified(self.read(number), number)
+            return self._verified(self.read(number), number)
         except Unreadable:
             return None
 
@@ -170,33 +217,44 @@ class Archive:
         for number in range(low, count + 1):
             jobs, until = (await self.segment(number)).jobs, self._summary(low).last_revision
             changes += [Change(job.revision, job.record) for job in jobs if revision < job.revision <= until]
-            if jobs[-1].revision > until:
+            if jobs and jobs[-1].revision > until:
                 break
         return changes
 
-    def _summary(self, number: int) -> _Summary:
+    def _summary(self, number: int) -> Summary:
         label = self._disk.label(_SEGMENTS, _name(number))
-        assert label is not None, "only for a segment that is here"
+        if label is None:
+            raise Unavailable(f"segment {number} of the archive is being replaced here")
         return _decode_summary(label)
 
     async def _fetch(self, number: int) -> Segment:
         """Fetch a segment from the records while it is still there, and otherwise from any site that has it."""
+        if self.head.has_given_up(number):
+            return Segment(number, ())
         entry = await self._host.records.get(SEGMENT + str(number))
-        segment = _verified(entry.value if entry else None, number)
+        segment = self._verified(entry.value if entry else None, number)
         answered = {self._host.name}
         for site in self._membership.sites_leader_last():
             if segment is None and site != self._host.name:
                 answer = await self._calls.ask(site, FETCH_WALL_S, FetchSegment, number)
-                segment = _verified(answer.body, number)
+                segment = self._verified(answer.body, number)
                 if answer.code == 200:
                     answered.add(site)
         # An error in reading this site's own copy does not show that it is lost.
-        segment = segment or _verified(self.read(number), number)
+        segment = segment or self._verified(self.read(number), number)
         if segment is None and answered.issuperset(self._fleet.sites):
+            self._lost.add(number)
             raise SegmentLost(f"no site has segment {number} of the archive")
         if segment is None:
             raise Unavailable(f"no site that holds segment {number} of the archive can be reached")
         return segment
+
+    def _verified(self, encoded: bytes | None, number: int) -> Segment | None:
+        if encoded is None or hashlib.sha256(encoded[_DIGEST_BYTES:]).digest() != encoded[:_DIGEST_BYTES]:
+            return None
+        segment = _decode_segment(encoded[_DIGEST_BYTES:])
+        belongs = _belongs(self.head, number, segment.era, is_empty=not segment.jobs)
+        return segment if segment.number == number and belongs else None
 
 
 def append_segment(disk: Disk, segment: Segment) -> None:
@@ -209,23 +267,29 @@ def _write_segment(disk: Disk, segment: Segment) -> None:
     """Write a segment and its index rows under one sync, so that a crash or a rollback keeps both or neither."""
     for job in segment.jobs:
         record = job.record
-        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record)), b"")
+        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record, segment.era)), b"")
         for bucket in (_bucket_of(None), _bucket_of(record.owner)):
             disk.put(bucket, place_of(record), encode(record), b"")
-    summary = _Summary(segment.jobs[-1].revision, tuple(job.record.key for job in segment.jobs))
+    if segment.jobs:
+        last_revision = segment.jobs[-1].revision
+    else:
+        before = disk.label(_SEGMENTS, _name(segment.number - 1))
+        last_revision = _decode_summary(before).last_revision if before else 0
+    summary = Summary(last_revision, tuple(job.record.key for job in segment.jobs), segment.era)
     disk.put(_SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
 
 
-def record_in(label_of: Callable[[str, str], bytes | None], key: str) -> JobRecord | None:
+def record_in(label_of: Callable[[str, str], bytes | None], key: str, head: Head) -> JobRecord | None:
     """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does."""
     label = label_of(_BY_KEY, key)
-    return _decode_entry(label).record if label else None
+    entry = _decode_entry(label) if label else None
+    return entry.record if entry and head.includes(entry.segment, entry.era) else None
 
 
-def keys_by_segment(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, tuple[str, ...]]:
-    """Return the keys of the jobs in each segment on a disk. `labels` lists a bucket, as `Disk.labels` does."""
-    return {int(name): _decode_summary(label).keys for name, label in labels(_SEGMENTS)}
+def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:
+    """Return the summary of each segment on a disk, by number. `labels` lists a bucket, as `Disk.labels` does."""
+    return {int(name): _decode_summary(label) for name, label in labels(_SEGMENTS)}
 
 
 def keys_in(encoded: bytes) -> list[str]:
@@ -233,11 +297,8 @@ def keys_in(encoded: bytes) -> list[str]:
     return [job.record.key for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]
 
 
-def _verified(encoded: bytes | None, number: int) -> Segment | None:
-    if encoded is None or hashlib.sha256(encoded[_DIGEST_BYTES:]).digest() != encoded[:_DIGEST_BYTES]:
-        return None
-    segment = _decode_segment(encoded[_DIGEST_BYTES:])
-    return segment if segment.number == number else None
+def _belongs(head: Head, number: int, era: float, *, is_empty: bool) -> bool:
+    return head.has_given_up(number) if is_empty else head.includes(number, era)
 
 
 def _name(number: int) -> str:

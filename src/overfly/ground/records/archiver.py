@@ -31,6 +31,7 @@ from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Alarm, ReplicateSegments
 from overfly.ground.records.archive import Archive, ArchivedJob, Segment, SegmentLost
 from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, SEGMENT, decode_record, encode, head_of
+from overfly.ground.records.strays import take_in_products
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Entry, SiteHost, sleep
@@ -65,8 +66,9 @@ class Archiver:
         host, after_s = self._host, self._fleet.settings.archive_after_h * 3600
         while True:
             try:
-                await self._archive.catch_up(head_of(await host.records.get(HEAD)).count)
+                await self._archive.follow(head_of(await host.records.get(HEAD)))
                 self._is_lost = False
+                await take_in_products(host, self._archive)
                 if host.now() >= self._next_scan_s and self._membership.sites_leader_last()[:1] == [
                     host.name
                 ]:
@@ -122,7 +124,8 @@ class Archiver:
             size += len(entry.value) + len(history.value)
         if not jobs:
             raise Unavailable("the oldest job still has a plan, or another site has sealed it")
-        segment = Segment(head_of(head).count + 1, tuple(jobs))
+        number = head_of(head).count + 1
+        segment = Segment(number, tuple(jobs), head_of(head).era_of(number))
         put = {
             HEAD: encode(replace(head_of(head), count=segment.number)),
             SEGMENT + str(segment.number): segment.encoded(),

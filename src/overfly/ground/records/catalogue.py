@@ -104,7 +104,7 @@ class Catalogue:
                     head = next(entry for entry in entries if entry.key == HEAD)
                     self._latest, self._places, self._revision = {}, [], 0
                 self._head = head_of(head) if head else self._head
-                await self._archive.catch_up(self._head.count)
+                await self._archive.follow(self._head)
             except Unavailable as error:
                 refreshed.fail(error)
             else:

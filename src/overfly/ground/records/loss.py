@@ -3,6 +3,7 @@
 The sites' own disks may know more than the records, and for the rest this assumes the worst, as a restore does:
 
 - **An archived job is as the archive says,** even if the records are from before it was archived.
+- **A segment of the archive that no disk has is given up,** and counts as empty from then on.
 - **A job whose product is on a disk was delivered,** since a site keeps a product only after that. If the records never
   knew the job, its owner and its steps are lost, but its key stays taken and an operator can fetch its product.
 - **Any other job that was under way may have been delivered or cancelled.** It fails, and gets no second product.
@@ -14,8 +15,20 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records import schema
-from overfly.ground.records.archive import keys_by_segment, keys_in
-from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, SEGMENT, UNLOGGED, Head, encode
+from overfly.ground.records.archive import Summary, keys_in, summaries_in
+from overfly.ground.records.schema import (
+    HEAD,
+    HISTORY,
+    JOB,
+    LEADER,
+    LIVE,
+    MISSING,
+    SEGMENT,
+    UNLOGGED,
+    Era,
+    Head,
+    encode,
+)
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord
@@ -33,30 +46,30 @@ _PRODUCT_ONLY = "the job's record was lost, and only its product is left"
 class Remains(Struct, frozen=True):
     """What one control site's disk knows about jobs, apart from the job records."""
 
-    segments: dict[int, tuple[str, ...]]
-    """The keys of the jobs in each segment of the archive."""
+    segments: dict[int, Summary]
     products: dict[str, Delivery]
 
 
 def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     """Read the remains from a disk. `labels` lists one of its buckets, as `Disk.labels` does."""
     products = {key: msgpack.decode(label, type=Delivery) for key, label in labels(PRODUCTS)}
-    return Remains(keys_by_segment(labels), products)
+    return Remains(summaries_in(labels), products)
 
 
 def records_after_loss(
     old: Mapping[str, bytes], remains: Sequence[Remains], fleet: Fleet, now_s: float
 ) -> dict[str, bytes]:
     """Return the records with which to go on, from the newest that are left and the remains at every site."""
-    records = dict(old)
-    segments = {number: keys for site in remains for number, keys in site.segments.items()}
-    archived = {key for keys in segments.values() for key in keys}
-    head = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
-    if (count := max([head.count, *segments])) > head.count:
-        records.pop(SEGMENT + str(head.count), None)
-    elif (latest := old.get(SEGMENT + str(count))) is not None:
-        archived.update(keys_in(latest))
-    records[HEAD] = encode(replace(head, count=count, lost_s=now_s))
+    # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
+    records = {key: value for key, value in old.items() if key not in (LEADER, MISSING)}
+    before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
+    segments = [pair for site in remains for pair in site.segments.items()]
+    if (latest := old.get(SEGMENT + str(before.count))) is not None:
+        segments.append((before.count, Summary(0, tuple(keys_in(latest)), before.era_of(before.count))))
+    head, archived = _archive_after_loss(before, segments, now_s)
+    if head.count > before.count or head.era_of(before.count) != before.era_of(before.count):
+        records.pop(SEGMENT + str(before.count), None)
+    records[HEAD] = encode(head)
     for key in archived:
         for kind in (JOB, LIVE, HISTORY, UNLOGGED):
             records.pop(kind + key, None)
@@ -66,10 +79,7 @@ def records_after_loss(
     for key in sorted((known | products.keys()) - archived):
         delivery = products.get(key)
         if key not in known:
-            record = JobRecord(
-                key, "delivered", "", "routine", now_s, now_s, now_s, now_s, _PRODUCT_ONLY, delivery
-            )
-            history = JobHistory(record, Job(key, ()), (), (), ())
+            record, history = found_again(key, delivery, now_s)
         elif not (record := schema.decode_record(old[JOB + key])).ended:
             # The plan stays, so the next leader logs the job's end and tells its satellites.
             record = replace(record, status="delivered" if delivery else "failed", delivery=delivery)
@@ -80,3 +90,33 @@ def records_after_loss(
         records |= {JOB + key: encode(record), HISTORY + key: schema.pack(history)}
     detail = "every other token was revoked, and the latest entries before this one may be lost"
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
+
+
+def _archive_after_loss(
+    before: Head, found: list[tuple[int, Summary]], now_s: float
+) -> tuple[Head, set[str]]:
+    """Return the head of the archive that can be made of the segments `found`, and the keys of its jobs.
+
+    Disks from both sides of an earlier loss may have different segments with one number. The later era counts, and
+    from there on no earlier one does.
+    """
+    latest = dict(sorted((pair for pair in found if pair[1].keys), key=lambda pair: pair[1].era))
+    eras, kept = [Era(1, 0.0)], {}
+    for number in range(1, max([before.count, *latest]) + 2):
+        summary, era = latest.get(number), max(eras[-1].began_s, before.era_of(number))
+        if summary and summary.era >= era and not (before.has_given_up(number) and summary.era == era):
+            kept[number], era = summary.keys, summary.era
+        if era > eras[-1].began_s:
+            eras.append(Era(number, era))
+    count = max([before.count, *kept])
+    head = replace(before, count=count, eras=tuple(eras[1:]), given_up=())
+    lost = (number for number in range(1, count + 1) if number not in kept)
+    return head.after_loss(lost, now_s), {key for keys in kept.values() for key in keys}
+
+
+def found_again(key: str, delivery: Delivery | None, now_s: float) -> tuple[JobRecord, JobHistory]:
+    """Return the record and the history of a job that the records have lost, but of which a node has a trace."""
+    record = JobRecord(key, "delivered", "", "routine", now_s, now_s, now_s, now_s, _PRODUCT_ONLY, delivery)
+    if delivery is None:
+        record = replace(record, status="failed", reason=_GIVEN_UP)
+    return record, JobHistory(record, Job(key, ()), (), (), ())

@@ -27,7 +27,12 @@ MAX_PER_READ = 500
 class Registry:
     def __init__(self, host: SiteHost, archive: Archive) -> None:
         self._host = host
-        self._archive = archive
+        self.archive = archive
+
+    @property
+    def first_revision(self) -> int:
+        """As in `Head.first_revision`, as of the latest lookup that found no job."""
+        return self.archive.head.first_revision
 
     async def record(self, key: str) -> JobRecord | None:
         """Return the job's record, or None if it was never admitted.
@@ -42,7 +47,7 @@ class Registry:
             some = keys[first : first + MAX_PER_READ]
             head, *entries = await self._host.records.get_many([HEAD, *(JOB + key for key in some)])
             if None in entries:
-                await self._archive.catch_up(schema.head_of(head).count)
+                await self.archive.follow(schema.head_of(head))
             found += map(self._record_in, some, entries)
         return found
 
@@ -85,8 +90,8 @@ class Registry:
             return ended
         if job is not None and live is not None:
             return schema.decode_record(job.value), schema.decode_live(live.value)
-        await self._archive.catch_up(schema.head_of(head).count)
-        return schema.unpack(await self._archive.history(key)) if self._archive.record(key) else None
+        await self.archive.follow(schema.head_of(head))
+        return schema.unpack(await self.archive.history(key)) if self.archive.record(key) else None
 
     def _record_in(self, key: str, entry: Entry | None) -> JobRecord | None:
-        return schema.decode_record(entry.value) if entry else self._archive.record(key)
+        return schema.decode_record(entry.value) if entry else self.archive.record(key)

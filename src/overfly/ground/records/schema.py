@@ -9,6 +9,7 @@
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
+    missing      the nodes that have shown the records to lack a job, until that loss is accepted: see `strays.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -18,7 +19,7 @@ The leader changes them only through `writer.py`.
 
 import math
 import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -28,7 +29,7 @@ from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import CloudLimit, Run
 from overfly.model.pause import Pause
-from overfly.model.plan import Plan, Refusal, Task
+from overfly.model.plan import REVISIONS_PER_JOB, Plan, Refusal, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
 
 LEADER = "leader"
@@ -40,6 +41,7 @@ VACATING = "vacating/"
 LEARNED = "learned"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
+MISSING = "missing"
 BACKED_UP = "backed-up"
 HEAD = "job.archive"
 SEGMENT = "segment/"
@@ -163,6 +165,15 @@ class LiveJob(Struct, frozen=True):
         return tuple(old for old in known if (old.step, old.attempt) not in chosen)[-_MOST_REPLACED:]
 
 
+class Era(Struct, frozen=True, array_like=True):
+    """The segments of the archive that are sealed between one accepted loss and the next."""
+
+    first: int
+    """The number of its first segment."""
+    began_s: float
+    """When the loss was accepted. This names the era."""
+
+
 class Head(Struct, frozen=True):
     count: int = 0
     cursor_base: int = 0
@@ -172,9 +183,40 @@ class Head(Struct, frozen=True):
     """
     lost_s: float | None = None
     """When an operator last accepted a loss of the records. A mirror from before may hold jobs that they lack."""
+    eras: tuple[Era, ...] = ()
+    """After a loss, segments are numbered on from those that were left. A disk that comes back may have others."""
+    given_up: tuple[tuple[int, int], ...] = ()
+    """The first and the last number of each run of segments whose loss was accepted. They count as empty."""
 
     def cursor(self, revision: int) -> int:
         return self.cursor_base + revision
+
+    def era_of(self, number: int) -> float:
+        return next((era.began_s for era in reversed(self.eras) if era.first <= number), 0.0)
+
+    def has_given_up(self, number: int) -> bool:
+        return any(first <= number <= last for first, last in self.given_up)
+
+    def includes(self, number: int, era: float) -> bool:
+        """Return whether the jobs of a segment with this number, from this era, belong in the archive."""
+        return era == self.era_of(number) and not self.has_given_up(number)
+
+    @property
+    def first_revision(self) -> int:
+        """The revision of a new job's first plan. It exceeds those of any forgotten job with the same key."""
+        return 1 if self.lost_s is None else 1 + REVISIONS_PER_JOB * (1 + int(self.lost_s))
+
+    def after_loss(self, lost: Iterable[int], now_s: float) -> "Head":
+        """Return the head once a loss has been accepted, which took the segments with the numbers in `lost`."""
+        now_s = max(now_s, 1 + max(self.lost_s or 0, self.era_of(self.count + 1)))
+        runs: list[tuple[int, int]] = []
+        for first, last in sorted((*self.given_up, *((number, number) for number in lost))):
+            if runs and first <= runs[-1][1] + 1:
+                runs[-1] = runs[-1][0], max(last, runs[-1][1])
+            else:
+                runs.append((first, last))
+        eras = (*(era for era in self.eras if era.first <= self.count), Era(self.count + 1, now_s))
+        return replace(self, lost_s=now_s, eras=eras, given_up=tuple(runs))
 
 
 encode = msgpack.Encoder().encode
@@ -184,7 +226,7 @@ decode_live = msgpack.Decoder(LiveJob).decode
 
 def refusal_for_size(plan: Plan) -> Refusal | None:
     """Return a refusal if `plan` is too large for the records. No plan may enter the ledger without this check."""
-    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.revision == 1 else 1)
+    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.ordinal == 1 else 1)
     if size_bytes <= most_bytes:
         return None
     return Refusal(

@@ -10,7 +10,7 @@ commit are batched into the next.
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from overfly.ground.records.schema import (
@@ -43,7 +43,8 @@ class Deposed(Exception):
 class _Write(NamedTuple):
     put: dict[str, bytes]
     delete: tuple[str, ...] = ()
-    absent: tuple[str, ...] = ()
+    expect: Mapping[str, int] = {}
+    """The revisions that keys must have, which is 0 for a key that is absent."""
 
     @property
     def keys(self) -> int:
@@ -84,8 +85,8 @@ class FencedWriter:
         """
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
-        absent = tuple(JOB + record.key for record, live in jobs if live and live.plan.revision == 1)
-        await self._write(_Write(put, absent=absent))
+        absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.ordinal == 1}
+        await self._write(_Write(put, expect=absent))
 
     async def end(self, history: JobHistory, earliest_due_s: float, act: Act | None = None) -> None:
         """Write a job's final record and its history, and the entry in the audit trail if somebody's `act` ended it."""
@@ -114,12 +115,16 @@ class FencedWriter:
         """Make the change that an operator has asked for, in one transaction with its entry in the audit trail."""
         await self._write(_Write(put | self._entry(act), delete))
 
+    async def enact_if(self, act: Act, put: dict[str, bytes], read: Entry) -> None:
+        """As `enact`, for a change that rests on the entry `read`, which other sites write too."""
+        await self._write(_Write(put | self._entry(act), expect={read.key: read.revision}))
+
     async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
         """Write or delete keys that belong to no job, such as what has been learned.
 
         The write does not wait for others, and so is in no order with them.
         """
-        await self._commit(put, delete, ())
+        await self._commit(put, delete, {})
 
     def _entry(self, act: Act) -> dict[str, bytes]:
         self._trail_counts[act.topic] += 1
@@ -143,7 +148,7 @@ class FencedWriter:
             delete = tuple(key for key, value in latest.items() if value is None)
             try:
                 if not self._deposed:
-                    await self._commit(put, delete, [key for write, _ in batch for key in write.absent])
+                    await self._commit(put, delete, dict(pair for w, _ in batch for pair in w.expect.items()))
             except Deposed:
                 self._deposed = True
             for _, written in batch:
@@ -164,10 +169,11 @@ class FencedWriter:
             batch.append(self._queue.popleft())
         return batch
 
-    async def _commit(self, put: dict[str, bytes], delete: tuple[str, ...], absent: Sequence[str]) -> None:
-        expect = {LEADER: self.term} | dict.fromkeys(absent, 0)
+    async def _commit(
+        self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]
+    ) -> None:
         try:
-            revision = await self._records.commit(expect, put, delete)
+            revision = await self._records.commit({LEADER: self.term, **expect}, put, delete)
         except Unavailable as error:
             # The write may still take effect. The next leader's term blocks it, or that leader reads its result.
             raise Deposed from error

@@ -14,6 +14,7 @@ from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
     AskOverview,
+    GiveUpArchive,
     NoteBackup,
     SetPause,
     Withdraw,
@@ -79,6 +80,10 @@ class OperatorService:
     def note_backup(self, mission_s: float, who: Principal) -> Future[Answer]:
         """Have the leader record that a backup of the fleet at `mission_s` has been verified."""
         return spawn(self._calls.ask_leader(LEADER_WALL_S, NoteBackup, mission_s, who.signature))
+
+    def give_up_archive(self, who: Principal) -> Future[Answer]:
+        """Accept the loss of the segments of the archive that no site has. The `body` says whether there were any."""
+        return spawn(self._calls.ask_leader(LEADER_WALL_S, GiveUpArchive, who.signature))
 
     @answered
     async def outages(self) -> PlannedOutages:

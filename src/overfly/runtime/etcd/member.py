@@ -7,6 +7,7 @@ times here are wall time.
 import asyncio
 import random
 import shutil
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
@@ -25,12 +26,14 @@ from overfly.runtime.etcd.copies import Copies
 from overfly.runtime.etcd.exchange import StatusExchange
 from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
 from overfly.runtime.etcd.labels import founder_label, fresh_label
+from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
 from overfly.runtime.etcd.state import Progress, Snapshot
+from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.security.identity import Identity
 
 STEP_S = 0.05
@@ -58,13 +61,21 @@ REFUSE_AFTER_S = 3.0
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
 
 
+class Mended(NamedTuple):
+    records: Mapping[str, bytes]
+    cursor_base: int = 0
+    """What is added to a revision of these records to make a cursor."""
+
+
 class AfterLoss(NamedTuple):
     """How to go on once an operator has accepted a loss of the records. Both calls may block."""
 
     remains: Callable[[], bytes] = lambda: b""
     """Return what this site knows about jobs apart from the records. It may raise `Unavailable`."""
-    mend: Callable[[Mapping[str, bytes], Sequence[bytes]], Mapping[str, bytes]] = lambda records, _: records
+    mend: Callable[[Mapping[str, bytes], Sequence[bytes]], Mended] = lambda records, _: Mended(records)
     """Return the records with which to go on, from the newest that are left and the remains at every site."""
+    alarm_key: str = ""
+    """A key that ground control writes once it has proof that the records lack a job. `mend` removes it."""
 
 
 _AS_THEY_ARE = AfterLoss()
@@ -81,6 +92,7 @@ class Member:
         founding: bool,
         log: Callable[..., None],
         identity: Identity,
+        witnesses: Witnesses | None = None,
         cut: Callable[[str, str], bool] = lambda a, b: False,
         after_loss: AfterLoss = _AS_THEY_ARE,
     ) -> None:
@@ -90,7 +102,9 @@ class Member:
         self._others = [member for member in members if member.name != name]
         self._sites = [member.name for member in members]
         self._binary, self._log, self._identity = binary.absolute(), log, identity
-        self._after_loss = after_loss
+        self._after_loss, self._witnesses = after_loss, witnesses
+        self._on_disk: Progress | None = None
+        """How far the newest copy on the disk goes, while the site is idle."""
         self._cut: Callable[[str], bool] = lambda other: cut(name, other)
         self._copies = Copies(folder.absolute(), self._alarm)
         self._founding = founding and not self._copies.labels()
@@ -117,6 +131,8 @@ class Member:
         self._tasks = [
             asyncio.create_task(work) for work in (self._exchange.run(), links, guard, self._live())
         ]
+        if self._witnesses is not None:
+            self._tasks.append(asyncio.create_task(self._witnesses.run(self._reached)))
         try:
             done, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -156,12 +172,38 @@ class Member:
 
     @property
     def _statuses(self) -> Statuses:
+        self._weigh_marks()
         return {**self._exchange.statuses, self._me.name: self._status}
+
+    def _weigh_marks(self) -> None:
+        """Note the marks that this site's records lack, of all that it or another site has heard of (rule 10)."""
+        heard = set(self._witnesses.marks.values() if self._witnesses else ())
+        if replica := self._incarnation and self._incarnation.replica:
+            progress = replica.state.progress
+            end = Mark(progress.generation, sys.maxsize)  # The rest of its own generation is on its way.
+            if replica.state.get(self._after_loss.alarm_key):
+                heard.add(Mark(progress.generation, sys.maxsize + 1))  # No records reach this.
+        elif self._on_disk is not None:
+            progress, end = self._on_disk, self._on_disk.mark
+        else:
+            return
+        heard.update(self._status.lacks, *(status.lacks for status in self._exchange.statuses.values()))
+        # The highest of each generation is enough.
+        highest = {mark.generation: mark for mark in sorted(heard)}
+        lacks = frozenset(mark for mark in highest.values() if progress.lineage.lacks(mark, end))
+        self._status = replace(self._status, lacks=lacks)
+        if lacks:
+            self.replica = None
+
+    def _reached(self) -> Mark | None:
+        self._weigh_marks()
+        return self.replica.state.progress.mark if self.replica else None
 
     def _answer(self, generation: int) -> MemberStatus:
         if generation > self._status.generation:
             self._copies.note_generation(generation)
             self._status = replace(self._status, generation=generation)
+        self._weigh_marks()
         return self._status
 
     async def _share(self, remains: bool) -> bytes:
@@ -180,10 +222,10 @@ class Member:
         return self._incarnation is not None and self._incarnation.takes_snapshot()
 
     def _retire_member(self) -> None:
-        self.replica = None
+        self.replica = self._on_disk = None
         was, label = self._status, fresh_label(self._me.name)
         self._status = MemberStatus(
-            Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot
+            Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot, lacks=was.lacks
         )
 
     async def _live(self) -> None:
@@ -192,7 +234,7 @@ class Member:
         while True:
             self._retire_member()
             newest, records = await asyncio.to_thread(self._copies.keep_newest)
-            damaged = not self._copies.is_whole
+            self._on_disk, damaged = records.progress, not self._copies.is_whole
             new = self._copies.is_new and not damaged
             self._status = replace(self._status, phase=Phase.IDLE, newest=newest, damaged=damaged, new=new)
             self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
@@ -206,17 +248,34 @@ class Member:
 
     async def _next_move(self) -> str:
         """Wait until this idle site must join or recover. Meanwhile, raise the alarm if the records are lost."""
-        reported: list[str] = []
-        while (move := rules.next_move(self._me.name, self._statuses, len(self._sites))) == "wait":
-            if self.is_lost() and (bad := rules.without_whole_copy(self._statuses)) != reported:
-                reported = bad
+        reported = None
+        while True:
+            move = rules.next_move(self._me.name, self._statuses, len(self._sites))
+            if move == "join" or (
+                move == "recover" and (not self._witnesses or self._witnesses.have_had_time)
+            ):
+                return move
+            if self.is_lost() and (loss := self._describe_loss()) != reported:
+                about, finding = reported = loss
                 reason = (
-                    f"the job records of {', '.join(bad)} are missing or damaged, so the latest may be lost. Clients "
-                    "get 503 until you bring those disks back, restore a backup, or run `overfly accept-loss`"
+                    f"{finding}. Clients get 503 until you bring those disks back, restore a backup, or run "
+                    "`overfly accept-loss`"
                 )
-                self._log("failure", kind="records_lost", about=bad, jobs=[], reason=reason)
+                self._log("failure", kind="records_lost", about=about, jobs=[], reason=reason)
             await asyncio.sleep(STEP_S)
-        return move
+
+    def _describe_loss(self) -> tuple[list[str], str]:
+        """Return the sites that are to blame for the loss of the records, and what shows it."""
+        bad = rules.without_whole_copy(self._statuses)
+        if len(bad) > len(self._sites) // 2:
+            return (
+                bad,
+                f"the job records of {', '.join(bad)} are missing or damaged, so the latest may be lost",
+            )
+        return sorted(self._sites), (
+            "the job records had got further than any control site now has them, so most sites are on old or empty "
+            "disks"
+        )
 
     async def _join(self) -> None:
         self._status = replace(self._status, phase=Phase.JOINING)
@@ -230,10 +289,18 @@ class Member:
 
     async def _recover(self, records: Snapshot) -> None:
         before, label = self._statuses, self._status.label
-        generation, is_lost = rules.next_generation(before), rules.is_lost(before, len(self._sites))
+        generation, is_lost = (
+            rules.new_generation(before, time.time()),
+            rules.is_lost(before, len(self._sites)),
+        )
         self._status = replace(self._answer(generation), phase=Phase.CLAIMING)
         if not rules.claim_holds(self._me.name, before, await self._exchange.ask(self._sites, generation)):
             return
+        if self._statuses[self._me.name].lacks and not is_lost:
+            return  # Those answers have told of a mark that was new here.
+        lineage = (
+            Lineage(since=generation) if is_lost else records.progress.lineage.after(records.progress.mark)
+        )
         if is_lost:
             try:
                 records = await self._after_accepted_loss(records)
@@ -244,7 +311,7 @@ class Member:
             self._log("records_created")
         self._log("etcd_recovering", generation=generation, logs={s: c.newest for s, c in before.items()})
         self._status = replace(self._status, phase=Phase.VOTING)
-        progress = Progress(generation, revision=records.progress.revision)
+        progress = Progress(generation, revision=records.progress.revision, lineage=lineage)
         await self._run_member([label], replace(records, progress=progress))
         # The new cluster never ran, so no site has joined it. Delete its copy, which would otherwise count as the
         # newest.
@@ -254,14 +321,14 @@ class Member:
     async def _after_accepted_loss(self, old: Snapshot) -> Snapshot:
         """Return the records with which to go on.
 
-        Any revision may have been handed out, as a term or a cursor. The new ones start from the Unix time in
-        microseconds, which exceeds them all, since no fleet makes a million commits a second.
+        Any revision may have been handed out, as a term or a cursor. New cursors start from the Unix time in
+        microseconds, as they do at a restore. That exceeds them all, since no fleet makes a million commits a second.
         """
         remains = [await self._exchange.fetch_records(other.name, remains=True) for other in self._others]
         remains.append(await self._share(remains=True))
         records = {entry.key: entry.value for entry in old.entries}
         mended = await asyncio.to_thread(self._after_loss.mend, records, remains)
-        return old.changed_to(mended, after=time.time_ns() // 1000)
+        return old.changed_to(mended.records, after=time.time_ns() // 1000 - mended.cursor_base)
 
     async def _run_member(self, labels: Sequence[str], start: Snapshot | None) -> None:
         """Run an etcd member in a cluster with the members `labels`, until it dies or must be stopped.
@@ -314,6 +381,8 @@ class Member:
                 self._status = replace(self._status, quorate=False)
                 if self._status.phase is Phase.JOINING and not incarnation.answers.is_set():
                     etcd.hurry_learner()
+            if self._statuses[self._me.name].lacks and incarnation.replica is not None:
+                raise Unavailable("a node remembers writes that the job records lack")
             now_s = time.monotonic()
             if self._status.quorate:
                 quorate_s, self._doubtful_for_s = now_s, DOUBTFUL_FOR_S
@@ -323,7 +392,7 @@ class Member:
                 self._log("etcd_serving" if serving else "etcd_not_serving")
                 if serving:
                     await in_thread(self._copies.note_serving)
-            self.replica = incarnation.replica if serving else None
+            self.replica = incarnation.replica if serving and not self._status.lacks else None
             if (latest := rules.outlook(self._me.name, self._statuses, len(self._sites))) != outlook:
                 outlook, since_s = latest, now_s
             if outlook != "fine" and now_s - since_s > (

@@ -8,10 +8,11 @@ Importing this module loads gRPC, which does not survive a fork. Import it only 
 """
 
 import asyncio
+import hmac
 import os
 import socket
 import traceback
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -22,14 +23,18 @@ from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, with_acceptance
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.ground.records.schema import HEAD, MISSING, Head, head_of
+from overfly.model.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
-from overfly.runtime.etcd.member import AfterLoss, Member
+from overfly.runtime.etcd.member import AfterLoss, Member, Mended
 from overfly.runtime.etcd.records import EtcdRecords
+from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import DiskReader, read_labels
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.node.records_proxy import RecordsServer
+from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
@@ -54,6 +59,7 @@ async def run_api_process(
     site = RecordsServer(await asyncio.open_unix_connection(sock=connection))
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
+    cut = LinkFaults(deployment.folders.link_faults, deployment.fleet).cut
     member = Member(
         name,
         deployment.layout.members(),
@@ -61,12 +67,18 @@ async def run_api_process(
         deployment.etcd,
         founding=founding,
         log=site.log,
-        cut=LinkFaults(deployment.folders.link_faults, deployment.fleet).cut,
+        cut=cut,
         identity=identity,
+        witnesses=_witnesses(deployment, name, identity, cut),
         after_loss=_after_loss(deployment, folder),
     )
     records = EtcdRecords(member)
-    archived = partial(record_in, DiskReader(folder).label)
+    disk = DiskReader(folder)
+
+    def archived(key: str) -> JobRecord | None:
+        replica = member.replica
+        return record_in(disk.label, key, head_of(replica.state.get(HEAD))) if replica else None
+
     behind = with_acceptance(relay_to(relay), member.accept_loss)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
     api = serve(
@@ -78,15 +90,27 @@ async def run_api_process(
         _crash(error)
 
 
+def _witnesses(
+    deployment: Deployment, name: str, identity: Identity, cut: Callable[[str, str], bool]
+) -> Witnesses:
+    stations, sites = deployment.layout.addresses("terrestrial"), deployment.fleet.sites
+    key = hmac.digest(deployment.token.encode(), b"marks", "sha256")
+    call = Terrestrial(name, stations, cut, identity).call_witness
+    # When the whole fleet starts, a control site answers other stations only once the records serve.
+    witnesses = Witnesses(key, stations, stations.keys() - sites, call)
+    witnesses.hear(Witness(deployment.folders.node(name), sites).sealed)
+    return witnesses
+
+
 def _after_loss(deployment: Deployment, folder: Path) -> AfterLoss:
-    def mend(old: Mapping[str, bytes], sent: Sequence[bytes]) -> dict[str, bytes]:
+    def mend(old: Mapping[str, bytes], sent: Sequence[bytes]) -> Mended:
         remains = [msgpack.decode(encoded, type=Remains) for encoded in sent]
         now_s = MissionClock.open(deployment.folders.clock).now()
         records = records_after_loss(old, remains, deployment.fleet, now_s)
         records.pop(TOKENS, None)  # Any of them may have been revoked since.
-        return records
+        return Mended(records, msgpack.decode(records[HEAD], type=Head).cursor_base)
 
-    return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend)
+    return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend, MISSING)
 
 
 def _crash(error: BaseException) -> NoReturn:

@@ -1,0 +1,15 @@
+# A new job was delivered with a forgotten job's product
+
+**How it showed** (W3). After `accept-loss` a key answered 404, and somebody ordered another continent under it. The job was delivered at once, with
+the forgotten job's picture.
+
+**Cause.** An output is named by key, step and attempt, and the new job's attempts began at 1 again. Stations kept the old pieces for good,
+since they were told only of jobs that had ended.
+
+**Fix** (`ground/records/strays.py`). After an accepted loss, a job's revisions and attempts begin above all earlier ones, from the time of that loss,
+and reports of lower ones are left out. So the two jobs share no name, however late a holder is heard. A forgotten job that a node reports is recorded as
+failed, which keeps its key taken and frees its data.
+
+**Tests.** `test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job` and `test_a_forgotten_job_that_a_node_reports_is_failed_and_freed`.
+
+**Cost.** After an accepted loss, revisions and attempts are large numbers, and take up to 8 bytes more each on the radio.

@@ -1,0 +1,129 @@
+"""Deals with *strays*: the commands, pieces and products of jobs that the records do not have.
+
+Nothing of a job leaves ground control before the job is in the records, so a stray shows that they have lost it.
+
+- If it is from before an accepted loss, that is no news. Its job gets a record again, which keeps the key taken: as
+  `delivered` if the stray is its product, and otherwise as `failed`, so that the nodes are told to free the rest.
+- Any other stray shows a loss that nobody has accepted. Once two nodes have shown it, so that no single one can stop
+  the fleet, `MISSING` is written, and the sites stop answering: see rule 10 in `runtime/etcd/rules.py`.
+- A new job may take a forgotten key before any stray is reported. Its revisions, and so its attempts, begin above the
+  forgotten job's (`Head.first_revision`), and whatever is reported of lower ones is left out.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Protocol, TypeVar
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from overfly.ground.network.messages import StationReport
+from overfly.ground.records.archive import Archive
+from overfly.ground.records.loss import found_again
+from overfly.ground.records.schema import HEAD, HISTORY, JOB, MISSING, encode, head_of, pack
+from overfly.model.errors import Unavailable
+from overfly.model.job import Delivery
+from overfly.model.messages import Report
+from overfly.model.plan import Output, Plan
+from overfly.model.ports import PRODUCTS, SiteHost
+
+PRODUCTS_PER_READ = 100
+MAX_SUSPECTED = 1000
+"""The most jobs that are remembered as reported by a single node."""
+_TAKEN_IN = "products taken in"
+
+
+class _OfOutput(Protocol):
+    @property
+    def output(self) -> Output: ...
+
+
+T = TypeVar("T", bound=_OfOutput)
+
+
+@dataclass(eq=False)
+class Strays:
+    """The leader's handling of reports on jobs that it has not found in the records."""
+
+    _host: SiteHost
+    _archive: Archive
+    _is_being_submitted: Callable[[str], bool]
+    _first_witness: dict[str, str] = field(default_factory=dict)
+
+    async def reported(self, node: str, report: Report | StationReport) -> None:
+        key, revision, head = report.job, _revision_in(report), self._archive.head
+        if revision < head.first_revision:
+            if head.lost_s is not None and not self._is_being_submitted(key):
+                await _write_again(self._host, self._archive, {key: None})
+        elif (other := self._first_witness.setdefault(key, node)) != node:
+            await self._host.records.commit({MISSING: 0, JOB + key: 0}, {MISSING: encode((other, node))})
+        elif len(self._first_witness) > MAX_SUSPECTED:
+            del self._first_witness[next(iter(self._first_witness))]
+
+
+async def take_in_products(host: SiteHost, archive: Archive) -> None:
+    """Give a record to each product on this site's disk that has none, once for each accepted loss.
+
+    Such a product was in a segment that has been given up, or on a disk that has come back since.
+    """
+    lost_s = archive.head.lost_s
+    if lost_s is None or host.disk.label(_TAKEN_IN, _TAKEN_IN) == encode(lost_s):
+        return
+    after = ""
+    while labels := dict(islice(host.disk.labels(PRODUCTS, after), PRODUCTS_PER_READ)):
+        await _write_again(host, archive, {k: msgpack.decode(v, type=Delivery) for k, v in labels.items()})
+        after = max(labels)
+    host.disk.put(_TAKEN_IN, _TAKEN_IN, encode(lost_s), b"")
+
+
+async def _write_again(host: SiteHost, archive: Archive, jobs: Mapping[str, Delivery | None]) -> None:
+    """Write a record for each of these jobs that is neither in the records nor in the archive."""
+    head, *entries = await host.records.get_many([HEAD, *(JOB + key for key in jobs)])
+    await archive.follow(head_of(head))
+    expect, put = {HEAD: head.revision if head else 0}, dict[str, bytes]()
+    for key, entry in zip(jobs, entries, strict=True):
+        if entry is None and archive.record(key) is None:
+            record, history = found_again(key, jobs[key], host.now())
+            expect[JOB + key] = 0
+            put |= {JOB + key: encode(record), HISTORY + key: pack(history)}
+    if put and await host.records.commit(expect, put) is None:
+        raise Unavailable("the records have changed meanwhile")
+
+
+def _revision_in(report: Report | StationReport) -> int:
+    """Return the latest revision of its job's plan that a report shows."""
+    if isinstance(report, Report):
+        return max([report.revision, *(holding.output.attempt for holding in report.held)])
+    outputs = [arrival.output for arrival in report.arrivals] + [spare.output for spare in report.spares]
+    return max((output.attempt for output in outputs), default=0)
+
+
+def own_report(report: Report, plan: Plan) -> Report:
+    """Return a satellite's report without what it says of a forgotten job that had the key of `plan`'s."""
+    if not (before := plan.revision - plan.ordinal):
+        return report
+    return replace(
+        report,
+        revision=report.revision if report.revision > before else 0,
+        held=_above(before, report.held),
+        runs=_above(before, report.runs),
+        saved=tuple(output for output in report.saved if output.attempt > before),
+        dropped=tuple(output for output in report.dropped if output.attempt > before),
+        detours=_above(before, report.detours),
+        errors=_above(before, report.errors),
+        behind=_above(before, report.behind),
+        sending=_above(before, report.sending),
+        cloudy=tuple(look for look in report.cloudy if look[0].attempt > before),
+    )
+
+
+def own_station_report(report: StationReport, plan: Plan) -> StationReport:
+    """As `own_report`, for what a station holds."""
+    if not (before := plan.revision - plan.ordinal):
+        return report
+    return replace(report, arrivals=_above(before, report.arrivals), spares=_above(before, report.spares))
+
+
+def _above(attempt: int, items: Iterable[T]) -> tuple[T, ...]:
+    return tuple(item for item in items if item.output.attempt > attempt)

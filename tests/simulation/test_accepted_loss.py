@@ -1,0 +1,140 @@
+"""What nodes still hold after the records or the archive were lost, and how ground control goes on beside it."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.records.archive import Summary
+from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.ground.records.schema import HEAD, JOB, LEADER, MISSING, Era, Head, encode, head_of
+from overfly.model.listing import Query
+from overfly.model.ports import Entry
+from overfly.model.principal import FIRST_OPERATOR
+from overfly.simulation.disk import MemoryDisk
+from tests.fleets import small
+from tests.simulation.stage import STEP_S, Stage, chain
+from tests.simulation.test_archive import at_desk, until_archived
+
+
+def lose_the_records(stage: Stage, *, is_accepted: bool, disks: dict[str, MemoryDisk] | None = None) -> None:
+    """Restart every site with no job records, on `disks` or on the disks that they have."""
+    world = stage.world
+    disks = disks or {site: world.machines[site].disk.after_crash() for site in world.fleet.sites}
+    for site in disks:
+        world.machines[site].kill()
+    remains = [remains_in(disk.labels) for disk in disks.values()]
+    records = records_after_loss({}, remains, world.fleet, stage.now_s) if is_accepted else {}
+    gone = [entry.key for entry in world.cluster.changed("", 0) if entry.key not in records]
+    type(world.cluster).commit(world.cluster, {}, records, gone)  # Past the watch on the invariants.
+    for site, disk in disks.items():
+        world.restart(site, disk)
+    world.cluster.settle()
+
+
+def until_admitted(stage: Stage, key: str, **more: object) -> None:
+    site = stage.world.fleet.sites[0]
+    while (answer := stage.ask(site, "submit", key, chain(key, **more))) is None or answer.code == 503:
+        stage.run(10)
+    assert answer.code == 201, answer
+
+
+def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    lose_the_records(stage, is_accepted=True)
+    with pytest.MonkeyPatch.context() as patch:  # The key is taken before any stray's report gets through.
+        patch.setattr("overfly.ground.records.strays.Strays.reported", ignore)
+        stage.run(3 * 3600)
+        assert any(stage.world.machines[site].core.store.jobs for site in stage.world.fleet.sites)
+        admitted_s = stage.now_s
+        until_admitted(stage, "a", lon=40)
+    delivered = stage.until("delivered")
+    (capture,) = stage.all("captured", attempt=delivered["attempts"]["cap"])
+    assert capture["t"] > admitted_s
+
+
+async def ignore(*_: object) -> None:
+    pass
+
+
+def test_a_forgotten_job_that_a_node_reports_is_failed_and_freed(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    lose_the_records(stage, is_accepted=True)
+    stage.run(4 * 3600)
+    assert stage.ask(stage.leader(), "status", "a").record.status == "failed"
+    assert not any(machine.core.store.jobs for machine in stage.world.machines.values())
+    assert stage.world.cluster.get(MISSING) is None
+
+
+def test_satellites_that_work_on_a_job_which_the_records_lack_raise_the_alarm(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    lose_the_records(stage, is_accepted=False)
+    stage.run(2 * 3600)
+    assert stage.world.cluster.get(MISSING) is not None
+
+
+def test_an_archive_from_before_an_accepted_loss_hides_no_later_job(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    world, sites = stage.world, stage.world.fleet.sites
+    empty = {site: world.machines[site].disk.after_crash() for site in sites}
+    until_archived(stage)
+    site = world.machines[sites[0]].core.membership.product_sites("a")[0]
+    old, product = world.machines[site].disk.after_crash(), stage.ask(site, "product", "a").body
+    lose_the_records(stage, is_accepted=True, disks=empty)
+    until_admitted(stage, "b")
+    until_archived(stage, 2)
+    world.machines[site].kill()
+    world.restart(site, old)
+    world.cluster.settle()
+    stage.run(1800)
+    assert stage.ask(site, "status", "b").record.status == "delivered"
+    assert {stage.ask(any_site, "product", "a").body for any_site in sites} == {product}
+    assert sorted(job.key for job in at_desk(stage, site, "list_jobs", Query()).jobs) == ["a", "b"]
+
+
+def give_up_archive(stage: Stage) -> bool:
+    answer = stage.world.machines[stage.leader()].core.operators.give_up_archive(FIRST_OPERATOR)
+    while not answer.done:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+    return bool(json.loads(answer.result().body)["accepted"])
+
+
+def test_a_lost_archive_can_be_given_up_and_nothing_else_is(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    world, sites = stage.world, stage.world.fleet.sites
+    until_archived(stage)
+    product = stage.ask(sites[0], "product", "a").body
+    until_admitted(stage, "waiting", not_before_s=40_000)
+    assert not give_up_archive(stage)
+    for site in sites:
+        disk = world.machines[site].disk.after_crash()
+        disk.delete("segments", f"{1:010d}")
+        disk.delete("count of segments", "count of segments")
+        disk.delete("archived by key", "a")
+        disk.sync()
+        world.machines[site].kill()
+        world.restart(site, disk)
+    world.cluster.settle()
+    stage.until("failure", kind="archive_lost")
+    stage.run(1800)
+    assert stage.ask(sites[0], "submit", "b", chain("b")).code == 503
+    assert give_up_archive(stage) and not give_up_archive(stage)
+    stage.run(600)
+    until_admitted(stage, "b")
+    assert stage.ask(sites[0], "status", "waiting").record.status == "accepted"
+    assert stage.ask(sites[0], "product", "a").body == product
+    assert stage.until("archived")["segment"] > 1
+    assert {change.job.key for change in at_desk(stage, sites[0], "changes", 0).changes} >= {"a"}
+
+
+def test_of_disks_from_both_sides_of_an_earlier_loss_the_later_archive_counts() -> None:
+    earlier = Remains({n: Summary(n, (f"old {n}",)) for n in (1, 2, 3, 4, 5)}, {})
+    later = Remains({2: Summary(8, ("new 2",), 50.0), 4: Summary(9, ("new 4",), 50.0)}, {})
+    old = {HEAD: encode(Head(1)), LEADER: b"oregon", JOB + "new 4": b""}
+    records = records_after_loss(old, [later, earlier], small(), 90.0)
+    head = head_of(Entry(HEAD, records[HEAD], 1))
+    assert (head.count, head.eras, head.given_up) == (4, (Era(2, 50.0), Era(5, 90.0)), ((3, 3),))
+    assert LEADER not in records and JOB + "new 4" not in records

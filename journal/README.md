@@ -148,6 +148,12 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [restore onto a full disk](bug-restore-onto-a-full-disk.md) | a restore onto a full disk printed a traceback |
 | [backup failed after a loss](bug-backup-failed-after-a-loss.md) | `backup` failed after `accept-loss` |
 | [lost archive stopped admission](bug-lost-archive-stopped-admission.md) | a lost archive could not be accepted |
+| [a pause's reason could command a terminal, and two keys had no link](bug-escape-codes-and-dots.md) | reasons are printable; `.` and `..` have an address |
+| [a revoked token got the rest of its download](bug-revoked-download-went-on.md) | every answer checks its token for each 64 KB |
+| [idle connections used up a site's files](bug-idle-connections-used-up-files.md) | limits follow `ulimit -n`, and a shortage is not damage |
+| [dry runs that wait for daylight deposed the leader](bug-daylight-on-the-loop.md) | a job's start is worked out in turns, behind the analyst's limits |
+| [an invalid job froze the site that read it](bug-slow-suggestion.md) | the search for the nearest name is bounded |
+| [a plain station was believed in any name](bug-stations-believed-in-any-name.md) | every message is checked against its sender's certificate |
 | [sliver traceback](bug-sliver-traceback.md) | simplifying a valid area made it invalid |
 | [empty pixels](bug-empty-pixels.md) | mosaics of far-apart tiles had a limit for each step, and none for the job |
 | [a changed fleet was accepted with jobs under way](bug-changed-fleet-not-refused.md) | every control site knows whether jobs are open |

@@ -39,7 +39,7 @@ from overfly.model.job_format import GEOJSON, GEOTIFF, job_to_json, product_file
 from overfly.model.listing import Cursor, Page, Query
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
-from overfly.model.pause import AdmissionStatus, PauseRequest
+from overfly.model.pause import AdmissionStatus
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
 from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
@@ -331,7 +331,7 @@ class Client:
 
     def pause_admission(self, reason: str) -> AdmissionStatus:
         """Have the fleet refuse every new job with `reason`. No job is admitted after this returns."""
-        body = json.dumps(asdict(PauseRequest(reason))).encode()
+        body = json.dumps({"reason": reason}).encode()
         return self._ask(AdmissionStatus, "PUT", "/v1/admission/pause", body)
 
     def resume_admission(self) -> AdmissionStatus:

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import AsyncMock
+from urllib.parse import unquote
 
 import aiohttp
 import httpx
@@ -15,7 +16,7 @@ import uvloop
 
 from overfly.aio.bridge import awaited
 from overfly.api import answer_relayed, make_api, make_front, relay_to, serve
-from overfly.api.replies import BODY_BYTES
+from overfly.api.replies import BODY_BYTES, segment_of
 from overfly.client import Client
 from overfly.ground.network.tickets import IsWaiting
 from overfly.model.errors import NotFound
@@ -270,5 +271,15 @@ def test_a_stapi_body_with_an_unknown_field_is_refused() -> None:
                 f"{url}/v1/stapi/products/mosaic/{call}", json={"fliter": {}}
             ) as response:
                 assert response.status == 422 and "did you mean 'filter'?" in await response.text()
+
+    with_api(scenario)
+
+
+def test_the_keys_that_browsers_tidy_away_have_an_address() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        for key in (".", "..", "..."):
+            assert unquote(segment_of(key)) not in (".", "..")
+            async with session.get(f"{url}/v1/jobs/{segment_of(key)}/history"):
+                assert service.asked.pop() == ("history", key)
 
     with_api(scenario)

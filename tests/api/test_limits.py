@@ -204,3 +204,28 @@ def test_idle_anonymous_clients_in_tls_give_way_to_new_callers(monkeypatch: pyte
             writer.close()
 
     with_site(scenario, identity_of("oregon"))
+
+
+def test_an_answer_that_is_sent_whole_stops_once_its_token_is_revoked() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        site.respond = Response(bytes(50_000_000))
+        async with session.get(f"{site.url}/v1/x", headers=await site.analyst("ada")) as response:
+            await response.content.readexactly(1)
+            await site.tokens.revoke("ada")
+            with pytest.raises(aiohttp.ClientPayloadError):
+                await response.read()
+
+    with_site(scenario)
+
+
+def test_connections_leave_a_process_files_for_its_own_use(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("resource.getrlimit", lambda _: (80, 80))
+
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        idle = [await asyncio.open_connection(*site.address) for _ in range(40)]
+        for reader, _ in idle[:30]:
+            assert await reader.read() == b""  # One that is only timed out gets a 408.
+        for _, writer in idle:
+            writer.close()
+
+    with_site(scenario)

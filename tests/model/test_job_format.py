@@ -1,3 +1,4 @@
+import difflib
 import json
 import math
 import random
@@ -7,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job_format import (
     MAX_STEPS,
@@ -185,3 +187,11 @@ def test_a_product_file_stays_in_its_folder():
     names = {product_file(key) for key in ("..", "../x", "/etc/x", "港" * 255 + "a", "港" * 255 + "b")}
     assert len(names) == 5
     assert all("/" not in name and len(name.encode()) <= 255 for name in names)
+
+
+@pytest.mark.parametrize("length", [30, 200])
+def test_a_suggestion_compares_only_a_few_short_names(monkeypatch: pytest.MonkeyPatch, length: int) -> None:
+    compared: list[str] = []
+    monkeypatch.setattr(difflib.SequenceMatcher, "ratio", lambda self: compared.append(self.a) or 0.0)
+    suggestion("a" * length, [f"{'aab' * (length // 3)}{number}" for number in range(500)])
+    assert sum(map(len, compared)) < 1000

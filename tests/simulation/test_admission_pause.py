@@ -2,6 +2,12 @@
 
 from pathlib import Path
 
+import pytest
+
+from overfly.cli.output import printable
+from overfly.model.errors import InputError
+from overfly.model.fields import convert
+from overfly.model.pause import PauseRequest
 from overfly.model.trail import TrailQuery
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
@@ -47,3 +53,9 @@ def test_no_job_is_admitted_after_a_pause_has_been_answered(tmp_path: Path) -> N
     admitted = len(stage.all("admitted"))
     assert {answer(stage, submitted).limit for submitted in crowd} == {None, "paused"}
     assert len(stage.all("admitted")) == admitted > 1
+
+
+def test_a_reason_cannot_command_a_terminal() -> None:
+    with pytest.raises(InputError, match="printable"):
+        convert({"reason": "\x1b[2J"}, PauseRequest, "pause")
+    assert printable("größe\x1b[2J\n") == "größe\\x1b[2J\\n"

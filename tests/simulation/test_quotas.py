@@ -9,6 +9,7 @@ import pytest
 from overfly.model.future import Future
 from overfly.model.job import Answer, Quote
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.orbits import light
 from overfly.workloads.generate import make_workload
 from tests.simulation.stage import STEP_S, Stage, chain, job
 from tests.swarm.jobs import Json
@@ -177,3 +178,18 @@ def test_floods_of_dry_runs_leave_room_for_other_peoples(tmp_path: Path) -> None
     stage.run(1)
     asked = stage.send(ADA, [chain()], "quote") + stage.send(FIRST_OPERATOR, [chain()], "quote")
     assert [type(answer) for answer in stage.hear(asked)] == [Quote, Quote]
+
+
+def test_the_daylight_of_many_captures_is_worked_out_in_turns_and_within_the_limits(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, at_once, spans = Stage(tmp_path, chain()), Counter[float](), light.allowed_spans
+    stage.until("booked")
+    monkeypatch.setattr(light, "allowed_spans", lambda *asked: at_once.update([stage.now_s]) or spans(*asked))
+    tiles = [(f"c{i}", "capture") for i in range(200)]
+    wide = job("wide", *tiles, ("all", "mosaic", *(name for name, _ in tiles)), start="when_possible")
+    service = stage.world.machines[stage.leader()].core.service
+    asked = [service.quote(wide, Principal("eve", "analyst", Quota(0, 0))) for _ in range(8)]
+    stage.run(60)
+    assert outcomes([future.result() for future in asked]) == {"jobs": 2, 503: 6}
+    assert at_once.total() == 2 * len(tiles) and max(at_once.values()) <= 32

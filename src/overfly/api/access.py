@@ -10,7 +10,7 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
-from overfly.api.replies import as_http_errors, as_json, json_body
+from overfly.api.replies import as_http_errors, as_json, in_parts, json_body
 from overfly.api.waiting import IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
@@ -91,18 +91,26 @@ def _token_in(scope: Scope) -> bytes:
 
 
 def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
-    """Wrap `send` so that a streamed response checks `token` before each chunk, and ends once it is not valid."""
-    has_length = False
+    """Wrap `send` so that a body goes out in parts, and ends before the next once `token` is not valid.
+
+    A body that is one part goes unchecked, so that an operator who revokes their own token hears of it.
+    """
+    has_length = has_begun = False
 
     async def checked(message: Message) -> None:
-        nonlocal has_length
+        nonlocal has_length, has_begun
         if "headers" in message:
             has_length = b"content-length" in dict(message["headers"])
-        elif message.get("more_body") and not await _is_valid(token, tokens):
-            if not has_length:  # Otherwise the server hangs up, and the client sees that the body is short.
-                await send({**message, "body": b"", "more_body": False})
-            raise _StreamRevoked
-        await send(message)
+            return await send(message)
+        for part in in_parts(message):
+            has_begun = has_begun or part.get("more_body", False)
+            if has_begun and not await _is_valid(token, tokens):
+                if (
+                    not has_length
+                ):  # Otherwise the server hangs up, and the client sees that the body is short.
+                    await send({**part, "body": b"", "more_body": False})
+                raise _StreamRevoked
+            await send(part)
 
     return checked
 

@@ -3,12 +3,13 @@
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from itertools import accumulate
-from urllib.parse import unquote_to_bytes
+from urllib.parse import quote, unquote_to_bytes
 
 import msgspec
 from fastapi import Request, Response
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
+from starlette.types import Message
 
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
@@ -22,16 +23,25 @@ TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most"
 MAX_VALUES = 20_000
 """The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
 MAX_NESTING = 32
+PART_BYTES = 1 << 16
 
+_DOTS = {"\x7f.": ".", "\x7f..": ".."}
+"""Browsers tidy the path segments "." and ".." away, even if escaped. So they may follow a DEL, which no key has."""
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[]{},"))
 
 
 def key_in(segment: str) -> str:
     """Decode a percent-encoded URL path segment into a job key."""
     try:
-        return unquote_to_bytes(segment.encode("latin-1")).decode()
+        key = unquote_to_bytes(segment.encode("latin-1")).decode()
     except UnicodeDecodeError:
         raise HTTPException(404, "no job has this key: it is not percent-encoded UTF-8") from None
+    return _DOTS.get(key, key)
+
+
+def segment_of(key: str) -> str:
+    """Return the URL path segment for a job key, in a form that no client tidies away."""
+    return quote(f"\x7f{key}" if key in _DOTS.values() else key, safe="").replace(".", "%2E")
 
 
 def refuse_other_parameters(request: Request, known: Sequence[str]) -> None:
@@ -67,6 +77,14 @@ def _check_shape(body: bytes) -> None:
             422,
             f"the body may hold {MAX_VALUES:,} values at most; simplify its `geometry`, or split the job",
         )
+
+
+def in_parts(message: Message) -> Iterator[Message]:
+    """Split an ASGI message into some whose bodies have at most `PART_BYTES`."""
+    body, more = message.get("body", b""), message.get("more_body", False)
+    for start in range(0, len(body) or 1, PART_BYTES):
+        end = start + PART_BYTES
+        yield {**message, "body": body[start:end], "more_body": more or end < len(body)} if body else message
 
 
 def respond(answer: Answer | msgspec.Struct) -> Response:

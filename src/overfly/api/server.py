@@ -19,9 +19,9 @@ from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResp
 from uvicorn.server import ServerState
 
 from overfly.api.access import ON_TOKEN
-from overfly.api.replies import BODY_BYTES, TOO_LARGE
+from overfly.api.replies import BODY_BYTES, PART_BYTES, TOO_LARGE, in_parts
 from overfly.api.waiting import IS_WAITING, watch
-from overfly.security.connections import ConnectionLimit, accept_for_ever
+from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.identity import HANDSHAKE_WALL_S, Identity
 
 HEAD_BYTES = 32 * 1024
@@ -41,7 +41,6 @@ MAX_ANONYMOUS = 1024
 MAX_WITH_TOKENS = 8192
 
 _SLICE_BYTES = 4096
-_WRITE_BYTES = 1 << 16
 _ROUND_WALL_S = 0.5
 
 
@@ -53,7 +52,10 @@ async def serve(
 ) -> None:
     """Serve `api` until cancelled. With an identity, connections use TLS."""
     loop, state = asyncio.get_running_loop(), ServerState()
-    anonymous, holders = ConnectionLimit(MAX_ANONYMOUS), ConnectionLimit(MAX_WITH_TOKENS)
+    anonymous = ConnectionLimit(within_files(MAX_ANONYMOUS, 1 / 8))
+    holders = ConnectionLimit(
+        within_files(MAX_WITH_TOKENS, 1 / 5)
+    )  # Each may take a second file, to the site.
     tls = identity.for_clients() if identity else None
     config = uvicorn.Config(
         api,
@@ -83,6 +85,8 @@ async def serve(
         connection = _Connection(config, state, answer)
         try:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            # What the kernel has taken goes out even after a token is revoked, so let it take little ahead.
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * PART_BYTES)
             await loop.connect_accepted_socket(
                 lambda: connection, sock, ssl=tls, ssl_handshake_timeout=HANDSHAKE_WALL_S if tls else None
             )
@@ -125,16 +129,9 @@ class _Connection(HttpToolsProtocol):
 
     async def send_in_parts(self, send: Send, message: Message) -> None:
         """Send a message in parts. `send` waits while the socket is full, so little is buffered for a slow reader."""
-        body, more = message.get("body", b""), message.get("more_body", False)
-        for start in range(0, len(body) or 1, _WRITE_BYTES):
+        for part in in_parts(message):
             if self.transport.is_closing():  # A write would raise.
                 return self._abandon_answer()
-            end = start + _WRITE_BYTES
-            part = (
-                {**message, "body": body[start:end], "more_body": more or end < len(body)}
-                if body
-                else message
-            )
             await send(part)
 
     def data_received(self, data: bytes | memoryview) -> None:

@@ -6,7 +6,7 @@ import typer
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
-from overfly.cli.output import show
+from overfly.cli.output import printable, show
 from overfly.model.pause import AdmissionStatus
 
 
@@ -37,6 +37,6 @@ def _show(admission: AdmissionStatus, as_json: bool) -> None:
         return show(admission, "The fleet admits jobs.", as_json)
     show(
         admission,
-        f"Admission is paused since {paused.since_s:.0f} s, by {paused.by}: {paused.reason}",
+        f"Admission is paused since {paused.since_s:.0f} s, by {paused.by}: {printable(paused.reason)}",
         as_json,
     )

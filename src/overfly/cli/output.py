@@ -13,5 +13,10 @@ def show(result: object, text: str, as_json: bool) -> None:
         print(text, flush=True)
 
 
+def printable(text: str) -> str:
+    """Escape the characters with which somebody else's text could forge a line, or command the terminal."""
+    return "".join(char if char.isprintable() else repr(char)[1:-1] for char in text)
+
+
 def print_json(result: object) -> None:
     print(json.dumps(msgspec.to_builtins(result), indent=2), flush=True)

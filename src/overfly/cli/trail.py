@@ -8,7 +8,7 @@ import typer
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
-from overfly.cli.output import show
+from overfly.cli.output import printable, show
 from overfly.model.trail import MAX_PER_PAGE, TOPIC_OF, Action, TrailEntry, TrailQuery
 
 
@@ -41,5 +41,5 @@ def trail(
 def _line(entry: TrailEntry) -> str:
     # An analyst chooses a job's key, and must not be able to forge a line with it.
     subject = repr(entry.subject) if entry.subject else ""
-    words = ": ".join(filter(None, (subject, entry.detail)))
+    words = ": ".join(filter(None, (subject, printable(entry.detail))))
     return f"{entry.at_s:10.0f} s  {entry.by:18} {entry.action:18} {words}".rstrip()

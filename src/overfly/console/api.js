@@ -8,7 +8,8 @@ export class Refusal extends Error {
 }
 
 export const sleep = (wallS) => new Promise((wake) => setTimeout(wake, 1000 * wallS));
-export const jobPath = (key) => `jobs/${encodeURIComponent(key)}`;
+// A browser tidies the segments "." and ".." away, even if they are escaped. The API takes them after a DEL.
+export const jobPath = (key) => `jobs/${/^\.\.?$/.test(key) ? "%7F" : ""}${encodeURIComponent(key)}`;
 
 export async function call(path, limitWallS = 10) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };

@@ -6,6 +6,7 @@ of this module finds the field that it rejected, and words an `InputError` with 
 """
 
 import difflib
+import heapq
 import reprlib
 from collections.abc import Collection
 from datetime import date, datetime, time
@@ -28,6 +29,7 @@ Longitude = Annotated[float, Meta(ge=-180, le=180)]
 Text = Annotated[str, Meta(min_length=1)]
 ZonedTime = Annotated[datetime, Meta(tz=True)]
 
+_TYPED_CHARS, _SHORTLIST = 32, 12
 _S = TypeVar("_S", bound=Struct)
 _REJECTED = (msgspec.ValidationError, UnicodeError)
 _NATIVE = (datetime, date, time)
@@ -60,7 +62,7 @@ def check_typos(raw: dict[str, object], keys: Collection[str], place: str) -> No
     Other unknown keys are allowed.
     """
     for key in raw:
-        if key not in keys and difflib.get_close_matches(key, keys, cutoff=0.7):
+        if key not in keys and difflib.get_close_matches(key, _shortlist(key, keys), cutoff=0.7):
             raise _unknown_key(key, keys, place)
 
 
@@ -80,10 +82,22 @@ def shown(value: object) -> str:
 
 def suggestion(word: object, choices: Collection[str]) -> str:
     """Return "did you mean ...?" with the choice nearest to the word, or list the choices if none is near."""
-    close = difflib.get_close_matches(word[:MAX_NAME_CHARS], choices, n=1) if isinstance(word, str) else []
-    if close:
+    if isinstance(word, str) and (close := difflib.get_close_matches(word, _shortlist(word, choices), n=1)):
         return f"did you mean {close[0]!r}?"
     return f"use one of: {', '.join(list(choices)[:12])}{', ...' if len(choices) > 12 else ''}"
+
+
+def _shortlist(word: str, choices: Collection[str]) -> list[str]:
+    """Return the few choices that share the most letters with `word`, or none if it is too long to be typed by hand.
+
+    A client may choose both the word and the choices, and a full comparison takes the cube of their length.
+    """
+    if len(word) > _TYPED_CHARS:
+        return []
+    alike = (choice for choice in choices if len(choice) <= 2 * _TYPED_CHARS)
+    return heapq.nlargest(
+        _SHORTLIST, alike, key=lambda c: difflib.SequenceMatcher(None, c, word).quick_ratio()
+    )
 
 
 @cache

@@ -11,6 +11,10 @@ class PauseRequest(Struct, frozen=True, forbid_unknown_fields=True):
     reason: Annotated[str, Meta(min_length=1, max_length=200)]
     """Why, in words that every refused client is shown."""
 
+    def __post_init__(self) -> None:
+        if not self.reason.isprintable():
+            raise ValueError("`reason` must be printable text on one line; take out its control characters")
+
 
 class Pause(Struct, frozen=True):
     """Who has paused admission, since when, and why."""

@@ -1,16 +1,19 @@
 """Works out when a capture's own terms allow it to be taken, whatever satellites there are, and when a job starts."""
 
+from collections.abc import Iterator
 from datetime import datetime
 
 import numpy as np
 
 from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.model.ports import Clock, next_turn
 from overfly.orbits.earth import daylight, ground_point
 from overfly.orbits.kernel import Floats
 
 LAST_LIGHT_S = 2 * 3600
 """A job does not start with less daylight left than this, which could be too little for an overflight."""
+CAPTURES_PER_TURN = 16
 _LOOK_AHEAD_S = 2 * 86_400
 
 
@@ -32,11 +35,27 @@ def start_of(job: Job, epoch: datetime, submitted_s: float) -> float:
 
     A job whose captures never become possible, as in the polar night, starts at once and is refused.
     """
-    from_s = submitted_s + job.not_before_s
-    if job.start == "now":
-        return from_s
-    start_s = min(_opening_s(step, epoch, from_s) for step in job.steps if step.op == CAPTURE)
-    return start_s if start_s <= submitted_s + MAX_NOT_BEFORE_S else from_s
+    return _start_from(job, submitted_s, list(_openings_s(job, epoch, submitted_s)))
+
+
+async def start_in_turns(job: Job, epoch: datetime, submitted_s: float, clock: Clock) -> float:
+    """Return the same as `start_of`, but let a site's other work run meanwhile. A job may have hundreds of captures."""
+    openings_s = []
+    for opening_s in _openings_s(job, epoch, submitted_s):
+        openings_s.append(opening_s)
+        if len(openings_s) % CAPTURES_PER_TURN == 0:
+            await next_turn(clock)
+    return _start_from(job, submitted_s, openings_s)
+
+
+def _openings_s(job: Job, epoch: datetime, submitted_s: float) -> Iterator[float]:
+    captures = () if job.start == "now" else (step for step in job.steps if step.op == CAPTURE)
+    return (_opening_s(capture, epoch, submitted_s + job.not_before_s) for capture in captures)
+
+
+def _start_from(job: Job, submitted_s: float, openings_s: list[float]) -> float:
+    start_s = min(openings_s, default=np.inf)
+    return start_s if start_s <= submitted_s + MAX_NOT_BEFORE_S else submitted_s + job.not_before_s
 
 
 def _opening_s(capture: Step, epoch: datetime, from_s: float) -> float:

@@ -5,11 +5,18 @@ always let in, and the caller with the most connections loses its oldest one.
 """
 
 import asyncio
+import resource
 import socket
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 
 _OUT_OF_FILES_PAUSE_WALL_S = 0.1
+
+
+def within_files(most: int, share: float) -> int:
+    """Return a limit on connections: `most`, or fewer if they would take over `share` of this process's open files."""
+    files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return most if files == resource.RLIM_INFINITY else max(1, min(most, int(files * share)))
 
 
 class ConnectionLimit:

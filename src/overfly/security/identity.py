@@ -14,7 +14,7 @@ from urllib.parse import unquote
 
 from overfly.aio.rpc import Streams
 from overfly.model.errors import InputError
-from overfly.security.connections import ConnectionLimit, accept_for_ever
+from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.rejections import Rejections
 from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bundle_key
 
@@ -71,7 +71,7 @@ class Identity:
         self, service: str, listener: socket.socket, welcome: Collection[str], handle: Handler
     ) -> None:
         """Pass each connection from a node in `welcome` to `handle`, and reject all others, until cancelled."""
-        handshakes = ConnectionLimit(MAX_HANDSHAKES)
+        handshakes = ConnectionLimit(within_files(MAX_HANDSHAKES, 1 / 16))
         await accept_for_ever(
             listener, handshakes, partial(self._admit, service, welcome, handle, handshakes)
         )

@@ -1,5 +1,6 @@
 """What a copy on disk yields when leaders overwrote its log, a kill tore it, or any one bit of it is wrong."""
 
+import errno
 import os
 import shutil
 from pathlib import Path
@@ -198,3 +199,19 @@ def test_a_damaged_generation_is_not_believed(tmp_path: Path, copies: Copies, al
     assert (copies.noted_generation(), alarms) == (7, [])
     (tmp_path / "generation").write_bytes((tmp_path / "generation").read_bytes()[:-1] + b"6")
     assert [copies.noted_generation(), copies.noted_generation(), len(alarms)] == [0, 0, 1]
+
+
+def test_a_shortage_of_files_is_not_damage(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def no_files(*_: object) -> None:
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    alarms: list[Damaged] = []
+    copies = Copies(tmp_path, alarms.append)
+    copies.create("a", Snapshot())
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", no_files)
+        patch.setattr("overfly.runtime.etcd.copies.read_entries", no_files)
+        for read in (copies.keep_newest, copies.noted_generation, lambda: copies["a"].find(b"", Bookmark())):
+            with pytest.raises(OSError, match="Too many"):
+                read()
+    assert alarms == []

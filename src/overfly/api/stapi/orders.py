@@ -1,7 +1,6 @@
 """Serves STAPI orders and their statuses from job histories. Every mosaic or change job counts as an order."""
 
 from typing import Any
-from urllib.parse import quote
 
 from fastapi import HTTPException, Request
 from returns.maybe import Maybe, Nothing, Some
@@ -12,7 +11,7 @@ from stapi_pydantic import OrderStatusCode as Code
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
-from overfly.api.replies import as_http_errors, key_in
+from overfly.api.replies import as_http_errors, key_in, segment_of
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.requests import Parameters, date_of, failure, filter_of, job_for, seconds_of, timed
 from overfly.api.waiting import waiting_for
@@ -93,7 +92,7 @@ class Orders:
     async def _order(self, history: JobHistory, request: Request) -> Order[OrderStatus]:
         record, captures = history.record, [step for step in history.job.steps if step.op == CAPTURE]
         # The library puts ids into links as they are, and URL parsers would tidy "." and ".." away.
-        order_id = quote(record.key, safe="").replace(".", "%2E")
+        order_id = segment_of(record.key)
         job_url = f"{request.base_url}v1/jobs/{order_id}"
         links = [Link(job_url, rel="alternate", type="application/json", title="The job in the native API")]
         if record.delivery:

@@ -32,7 +32,6 @@ from overfly.model.pause import Pause
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
-from overfly.orbits.light import start_of
 from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
@@ -59,10 +58,9 @@ class Admissions:
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         """Answer with what the job would get if it were submitted now."""
-        start_s = start_of(job, self._state.fleet.epoch, received_s)
         try:
             self._check_open()
-            return await self._limits.dry_run(who, job, start_s, partial(self._quote, job, start_s))
+            return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))
         except OverLimit as over:
             return self._refusal(over)
 
@@ -70,16 +68,15 @@ class Admissions:
         if record := await self._registry.shown(job.key):
             return answer_repeat(record, job, who)
         # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
-        start_s = start_of(job, self._state.fleet.epoch, received_s)
-        admit = partial(self._admit, job, first_s, received_s, start_s, who)
+        admit = partial(self._admit, job, first_s, received_s, who)
         try:
             self._check_open()
-            return await self._limits.submission(who, job, start_s, admit)
+            return await self._limits.submission(who, job, received_s, admit)
         except OverLimit as over:
             return await self._refuse(job, over)
 
     async def _admit(
-        self, job: Job, first_s: float, received_s: float, start_s: float, who: Principal
+        self, job: Job, first_s: float, received_s: float, who: Principal, start_s: float
     ) -> Answer:
         self._check_open()  # The pause may have come while the job was in its analyst's queue.
         waits_for_captures = start_s > received_s + job.not_before_s

@@ -23,6 +23,7 @@ from overfly.model.job_format import peak_data_mb
 from overfly.model.plan import Plan
 from overfly.model.ports import Clock
 from overfly.model.principal import Principal, Quota
+from overfly.orbits.light import start_in_turns
 
 PLANNED_AT_ONCE = 2
 """How many of one analyst's jobs are planned at once. A leader plans at least twice as many in all."""
@@ -91,14 +92,14 @@ class AnalystLimits:
         self._dry_runs = _Queue(clock, at_once=1)
 
     async def submission(
-        self, who: Principal, job: Job, start_s: float, admit: Callable[[], Awaitable[Answer]]
+        self, who: Principal, job: Job, received_s: float, admit: Callable[[float], Awaitable[Answer]]
     ) -> Answer:
-        """Wait in the analyst's own queue, check their limits, and return the result of `admit`.
+        """Wait in the analyst's own queue, check their limits, and return what `admit` makes of the job's start.
 
         Raise `OverLimit` if the job would exceed a limit. Operators skip both the queue and the check.
         """
         if who.quota is None:
-            return await admit()
+            return await admit(await self._start_of(job, received_s))
         requests = self._requests_of(who)
         if requests.submissions >= MAX_WAITING:
             raise OverLimit(
@@ -109,32 +110,38 @@ class AnalystLimits:
         requests.submissions += 1
         try:
             async with requests.queue:
+                start_s = await self._start_of(job, received_s)
                 self._check(who.name, who.quota, job, start_s)
                 requests.planning_gb[job.key] = self._data_gb(job)
-                return await admit()
+                return await admit(start_s)
         finally:
             requests.submissions -= 1
             requests.planning_gb.pop(job.key, None)
 
     async def dry_run(
-        self, who: Principal, job: Job, start_s: float, quote: Callable[[], Awaitable[Answer]]
+        self, who: Principal, job: Job, received_s: float, quote: Callable[[float], Awaitable[Answer]]
     ) -> Answer:
         """Wait in the queue of dry runs, and return the result of `quote`.
 
         Raise `OverLimit` if submitting the job would exceed the analyst's quota or fair share.
         """
         if who.quota is None:
-            return await quote()
+            return await quote(await self._start_of(job, received_s))
         requests = self._requests_of(who)
         if requests.dry_runs >= MAX_DRY_RUNS:
             raise Unavailable("this analyst's other dry runs are being planned")
         requests.dry_runs += 1
         try:
+            start_s = await self._start_of(job, received_s)
             async with self._dry_runs:
                 self._check(who.name, who.quota, job, start_s)
-                return await quote()
+                return await quote(start_s)
         finally:
             requests.dry_runs -= 1
+
+    def _start_of(self, job: Job, received_s: float) -> Awaitable[float]:
+        """Work out a job's start. That may be costly, so it comes after the limits on an analyst's requests."""
+        return start_in_turns(job, self._fleet.epoch, received_s, self._clock)
 
     def _requests_of(self, who: Principal) -> _Requests:
         if who.name not in self._requests:

@@ -33,7 +33,6 @@ _FROM_ANY_STATION = (
     msg.LineSignal,
     msg.Reply,
 )
-_FROM_PRODUCT_SITES = (*_FROM_ANY_STATION, msg.Fetch, msg.FetchPiece)
 
 
 def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Message:
@@ -44,7 +43,7 @@ def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Messa
         raise Implausible("its message cannot be read") from None
     require(_stated_sender(message, sender) == sender, "it writes in another's name")
     if sender not in fleet.sites:
-        _check_rights(message, sender, keeps_products=sender in fleet.sites)
+        _check_rights(message, sender)
         _check_content(fleet, sender, message, now_s)
     return message
 
@@ -57,8 +56,8 @@ def _stated_sender(message: msg.Message, otherwise: str) -> str:
     return getattr(message, "station", otherwise)
 
 
-def _check_rights(message: msg.Message, sender: str, *, keeps_products: bool) -> None:
-    if not isinstance(message, _FROM_PRODUCT_SITES if keeps_products else _FROM_ANY_STATION):
+def _check_rights(message: msg.Message, sender: str) -> None:
+    if not isinstance(message, _FROM_ANY_STATION):
         raise Implausible(f"only a control site may send {type(message).__name__}")
     match message:
         case msg.Heartbeat():
@@ -69,7 +68,7 @@ def _check_rights(message: msg.Message, sender: str, *, keeps_products: bool) ->
             require(is_own, "it may raise an alarm only about its own disk")
         case msg.StationReport():
             confirms = any(arrival.whole for arrival in message.arrivals)
-            require(keeps_products or not confirms, "only a product site may confirm a product")
+            require(not confirms, "only a control site may confirm a product")
 
 
 def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float) -> None:
@@ -92,7 +91,7 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
             vetting.check_source_route(fleet, message.source_route)
         case msg.Offer():
             vetting.check_holding(Holding(message.output, message.pieces))
-        case msg.ReplicateProduct() | msg.Fetch():
+        case msg.ReplicateProduct():
             require(is_name(message.key), "a job has no valid name")
             vetting.check_delivery(message.delivery)
         case msg.AskTurn():
@@ -109,8 +108,6 @@ def _check_report(report: msg.StationReport, now_s: float) -> None:
         vetting.check_holding(holding)
     for arrival in report.arrivals:
         vetting.check_counts(arrival.count)
-        if arrival.whole:
-            vetting.check_delivery(arrival.whole)
 
 
 def _check_turn(asked: msg.AskTurn, now_s: float) -> None:

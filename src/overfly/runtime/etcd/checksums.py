@@ -1,5 +1,6 @@
 """Puts a SHA-256 checksum in front of whatever is stored or sent, and verifies it on reading."""
 
+import errno
 import hashlib
 
 CHECKSUM_BYTES = 32
@@ -7,6 +8,12 @@ CHECKSUM_BYTES = 32
 
 class Damaged(Exception):
     """Raised when stored or received data is corrupt, missing or truncated. The message is meant for an operator."""
+
+
+def raise_if_shortage(error: Exception) -> None:
+    """Raise `error` again if it says only that this process is short of files or memory, and nothing about the disk."""
+    if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):
+        raise error
 
 
 def with_checksum(body: bytes) -> bytes:

@@ -16,7 +16,7 @@ from msgspec import msgpack
 
 from overfly.model.ports import Entry
 from overfly.runtime.durable import sync_folder, write_durably
-from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
+from overfly.runtime.etcd.checksums import Damaged, checksum_of, raise_if_shortage, verified, with_checksum
 from overfly.runtime.etcd.rules import Position
 from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark, read_entries
@@ -66,6 +66,7 @@ class Copy:
                 # A later leader may have overwritten the end of the log.
                 entries[kept:] = [(place, commit)] if place.entry > start.entry else []
         except (Damaged, OSError) as error:
+            raise_if_shortage(error)
             damage = Damaged(str(error))
         for _, commit in entries:
             if commit is not None:
@@ -87,14 +88,17 @@ class Copy:
                 file.write(with_checksum(applied.to_bytes(8)))
 
     def _noted_applied(self) -> int:
-        with suppress(Damaged, OSError):
+        try:
             return int.from_bytes(verified(self._applied.read_bytes(), "the note of the last applied commit"))
+        except (Damaged, OSError) as error:
+            raise_if_shortage(error)
         return 0
 
     def verify_checkpoint(self) -> memoryview:
         try:
             return verified(self._checkpoint.read_bytes(), "the checkpoint of the job records")
         except OSError as error:
+            raise_if_shortage(error)
             raise Damaged(f"the checkpoint of the job records cannot be read ({error.strerror})") from None
 
     def find(self, checksum: bytes, start: Bookmark) -> Bookmark:
@@ -108,6 +112,7 @@ class Copy:
                     return place
                 time.sleep(0)  # Yields to the event loop, which would otherwise wait 5 ms for the GIL.
         except OSError as error:
+            raise_if_shortage(error)
             raise Damaged(f"etcd's log cannot be read ({error.strerror})") from None
         raise Damaged("the latest commits are missing from etcd's log")
 
@@ -224,6 +229,7 @@ class Copies:
         except FileNotFoundError:
             return 0
         except (Damaged, OSError) as error:
+            raise_if_shortage(error)
             self._alarm(Damaged(str(error)))
             with suppress(OSError):
                 self._note.replace(self._note.with_suffix(".damaged"))

@@ -52,7 +52,8 @@ class Scrubber:
         while True:
             await asyncio.sleep(min(LONGEST_REST_S, max(SHORTEST_REST_S, REST_PER_WORK * worked_s)))
             began_s = time.monotonic()
-            await self._scrub()
+            with suppress(OSError):  # The process is short of files or memory. The next scrub tries again.
+                await self._scrub()
             worked_s = time.monotonic() - began_s
 
     async def keep_noting(self) -> None:

@@ -1,0 +1,12 @@
+# A revoked token got the rest of its download
+
+**How it showed** (C10). A client read the first bytes of a product, had its token revoked, and six seconds later read all the rest.
+
+**Cause.** The token was checked between the messages of a stream, and a product that is not stored in parts is one message. So is a quick
+look, or a backup's snapshot.
+
+**Fix.** Every body is cut into parts of 64 KB before the check, and the kernel takes only 128 KB ahead of what it can send.
+
+**Test.** `test_an_answer_that_is_sent_whole_stops_once_its_token_is_revoked`.
+
+**Cost.** A site that cannot read the tokens breaks off any answer of over 64 KB, as it did a stream. The client goes on elsewhere.

@@ -1,0 +1,12 @@
+# An invalid job froze the site that read it
+
+**How it showed** (C1). A job of 160 KB with a misspelt input kept a leader's loop for over a minute, from a token with no quota.
+
+**Cause.** `suggestion` ran `difflib` on every step id. A comparison takes up to the cube of the names' length, and the client chose both.
+
+**Fix.** Only a word of up to 32 characters gets a suggestion, and it is compared in full only with the twelve choices that share the most
+letters with it. The rest of a job's validation is linear in a body of at most 20,000 values.
+
+**Test.** `test_a_suggestion_compares_only_a_few_short_names`.
+
+**Cost.** A longer name gets a list of choices in place of the nearest.

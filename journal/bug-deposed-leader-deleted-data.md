@@ -12,6 +12,7 @@ the leader's plan counted as an old one.
   That is `superseded`, every order to delete, and commands that are repeated or were held back.
 - An attempt with a number beyond the plan's revision is never taken for a replaced one.
 - An attempt is superseded only while its successor still has two holders. It had been enough that it was once saved.
+  The same goes for an order to delete the inputs of a saved output.
 
 The other orders need no fence. Word of a job's end follows a write or a read of that end. Cancelled crosslinks are written first, and a
 schedule of passes carries its term. A probe, a sighting, and a request for a spare or a confirmation delete nothing.

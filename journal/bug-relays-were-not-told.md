@@ -16,3 +16,12 @@ even if the wait is short.
 
 **The cost.** A telecommand has a new field, `lost`. Word names a node and not a piece, and most nodes that go down come back with their data,
 so many spares turn out not to have been needed. They take idle link time, and the share of a store that plans leave free.
+
+On the first three hours of the reference day with churn (728 jobs), with this fix and others made at the same time:
+
+| | before | after |
+|---|---|---|
+| time to a new second copy, median and longest | 419 s, 1,010 s | 318 s, 748 s |
+| data moved | 7.58 TB | 7.73 TB |
+| wait, p95 | 3,148 s | 3,159 s |
+| CPU time of the simulation, one run each on a busy machine | 336 s | 390 s |

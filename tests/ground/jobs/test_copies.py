@@ -102,3 +102,11 @@ def test_an_attempt_is_not_superseded_by_one_that_was_saved_and_has_lost_a_holde
     ground.at(760)
     ground.state.detector.hear(OTHERS[0], 0, 760)
     assert attempts.supersede(again, partial(ground.copies.is_safe, again))
+
+
+def test_an_input_stays_while_the_saved_output_of_its_reader_has_lost_a_holder() -> None:
+    ground = Owner(CAMERA)
+    ground.at(500)
+    ground.hears(MERGER, saved=(PRODUCT,))
+    ground.goes_down(MERGER)
+    assert not ground.frees()

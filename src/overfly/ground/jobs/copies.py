@@ -149,6 +149,11 @@ class Copies:
         for node, report in reports.items():
             for output in report.held:
                 holders.setdefault(output, []).append(node)
+        if not unneeded.difference(self._attempts.superseded).isdisjoint(holders):
+            # A saved output that has lost a holder since may have to be made again from its inputs.
+            saved = (task.output for task in plan.tasks if task.output in self._telemetry.saved)
+            if not all(self.is_safe(plan, output) for output in saved if output not in unneeded):
+                unneeded = self._attempts.superseded
         surplus: dict[str, dict[Output, list[int]]] = {}
         keepers: dict[str, dict[str, float]] = {}
         for output, nodes in holders.items():

@@ -117,6 +117,10 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [false reasons for failing](bug-false-reasons-for-failing.md) | cloud was blamed on crosslinks, and a large output on healthy nodes |
 | [settling for too little](bug-settled-for-too-little.md) | one tile that ran out of time settled all the others |
 | [empty satellite was avoided](bug-empty-satellite-was-avoided.md) | one lost report kept a satellite out of all plans |
+| [stapi search ended early](bug-stapi-search-ended-early.md) | 30 hours without an opportunity ended the search |
+| [stapi more time refused](bug-stapi-more-time-refused.md) | an order was put off until a dawn that left it no time |
+| [stapi repeat refused](bug-stapi-repeat-refused.md) | a repeat during planning differed from its own first try |
+| [stapi other dates](bug-stapi-other-dates.md) | the same key a week later got 201 and the old order |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [analyst s cursor was refused](bug-analyst-s-cursor-was-refused.md) | an analyst's cursor got 422 after a restore |
 | [cursors fell at a restore](bug-cursors-fell-at-a-restore.md) | cursors fell after a restore, an accepted loss and another restore |
@@ -186,6 +190,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [no new capture for a stranded product](bug-no-new-capture-for-a-stranded-product.md) | a job failed that a new capture would have delivered on time |
 | [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
+| [stapi limit missing](bug-stapi-limit-missing.md) | a refusal kept only its reason |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |
 | [plug in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
 | [storage logged as a new plan](bug-storage-logged-as-a-plan.md) | a job that waited for a repair was said to have had one |

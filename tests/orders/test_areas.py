@@ -162,5 +162,6 @@ def test_an_outline_that_crosses_itself_covers_what_its_product_does_unless_it_i
     bow_tie = Tile(0, 0, (((-0.05, -0.05), (0.05, 0.05), (0.05, -0.05), (-0.05, 0.05)),))
     assert shape(footprint([bow_tie])).area == pytest.approx(0.005)
     scribbles = np.random.default_rng(1).uniform(-0.09, 0.09, (25, 256, 2)).tolist()
-    tangle = footprint([Tile(0, 0, (tuple(map(tuple, ring)),)) for ring in scribbles])
-    assert len(shapely.get_coordinates(shape(tangle))) < 1000
+    for count in (1, 25):
+        tangle = footprint([Tile(0, 0, (tuple(map(tuple, ring)),)) for ring in scribbles[:count]])
+        assert len(shapely.get_coordinates(shape(tangle))) < 1000

@@ -99,7 +99,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         answer.reason or "",
         status=answer.record.status if answer.record else None,
         job=answer.record,
-        refused=answer.code == 409 and (answer.reason or "").startswith("refused"),
+        refused=answer.is_refusal,
         earliest_deadline_s=answer.earliest_deadline_s,
         limit=answer.limit,
         retry_after_s=answer.retry_after_s,

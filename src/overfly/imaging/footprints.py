@@ -11,11 +11,15 @@ from shapely.geometry.base import BaseGeometry
 from overfly.imaging.camera import Framed, rings_of, window_of
 from overfly.model.job import Outline
 
-_MOST_NEAR, _MOST_CROSSINGS = 2_000_000, 20_000
+_MOST_NEAR, _MOST_CROSSINGS = 1_200_000, 20_000
 """How many pairs of edges may lie near each other, and may cross, in outlines that are worked out exactly.
 
 Both can grow with the square of the positions, and the work with them. The outlines of an order stay far below.
 """
+_MOST_OWN_CROSSINGS = 100
+"""The same within one outline, where each crossing takes far more work. A pair counts twice in all of these."""
+_MOST_CROSSED_OUTLINES = 32
+"""How many outlines may touch or cross themselves at all."""
 _EDGES_AT_ONCE = 32
 
 
@@ -25,9 +29,11 @@ def ground_of(capture: Framed) -> BaseGeometry:
         box = shapely.box(*(round(edge, 5) for edge in msgspec.structs.astuple(window_of(capture))))
         return cut_at_antimeridian(box)
     rings = rings_of(capture)
-    lines = shapely.MultiLineString([(*ring, ring[0]) for ring in rings])
+    lines = _lines_of(rings)
     if lines.is_simple:
         return cut_at_antimeridian(shapely.build_area(lines))
+    if _is_tangled([rings], _MOST_OWN_CROSSINGS):
+        return cut_at_antimeridian(lines.convex_hull)
     # Where rings touch or cross, the ground is what lies within an odd number of them, as for the product.
     parts = shapely.get_parts(shapely.get_parts(shapely.make_valid(shapely.Polygon(rings[0], rings[1:]))))
     polygons = [part for part in parts if part.area]
@@ -54,7 +60,8 @@ def footprint(captures: Sequence[Framed]) -> dict[str, object]:
     """Return the ground that these captures cover, as a GeoJSON polygon or multipolygon."""
     captures = list({(it.lat, it.lon, it.outline): it for it in captures}.values())
     outlines = [rings_of(capture) for capture in captures]
-    if _is_tangled(outlines):
+    crossed = sum(not _lines_of(rings).is_simple for rings in outlines if rings)
+    if crossed > _MOST_CROSSED_OUTLINES or _is_tangled(outlines, _MOST_CROSSINGS):
         parts = [
             cut_at_antimeridian(shapely.MultiPoint(np.concatenate(rings)).convex_hull)
             if rings
@@ -67,7 +74,11 @@ def footprint(captures: Sequence[Framed]) -> dict[str, object]:
     return msgspec.json.decode(shapely.to_geojson(ground), type=dict[str, object])
 
 
-def _is_tangled(outlines: Sequence[Outline]) -> bool:
+def _lines_of(rings: Outline) -> shapely.MultiLineString:
+    return shapely.MultiLineString([(*ring, ring[0]) for ring in rings])
+
+
+def _is_tangled(outlines: Sequence[Outline], most_crossings: int) -> bool:
     """Return whether the outlines are too much work to join. It stops counting as soon as they are."""
     ends = [(ring[i - 1], ring[i]) for rings in outlines for ring in rings for i in range(len(ring))]
     if not ends:
@@ -79,6 +90,6 @@ def _is_tangled(outlines: Sequence[Outline]) -> bool:
         near += tree.query(some).shape[1]
         # Each edge meets itself and its two neighbours.
         crossings += tree.query(some, "intersects").shape[1] - 3 * len(some)
-        if near > _MOST_NEAR or crossings > _MOST_CROSSINGS:
+        if near > _MOST_NEAR or crossings > most_crossings:
             return True
     return False

@@ -6,7 +6,7 @@ from datetime import datetime
 from functools import cached_property
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 CAPTURE = "capture"
 DOWNLINK = "downlink"
@@ -68,6 +68,8 @@ class Job(Struct, frozen=True, dict=True):
     not_before_s: float = 0
     start: Start = "now"
     if_cloudy: IfCloudy = "fail"
+    dates_s: tuple[float, float] | UnsetType = UNSET
+    """The `datetime` of a STAPI order. Its `not_before_s` and `deadline_s` follow from that anew at each try."""
 
     @cached_property
     def step(self) -> dict[str, Step]:
@@ -214,3 +216,8 @@ class Answer(Struct, frozen=True):
     retry_after_s: float | None = None
     """With a refusal for a load that will pass: how long to wait before submitting the job again."""
     retry_after_wall_s: int | None = None
+
+    @property
+    def is_refusal(self) -> bool:
+        """Whether a job was refused admission, which leaves its key free."""
+        return self.code == 409 and (self.reason or "").startswith("refused")

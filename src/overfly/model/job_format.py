@@ -173,11 +173,14 @@ def job_to_json(job: Job) -> dict[str, object]:
 def fingerprint(job: Job) -> str:
     """Return a hash that is equal for two submissions of the same job, in whatever order they list its steps.
 
-    The order of a step's inputs does count, since an operation such as change detection depends on it.
+    The order of a step's inputs does count, since an operation such as change detection depends on it. Of a job that
+    was ordered for dates, those count in place of the times that were worked out from them.
     """
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
-    body = msgspec.json.encode(job_to_json(msgspec.structs.replace(job, steps=steps)))
-    return hashlib.sha256(body).hexdigest()[:32]
+    form = job_to_json(msgspec.structs.replace(job, steps=steps))
+    if job.dates_s:
+        form |= {"not_before_s": None, "deadline_s": None, "dates_s": list(map(float, job.dates_s))}
+    return hashlib.sha256(msgspec.json.encode(form)).hexdigest()[:32]
 
 
 def limited_mb(size_mb: float) -> float:

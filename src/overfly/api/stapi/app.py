@@ -21,7 +21,7 @@ from overfly.api.replies import as_json, json_body
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
-from overfly.api.stapi.requests import FILTER, Constraints, Parameters
+from overfly.api.stapi.requests import FILTER, Constraints, Failure, Parameters
 from overfly.ground.service.jobs import JobService
 from overfly.model.fields import suggestion
 from overfly.orders.recipes import RECIPES
@@ -31,7 +31,7 @@ MAX_POSITIONS = 2000
 
 _INTRODUCTION = """An order's `datetime` is the time in which it is to be both captured and delivered, on the fleet's
 clock. It is captured in daylight, unless its `filter` sets another `view:sun_elevation`; -90 allows any light.
-Its geometry, in answers, is that of the tiles that cover what was asked for.
+Its geometry, in answers, is what its product is clipped to.
 
 Orders are also jobs in the [native API](/docs)."""
 _GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]
@@ -92,9 +92,11 @@ def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
 def _explained(error: HTTPException) -> Response:
     """Return the response for `error` in the format of `stapi-fastapi`, in which a 422 has a list as its `detail`."""
     faults = [{"loc": ["body"], "msg": error.detail, "type": "value_error"}]
-    return as_json(
-        error.status_code, {"detail": faults if error.status_code == 422 else error.detail}, error.headers
-    )
+    body: dict[str, object] = {"detail": faults if error.status_code == 422 else error.detail}
+    if isinstance(error, Failure) and error.answer.is_refusal:
+        more = {"refused": True, "limit": error.answer.limit, "retry_after_s": error.answer.retry_after_s}
+        body |= {name: value for name, value in more.items() if value is not None}
+    return as_json(error.status_code, body, error.headers)
 
 
 async def _vet(request: Request) -> bytes:

@@ -1,10 +1,11 @@
 """STAPI's opportunity search. An opportunity is a whole plan that fits the ledger now, not just an access window.
 
-Each one is a dry run that starts a little after the captures of the one before. Nothing is reserved, so another
-order may take the capacity first.
+Each one is a dry run that starts a little after the captures of the one before. After a dry run that finds
+no plan, the search goes on from the next day. Nothing is reserved, so another order may take the capacity first.
 """
 
 import math
+from itertools import count
 from typing import Any
 
 from fastapi import HTTPException, Request
@@ -17,12 +18,23 @@ from stapi_pydantic import Link, Opportunity, OpportunityPayload, OpportunityPro
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.stapi.geometry import GeometryWorker
-from overfly.api.stapi.requests import Parameters, date_of, failure, job_for, seconds_of, timed
+from overfly.api.stapi.requests import (
+    Failure,
+    Parameters,
+    check_dates,
+    date_of,
+    did_not_fit,
+    job_for,
+    seconds_of,
+    starts_s,
+    timed,
+)
 from overfly.ground.service.jobs import JobService
-from overfly.model.job import Answer, Quote
-from overfly.model.job_format import job_to_json
+from overfly.model.job import Quote
 
 MAX_PER_PAGE = 10
+_TRIES_PER_PAGE = 2 * MAX_PER_PAGE
+"""The most dry runs for one page. A page may so have no opportunity, and still lead to a next."""
 _PAGE_BYTES = 32_000
 """The budget for geometry in one page of opportunities. Each one repeats the area, so a large area means fewer."""
 _OVERFLIGHT_S = 600
@@ -50,26 +62,30 @@ class Opportunities:
     ) -> ResultE[tuple[list[Opportunity[Any, Any]], Maybe[str]]]:
         job = await job_for(router.product.id, asked, Parameters(key=None), request, self._geometry)
         from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
+        check_dates(self._service, from_s, until_s)
         if after is not None:
             if not (after.isascii() and after.isdigit() and len(after) < 12):
                 raise HTTPException(422, "`next` must be as the page before gave it")
             from_s = max(from_s, int(after))
         found: list[Opportunity[Any, Any]] = []
         room = _PAGE_BYTES // len(asked.geometry.model_dump_json())
-        while len(found) < max(1, min(limit, room, MAX_PER_PAGE)):
-            raw = job_to_json(timed(job, self._service, from_s, until_s))
+        starts = starts_s(job, self._service, from_s, until_s)
+        for tries in count():
+            if (start_s := next(starts, None)) is None:
+                break
+            if len(found) >= max(1, min(limit, room, MAX_PER_PAGE)) or tries >= _TRIES_PER_PAGE:
+                return Success((found, Some(str(math.ceil(start_s)))))
+            raw = timed(job, self._service, start_s, until_s)
             quote = await awaited(self._service.quote(raw, holder_of(request)))
-            if isinstance(quote, Answer):
-                if quote.code == 409 and quote.limit is None:
-                    return Success((found, Nothing))
-                if found:
-                    break
-                raise failure(quote)
-            found.append(self._opportunity(router, asked, quote, request))
-            from_s = quote.first_capture_s + _OVERFLIGHT_S
-            if from_s >= until_s:
-                return Success((found, Nothing))
-        return Success((found, Some(str(math.ceil(from_s)))))
+            if isinstance(quote, Quote):
+                found.append(self._opportunity(router, asked, quote, request))
+                from_s = quote.first_capture_s + _OVERFLIGHT_S
+                starts = starts_s(job, self._service, from_s, until_s)
+            elif not did_not_fit(quote):
+                if not found:
+                    raise Failure(quote)
+                return Success((found, Some(str(math.ceil(start_s)))))
+        return Success((found, Nothing))
 
     def _opportunity(
         self, router: ProductRouter, asked: OpportunityPayload, quote: Quote, request: Request

@@ -3,6 +3,7 @@
 from typing import Any
 
 from fastapi import HTTPException, Request
+from msgspec.structs import replace
 from returns.maybe import Maybe, Nothing, Some
 from returns.result import ResultE, Success
 from stapi_fastapi.routers.product_router import ProductRouter
@@ -13,12 +14,23 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, key_in, segment_of
 from overfly.api.stapi.geometry import GeometryWorker
-from overfly.api.stapi.requests import Parameters, date_of, failure, filter_of, job_for, seconds_of, timed
+from overfly.api.stapi.requests import (
+    Failure,
+    Parameters,
+    check_dates,
+    date_of,
+    did_not_fit,
+    filter_of,
+    job_for,
+    seconds_of,
+    starts_s,
+    timed,
+)
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
 from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job
-from overfly.model.job_format import job_to_json
+from overfly.model.job_format import fingerprint
 from overfly.model.listing import Query, place_of
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of
@@ -27,6 +39,8 @@ from overfly.orders.stac import COG_TYPE
 MAX_PER_PAGE = 50
 _PAGE_STEPS = 1000
 """A page of orders ends early once its jobs have this many steps in all, since the work grows with the steps."""
+_SAME_TIME_S = 120
+"""How far a job's start and deadline may have slipped from an order's dates while it was submitted."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
 _ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "image/png"}
@@ -40,19 +54,32 @@ class Orders:
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
     ) -> ResultE[Order[Any]]:
         job = await job_for(router.product.id, asked, asked.order_parameters, request, self._geometry)
-        # A repeated order makes a job with other times, so it is recognised by its steps and parameters.
+        from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
+        job = replace(job, dates_s=(from_s, until_s))
+        # Ground control knows a repeat too, but one that comes after its dates have passed never gets that far.
         history = await self._history(job.key, request) if asked.order_parameters.key else None
-        if history is None or _untimed(history.job) != _untimed(job):
-            job = timed(job, self._service, *(seconds_of(self._service, date) for date in asked.datetime))
-            answer = await awaited(
-                self._service.submit(job_to_json(job), holder_of(request), waiting_for(request))
-            )
+        if history is None or not _is_repeat(job, history, from_s, until_s):
+            answer = await self._submit(job, request, from_s, until_s)
             if answer.code == 503:
                 raise HTTPException(503, f"it may have been admitted; send it again with the key {job.key!r}")
             if answer.record is None or answer.code >= 300:
-                raise failure(answer)
+                raise Failure(answer)
             history = JobHistory(answer.record, job, revisions=(), tasks=(), transfers=())
         return Success(await self._order(history, request))
+
+    async def _submit(self, job: Job, request: Request, from_s: float, until_s: float) -> Answer:
+        """Submit `job` with one start after another, until it fits. If it never does, return the first refusal."""
+        check_dates(self._service, from_s, until_s)
+        refusals = []
+        for start_s in starts_s(job, self._service, from_s, until_s):
+            raw = timed(job, self._service, start_s, until_s)
+            answer = await awaited(
+                self._service.submit(raw, holder_of(request), waiting_for(request), dates_s=job.dates_s)
+            )
+            if not did_not_fit(answer):
+                return answer
+            refusals.append(answer)
+        return refusals[0] if refusals else Answer(409, reason="refused: its `datetime` has just passed")
 
     async def page(
         self, after: str | None, limit: int, request: Request
@@ -60,7 +87,7 @@ class Orders:
         query = Query(after=after or "", limit=min(max(limit, 1), MAX_PER_PAGE))
         page = await awaited(self._service.list_jobs(query, holder_of(request)))
         if isinstance(page, Answer):
-            raise failure(page)
+            raise Failure(page)
         orders, steps = [], 0
         for job in page.jobs:
             if history := await self._history(job.key, request):
@@ -86,7 +113,7 @@ class Orders:
         if isinstance(history, JobHistory):
             return history if recipe_of(history.job) else None
         if history.code == 503:
-            raise failure(history)
+            raise Failure(history)
         return None
 
     async def _order(self, history: JobHistory, request: Request) -> Order[OrderStatus]:
@@ -153,5 +180,15 @@ class Orders:
         return statuses
 
 
-def _untimed(job: Job) -> tuple[object, ...]:
-    return job.steps, job.priority, job.if_cloudy
+def _is_repeat(job: Job, history: JobHistory, from_s: float, until_s: float) -> bool:
+    """Return whether `job`, which is ordered for the time between two others, is the one that `history` has."""
+    record, earlier = history.record, history.job
+    if earlier.dates_s:
+        return fingerprint(job) == record.fingerprint
+    # The job was submitted natively, or before orders kept their dates.
+    is_in_time = from_s - _SAME_TIME_S <= record.start_s and abs(record.due_s - until_s) <= _SAME_TIME_S
+    return is_in_time and (earlier.steps, earlier.priority, earlier.if_cloudy) == (
+        job.steps,
+        job.priority,
+        job.if_cloudy,
+    )

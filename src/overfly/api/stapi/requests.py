@@ -1,7 +1,9 @@
 """Converts a STAPI request to a job, and converts between dates and mission seconds."""
 
 import json
+from collections.abc import Iterator
 from datetime import datetime, timedelta
+from operator import attrgetter
 from typing import Any, Literal, NamedTuple
 
 from fastapi import HTTPException, Request
@@ -12,13 +14,23 @@ from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Qu
 from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
-from overfly.model.job import Answer, IfCloudy, Job, Step
-from overfly.model.job_format import DAYLIGHT_DEG, MAX_DEADLINE_S, MAX_NOT_BEFORE_S
-from overfly.orbits.light import start_of
+from overfly.model.job import CAPTURE, Answer, IfCloudy, Job, Step
+from overfly.model.job_format import DAYLIGHT_DEG, MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
+from overfly.orbits.light import allowed_spans
 from overfly.orders.recipes import Terms, job_over
 
 FILTER = "stapi filter"
 """The ASGI scope key under which a request's CQL2 filter is kept."""
+_RESTART_S = 86_400
+"""The most time between two starts that are tried. It is some hours less than the planner's horizon."""
+
+
+class Failure(HTTPException):
+    """An answer of ground control's that is no success."""
+
+    def __init__(self, answer: Answer) -> None:
+        super().__init__(answer.code, answer.reason, retry_header(answer))
+        self.answer = answer
 
 
 class _Limit(NamedTuple):
@@ -110,24 +122,50 @@ async def job_for(
         return job_over(await geometry.tiles_of(asked.geometry.model_dump(mode="json")), recipe, terms)
 
 
-def timed(job: Job, service: JobService, from_s: float, until_s: float) -> Job:
-    """Return `job` with the start and deadline that fit it between two times. It starts at the first daylight there."""
+def check_dates(service: JobService, from_s: float, until_s: float) -> None:
+    """Raise a 422 unless a job could start between two times."""
     now_s = service.now()
-    start_s = max(from_s, now_s)
-    if until_s <= start_s or start_s - now_s > MAX_NOT_BEFORE_S:
+    if max(from_s, now_s) >= min(until_s, now_s + MAX_NOT_BEFORE_S):
         raise HTTPException(
             422,
             f"`datetime` must take in some of the next {MAX_NOT_BEFORE_S // 86_400} days, "
             f"and by this fleet's clock it is {date_of(service, now_s).isoformat()}",
         )
-    lit_s = start_of(replace(job, not_before_s=start_s - now_s), service.fleet.epoch, now_s)
-    start_s = lit_s if lit_s < until_s else start_s
-    return replace(
-        job,
-        start="now",
-        not_before_s=min(start_s - now_s, MAX_NOT_BEFORE_S),
-        deadline_s=min(until_s - start_s, MAX_DEADLINE_S),
+
+
+def starts_s(job: Job, service: JobService, from_s: float, until_s: float) -> Iterator[float]:
+    """Yield the times between two others at which `job` is worth starting. The first is the first daylight there.
+
+    A plan reaches only so far beyond its start, so a job that does not fit from one of these may from the next. That
+    is the next dawn, or a day later.
+    """
+    now_s = service.now()
+    time_s, last_s = max(from_s, now_s), min(until_s, now_s + MAX_NOT_BEFORE_S)
+    captures = [step for step in job.steps if step.op == CAPTURE]
+    # The tiles of an order lie close together, so those at its edges have its first light.
+    edges = {pick(captures, key=attrgetter(axis)) for pick in (min, max) for axis in ("lat", "lon")}
+    while time_s < last_s:
+        end_s = min(time_s + _RESTART_S, last_s)
+        spans = (allowed_spans(capture, service.fleet.epoch, time_s, end_s) for capture in edges)
+        start_s, *dawns_s = min((lit[:, 0].tolist() for lit in spans if len(lit)), default=[time_s])
+        yield start_s
+        time_s = dawns_s[0] if dawns_s else start_s + _RESTART_S
+
+
+def timed(job: Job, service: JobService, start_s: float, until_s: float) -> dict[str, object]:
+    """Return the JSON form of `job`, with the times that make it start at `start_s` and be due at `until_s`."""
+    now_s = service.now()
+    not_before_s = max(start_s - now_s, 0)
+    # If the time has run out since the order came, the job is refused, and is not invalid.
+    deadline_s = max(until_s - now_s - not_before_s, 1e-3)
+    return job_to_json(
+        replace(job, start="now", not_before_s=not_before_s, deadline_s=min(deadline_s, MAX_DEADLINE_S))
     )
+
+
+def did_not_fit(answer: Answer) -> bool:
+    """Return whether a job was refused for want of a plan, so that it may fit at another time."""
+    return answer.is_refusal and answer.limit is None
 
 
 def date_of(service: JobService, time_s: float) -> datetime:
@@ -136,7 +174,3 @@ def date_of(service: JobService, time_s: float) -> datetime:
 
 def seconds_of(service: JobService, date: datetime) -> float:
     return (date - service.fleet.epoch).total_seconds()
-
-
-def failure(answer: Answer) -> HTTPException:
-    return HTTPException(answer.code, answer.reason, retry_header(answer))

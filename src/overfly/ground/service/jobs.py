@@ -10,7 +10,7 @@ jobs are identical.
 
 from dataclasses import dataclass
 
-from msgspec import msgpack
+from msgspec import UNSET, UnsetType, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.network.calls import UNSURE, Calls
@@ -52,12 +52,19 @@ class JobService:
         return self._host.now()
 
     @answered
-    async def submit(self, raw: object, who: Principal, is_waiting: IsWaiting = always_waiting) -> Answer:
+    async def submit(
+        self,
+        raw: object,
+        who: Principal,
+        is_waiting: IsWaiting = always_waiting,
+        *,
+        dates_s: tuple[float, float] | UnsetType = UNSET,
+    ) -> Answer:
         """Validate a job, and pass it to the leader for admission.
 
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
-        received_s, job = self._host.now(), parse_job(raw, self.fleet)
+        received_s, job = self._host.now(), replace(parse_job(raw, self.fleet), dates_s=dates_s)
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
             return await self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Admit, job, received_s, who)

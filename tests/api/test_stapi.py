@@ -1,0 +1,114 @@
+"""STAPI in front of a simulated fleet, whose time passes only while a call waits for ground control."""
+
+from collections.abc import Callable
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+import uvloop
+from starlette.types import Receive, Scope, Send
+
+from overfly.api.stapi.app import make_stapi
+from overfly.api.waiting import IS_WAITING
+from overfly.ground.network.tickets import always_waiting
+from overfly.model.future import Future
+from overfly.model.job import Answer
+from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from tests.simulation.stage import STEP_S, Stage, chain
+
+PLACE = {"type": "Point", "coordinates": [23.6, 37.94]}
+"""On the fleet's third day, the Sun is 10 degrees high here from about hour 54.8 to hour 62.1."""
+STEEP = {"op": "<=", "args": [{"property": "view:off_nadir"}, 3]}
+
+
+class Site:
+    """Stands in for the leader's `JobService`, and calls STAPI as a client would."""
+
+    def __init__(self, stage: Stage) -> None:
+        self._stage, self._service = stage, stage.world.machines[stage.leader()].core.service
+        self.fleet, self.now, self.holder = self._service.fleet, self._service.now, FIRST_OPERATOR
+        self._app = make_stapi(self, "/stapi", "/docs")
+
+    def __getattr__(self, name: str) -> Callable[..., Future[Any]]:
+        def call(*args: object, **more: object) -> Future[Any]:
+            answer = getattr(self._service, name)(*args, **more)
+            while not answer.done:
+                self._stage.run(STEP_S)
+            return answer
+
+        return call
+
+    async def _serve(self, scope: Scope, receive: Receive, send: Send) -> None:
+        await self._app(scope | {"holder": self.holder, IS_WAITING: always_waiting}, receive, send)
+
+    async def post(self, what: str, from_h: float, until_h: float, **more: object) -> httpx.Response:
+        dates = "/".join((self.fleet.epoch + timedelta(hours=h)).isoformat() for h in (from_h, until_h))
+        async with httpx.AsyncClient(
+            transport=httpx.ASGITransport(self._serve), base_url="http://site"
+        ) as client:
+            body = {"datetime": dates, "geometry": PLACE, **more}
+            return await client.post(f"/stapi/products/mosaic/{what}", json=body)
+
+    async def order(self, key: str, from_h: float, until_h: float, **more: object) -> int:
+        return (await self.post("orders", from_h, until_h, order_parameters={"key": key}, **more)).status_code
+
+    async def days_with_opportunities(self, first: int, last: int, **more: object) -> set[str]:
+        days, token = set(), {}
+        while True:
+            page = (await self.post("opportunities", 24 * first, 24 * (last + 1), **more, **token)).json()
+            days |= {found["properties"]["first_capture"][:10] for found in page["features"]}
+            if not (links := [link for link in page["links"] if link["rel"] == "next"]):
+                return days
+            token = {"next": links[0]["body"]["next"]}
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Site:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    return Site(stage)
+
+
+def test_a_key_with_other_dates_is_another_order(site: Site) -> None:
+    async def codes() -> list[int]:
+        return [
+            await site.order("k", *hours) for hours in ((24, 72), (24, 72), (192, 216), (24, 96), (1, 72))
+        ]
+
+    assert uvloop.run(codes()) == [201, 201, 409, 409, 409]
+
+
+def test_a_repeat_that_came_before_its_order_was_in_the_records_is_not_refused(site: Site) -> None:
+    not_yet: Future[Answer] = Future()
+    not_yet.resolve(Answer(404))
+    site.history = lambda *_: not_yet
+
+    async def codes() -> list[int]:
+        return [await site.order("k", 24, 72) for _ in range(2)]
+
+    assert uvloop.run(codes()) == [201, 201]
+
+
+def test_an_order_that_fits_still_fits_with_the_night_and_a_minute_of_the_next_day(site: Site) -> None:
+    async def codes() -> list[int]:
+        return [await site.order(f"until {until_h}", 60.3, until_h) for until_h in (72, 78.81)]
+
+    assert uvloop.run(codes()) == [201, 201]
+
+
+def test_a_search_and_an_order_go_on_beyond_days_without_an_opportunity(site: Site) -> None:
+    async def scenario() -> None:
+        by_day = [await site.days_with_opportunities(day, day, filter=STEEP) for day in range(1, 15)]
+        gap = next(day for day in range(1, 13) if not by_day[day - 1] | by_day[day] and any(by_day[day:]))
+        assert await site.days_with_opportunities(1, 14, filter=STEEP) >= set().union(*by_day)
+        assert await site.order("k", 24 * gap, 24 * 15, filter=STEEP) == 201
+
+    uvloop.run(scenario())
+
+
+def test_an_order_over_its_quota_is_told_which_limit(site: Site) -> None:
+    site.holder = Principal("ada", "analyst", Quota(jobs=0))
+    answer = uvloop.run(site.post("orders", 24, 72, order_parameters={}))
+    assert (answer.status_code, answer.json()["limit"]) == (409, "jobs")

@@ -5,6 +5,8 @@
 cluster's `endpoints.json`, `study` replaced `summary.csv`, `report` replaced any `report.html`, a download and `--products`
 replaced a scene that was named after the key, and `run` took any folder with `workload.jsonl.gz` and `events/` for a record.
 
+`cluster update` deleted a host's data folder if that lay within its bundle, and now refuses.
+
 **Cause.** Each command chose names inside a folder, and took whatever lay under them for its own.
 
 **Fix.** A file that the user names as an output is replaced, as by any tool. Where Overfly chooses the name, it must know that
@@ -12,7 +14,7 @@ the file is its own (`model/own_files.py`): by a mark in the folder, or a sign i
 products of the first one's workload, and refuses a fleet file that has been edited. `up` never again copies over a fleet file
 that it was started from. A record must also have its history.
 
-**Test.** `tests/cli/test_own_files.py`.
+**Test.** `tests/cli/test_own_files.py`, and the test of a data folder within a bundle in `tests/runtime/cluster/test_cluster.py`.
 
 **Cost.** A folder of an earlier demo has no mark, so it is refused once, and must be deleted or left for another. Data folders,
 records and studies go on as they are. Three small marker files are new.

@@ -142,3 +142,10 @@ def test_bundles_that_cannot_be_issued_to_the_end_keep_the_operator_s_files(
         credentials.renew_for_restore(bundle.folder)
     assert (bundle.folder / name).read_bytes() == before
     assert credentials.renew_for_restore(bundle.folder).cluster.restored
+
+
+def test_an_update_does_not_delete_a_data_folder_within_a_hosts_bundle(bundle: HostBundle) -> None:
+    (disk := bundle.folder / "hosts/g0/data/disks/nodes/svalbard").mkdir(parents=True)
+    with pytest.raises(InputError, match="is a host's data folder"):
+        credentials.update(bundle.folder, None)
+    assert disk.exists()

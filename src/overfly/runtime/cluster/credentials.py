@@ -143,6 +143,11 @@ def _world(fleet: Fleet, cluster: Cluster) -> WorldDescription:
 def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> HostBundle:
     fleet = load_fleet(fleet_path)
     check_cluster(cluster, fleet, folder / CLUSTER)
+    for disks in (folder / HOSTS).glob("**/disks/nodes"):
+        raise InputError(
+            f"{disks.parent.parent}: is a host's data folder, and all of {folder / HOSTS} is made anew; "
+            "stop that host, and move its --data elsewhere"
+        )
     with tempfile.TemporaryDirectory() as temporary:
         issued = Path(temporary)
         issue_credentials(fleet, cluster.addresses, issued)

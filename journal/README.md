@@ -140,6 +140,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 
 | | |
 |---|---|
+| [one bad message from a member did lasting harm](bug-one-bad-message.md) | what comes in is checked at the border, and against its job |
 | [no loss accepted after months](bug-loss-not-accepted-after-months.md) | a site took too long to list its products |
 | [a clock that was ahead](bug-clock-ahead-stopped-deliveries.md) | at low speeds it stopped all deliveries |
 | [slow to plan](bug-slow-to-plan.md) | a plan that took over 5 s was always thrown away |

@@ -283,3 +283,12 @@ def test_the_keys_that_browsers_tidy_away_have_an_address() -> None:
                 assert service.asked.pop() == ("history", key)
 
     with_api(scenario)
+
+
+def test_a_product_that_is_no_image_has_no_quick_look_and_harms_nothing() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.answer = Answer(200, RECORD, body=b"no picture")
+        async with session.get(f"{url}/v1/jobs/k/quicklook") as response:
+            assert response.status == 409
+
+    with_api(scenario)

@@ -1,8 +1,12 @@
 """Serves a product's STAC item and its quick look. Both are made on request, in a thread."""
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
 
 from fastapi import APIRouter, Request, Response
+from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
@@ -11,6 +15,22 @@ from overfly.ground.service.jobs import JobService
 from overfly.imaging.product import HEAD_BYTES
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
+
+_T = TypeVar("_T")
+
+
+async def _made(make: Callable[[], _T]) -> _T:
+    """Make something of a product, in a thread. Its bytes are whatever a satellite sent, and may be no image at all."""
+    try:
+        return await asyncio.to_thread(make)
+    except (MemoryError, OSError) as error:
+        raise HTTPException(
+            503, f"this site cannot read the product just now ({error!r}); ask another"
+        ) from None
+    except Exception as error:
+        raise HTTPException(
+            409, f"the product cannot be read ({error!r}); order it under a new key"
+        ) from None
 
 
 def product_routes(service: JobService) -> APIRouter:
@@ -52,7 +72,7 @@ def product_routes(service: JobService) -> APIRouter:
         if answer.body is None or answer.record is None:
             return respond(answer)
         job_url = f"{request.base_url}v1/jobs/{key}"
-        item = await asyncio.to_thread(item_of, answer.record, answer.body, job_url)
+        item = await _made(partial(item_of, answer.record, answer.body, job_url))
         return as_json(200, item, {"Content-Type": "application/geo+json"})
 
     @routes.get("/quicklook")
@@ -61,6 +81,6 @@ def product_routes(service: JobService) -> APIRouter:
         answer = await head_of(request, key)
         if answer.body is None:
             return respond(answer)
-        return Response(await asyncio.to_thread(png_of, answer.body), media_type="image/png")
+        return Response(await _made(partial(png_of, answer.body)), media_type="image/png")
 
     return routes

@@ -83,9 +83,9 @@ class Signer:
         return self._read(data, decode_telemetry)
 
     def _read(self, data: bytes, decode: Callable[[bytes], _Message]) -> _Message | None:
-        if (key := self._host.signing_key) is None:
-            return decode(data)
         try:
+            if (key := self._host.signing_key) is None:
+                return decode(data)
             if (signed := self._verify(key, data)) is None:
                 return None
             if isinstance(message := decode(signed.body), Telemetry) and message.node != signed.satellite:

@@ -157,6 +157,8 @@ class ComputingStation(StationCore, Worker):
         route, held = bundle.source_route, self.store.pieces(bundle.piece.output).get(bundle.piece.index)
         if held is None or route.destination == self.host.name or held.job in self._ended_s:
             return
+        if not self.fleet.is_station(route.route[1].to if route.route[1:] else route.destination):
+            return  # The route is a lie, since job data never goes up from a station.
         if len(route.route) == 1:
             self._spread([held], [route.destination])
         elif (onward := replace(route, route=route.route[1:])) not in held.source_routes:

@@ -99,7 +99,14 @@ class Imager:
         if self.is_plug_in(op):
             return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
         work = partial(_stand_in, self._ops[op].yields) if op in self._stand_ins else partial(_built_in, op)
-        return self._apply(work, op, inputs, size_mb, product)
+        try:
+            return self._apply(work, op, inputs, size_mb, product)
+        except (OverflyError, MemoryError, OSError):
+            raise
+        except (
+            Exception
+        ) as error:  # Any holder may have changed an input. That must cost its job, and not this node.
+            raise OverflyError(f"{op} cannot work with its inputs: {error!r}") from error
 
     def is_plug_in(self, op: str) -> bool:
         return op not in BUILT_IN and op not in self._stand_ins
@@ -163,8 +170,7 @@ class Imager:
 def cloud_in(capture: bytes) -> float:
     """Return the share of a capture that the mask finds to be cloud, to a tenth of a per cent."""
     raster = decode(capture)
-    assert isinstance(raster, Raster), "`parse_job` lets only a capture have a limit on cloud"
-    return round(cloud_percent(raster), 1)
+    return round(cloud_percent(raster), 1) if isinstance(raster, Raster) else 0.0
 
 
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:

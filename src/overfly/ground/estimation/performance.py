@@ -20,6 +20,8 @@ _LINK_KINDS: tuple[LinkKind, ...] = ("crosslink", "pass")
 _DIGITS = 3
 """Factors are rounded, so that a world that keeps to its figures again is soon planned without any margin."""
 _LEAST_MEAN = 10**-_DIGITS
+MOST_FACTOR = 10**_DIGITS
+"""No measurement counts as further from its figure than this."""
 
 
 class Moments(Struct, array_like=True):
@@ -51,6 +53,11 @@ class PerformanceEstimator(Struct):
         for link in links:
             _add(self.link_rate, link.kind, link.rate, memory)
 
+    def is_within(self, factor: float) -> bool:
+        """Return whether every mean is within `factor` of its declared figure, and no deviation is over half that."""
+        every = *self.step_time.values(), *self.output_size.values(), *self.link_rate.values()
+        return all(1 / factor <= m.mean <= factor and 0 <= m.variance <= (factor / 2) ** 2 for m in every)
+
     def performance(self, fleet: Fleet) -> Performance:
         return Performance(
             {op: _factor(self.step_time, op) for op in fleet.ops},
@@ -60,6 +67,7 @@ class PerformanceEstimator(Struct):
 
 
 def _add(moments: dict[str, Moments], name: str, value: float, memory: int) -> None:
+    value = min(max(value, _LEAST_MEAN), MOST_FACTOR)
     for key in (name, _ALL):
         moments.setdefault(key, Moments()).add(value, memory)
 

@@ -14,6 +14,7 @@ from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
+from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.events import NodeChanged, Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
@@ -185,7 +186,8 @@ class Leader:
                     self._node_changed(message.station)
             case msg.StationReport():
                 if controller := self.jobs.under_way(message.job):
-                    self.jobs.handle(controller, own_station_report(message, controller.live.plan))
+                    believed = Credence(self.state.fleet, controller.live).of_station_report(message)
+                    self.jobs.handle(controller, own_station_report(believed, controller.live.plan))
                 else:
                     self.term.spawn(partial(self._tell_station_if_ended, message.station, message))
             case (

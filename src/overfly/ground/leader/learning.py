@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from msgspec import Struct, msgpack
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.performance import PerformanceEstimator
+from overfly.ground.estimation.performance import MOST_FACTOR, PerformanceEstimator
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.records.schema import LEARNED, encode
 from overfly.ground.records.writer import FencedWriter
@@ -35,6 +35,7 @@ class Learning:
         self._host, self._state, self._writer = host, state, writer
         self._policy = state.fleet.policy.learning
         self._estimator = PerformanceEstimator()
+        self._measured_s = host.now()
         self._drifted: list[str] = []
         """The keys of the figures whose alarm is raised."""
 
@@ -43,10 +44,13 @@ class Learning:
         if entry:
             saved = msgpack.decode(entry.value, type=_Saved)
             self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
+        if not self._estimator.is_within(2 * MOST_FACTOR):  # An earlier version took any number.
+            self._estimator = PerformanceEstimator()
         self._state.performance = self._estimator.performance(self._state.fleet)
 
     def heard(self, telemetry: Telemetry) -> None:
         if telemetry.steps or telemetry.links:
+            self._measured_s = self._host.now()
             self._estimator.add(telemetry.steps, telemetry.links, self._policy.memory)
             self._state.performance = self._estimator.performance(self._state.fleet)
 
@@ -57,6 +61,7 @@ class Learning:
             await sleep(self._host, self._policy.save_gap_s)
             if not self._state.term.is_open:
                 return
+            self._forget_if_far_off()
             self._review_drift()
             if (latest := self._encoded()) != saved:
                 await self._writer.write({LEARNED: latest})
@@ -91,6 +96,12 @@ class Learning:
             ("ground_link.down_mbps", fleet.ground_link.down_mbps, performance.link_rate["pass"]),
         ):
             yield key, mbps, mbps * rate.mean, rate
+
+    def _forget_if_far_off(self) -> None:
+        is_idle = self._host.now() > self._measured_s + self._policy.forget_s
+        if is_idle and not self._estimator.is_within(self._policy.far_off):
+            self._estimator = PerformanceEstimator()
+            self._state.performance = self._estimator.performance(self._state.fleet)
 
     def _review_drift(self) -> None:
         """Raise the alarm for each mean that has left its figure, and end it once the mean is halfway back."""

@@ -1,0 +1,20 @@
+# One bad message from a member did lasting harm
+
+**How it showed** (C9). A piece with an empty lineage crashed every site again and again. Unreadable bytes, or an unknown neighbour, crashed one. A negative
+rate or a NaN stopped admission for good. Any satellite could fail another's step. Changed bundles crashed `rows_for` and `encoding.decode`.
+
+**Cause.** Decoding checked types, and little checked values. A report was believed about any step, from any node.
+
+**Fix.**
+
+- `model/vetting.py` checks names, times, sizes and lineage, for bundles at the radio, for telemetry, and for a plain station's messages.
+- `ground/jobs/credence.py` believes a node only about its own steps, and about pieces only of the job's steps.
+- A measurement can be absurd and still in range. It keeps every job out, so nothing corrects it. Estimates that are off by more than a factor
+  of two are now forgotten after six hours without a measurement, and a new leader drops any that are no numbers.
+- An input that a built-in operation cannot read fails its job. A product that is no image gets 409 for its quick look and its STAC item.
+
+**Tests.** `tests/simulation/test_lies.py`, with the fuzzer `tests/swarm/liar.py`. Without the checks on messages and reports, 84 of its
+first 105 seeds met an exception. In 56 seeds of the swarm, no honest message was rejected or cut.
+
+**Cost.** Every report is read twice more. A fleet that really is over twice as slow as its file says learns that again after six idle hours.
+A member that lies can still spoil the jobs whose data it holds, and keep jobs out for as long as it goes on lying.

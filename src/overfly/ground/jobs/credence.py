@@ -1,0 +1,74 @@
+"""Decides how much of a report ground control believes, by holding it against its job.
+
+- A node is believed about a step only if that step was its own to run.
+- Anyone may hold pieces, but only of the job's own steps.
+
+The rest is left out, and the report is not refused for it. An honest holder reports whatever it has been handed.
+"""
+
+from msgspec.structs import replace
+
+from overfly.ground.network.messages import StationReport
+from overfly.ground.records.schema import LiveJob
+from overfly.model.fleet import Fleet
+from overfly.model.job import DOWNLINK
+from overfly.model.messages import Holding, Report
+from overfly.model.plan import Output
+
+
+class Credence:
+    def __init__(self, fleet: Fleet, live: LiveJob) -> None:
+        self._fleet, self._live = fleet, live
+        self._tasks = {task.output: task for task in live.plan.tasks}
+
+    def of_report(self, node: str, report: Report) -> Report:
+        """Return what is believed of a report from `node`."""
+        has_had_work = node in self._live.relied_on
+
+        def may_run(output: Output) -> bool:
+            """An attempt that the plan no longer has may have been the work of any node that has had some."""
+            task = self._tasks.get(output)
+            return task.node == node if task else has_had_work and self._is_of_job(output)
+
+        return replace(
+            report,
+            held=self._holdings(report.held),
+            runs=tuple(run for run in report.runs if may_run(run.output)),
+            saved=tuple(filter(self._is_of_job, report.saved)),
+            dropped=tuple(filter(may_run, report.dropped)),
+            detours=tuple(d for d in report.detours if self._is_piece(d.output, d.piece)),
+            errors=tuple(e for e in report.errors if e.output in self._tasks and may_run(e.output)),
+            behind=tuple(run for run in report.behind if may_run(run.output)),
+            sending=tuple(s for s in report.sending if self._is_piece(s.output, s.piece)),
+            cloudy=tuple(found for found in report.cloudy if has_had_work and self._has_limit(found[0])),
+            oversize_mb={
+                step: size_mb
+                for step, size_mb in report.oversize_mb.items()
+                if has_had_work and self._is_step(step)
+            },
+        )
+
+    def of_station_report(self, report: StationReport) -> StationReport:
+        arrivals = (
+            arrival
+            for arrival in report.arrivals
+            if self._is_of_job(arrival.output) and arrival.output.step == self._live.job.product
+        )
+        return replace(report, arrivals=tuple(arrivals), spares=self._holdings(report.spares))
+
+    def _holdings(self, holdings: tuple[Holding, ...]) -> tuple[Holding, ...]:
+        return tuple(h for h in holdings if self._is_piece(h.output, max(h.pieces, default=0)))
+
+    def _is_piece(self, output: Output, index: int) -> bool:
+        if task := self._tasks.get(output):
+            return index < self._fleet.artifact(task.size_mb).piece_count
+        return self._is_of_job(output)
+
+    def _has_limit(self, output: Output) -> bool:
+        return self._is_of_job(output) and self._live.job.step[output.step].max_cloud_percent is not None
+
+    def _is_of_job(self, output: Output) -> bool:
+        return output.job == self._live.job.key and self._is_step(output.step)
+
+    def _is_step(self, name: str) -> bool:
+        return name in self._live.job.step and self._live.job.step[name].op != DOWNLINK

@@ -1,0 +1,135 @@
+"""A fuzzer: members that have been taken over send changed copies of real messages, and no node may crash.
+
+Run more seeds with `python -m tests.swarm.liar FIRST COUNT`.
+"""
+
+import math
+import random
+import sys
+from contextlib import suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+from unittest.mock import patch
+
+import google_crc32c
+from msgspec import Struct
+from msgspec.structs import replace
+
+from overfly.dtn.agent import Agent
+from overfly.dtn.wire.bundles import Codec, WireError
+from overfly.ground.network import messages as msg
+from overfly.ground.station import StationCore
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle
+from overfly.model.fleet import GROUND
+from overfly.model.messages import decode_telemetry, encode
+from tests.simulation.stage import Stage, chain, diamond
+
+_SHAPES = ("five-sites", "ground", "dense", "ground-slow-lines")
+_FLOATS = (math.nan, math.inf, -math.inf, -1e9, -1.0, 0.0, 1e-9, 1.0, 1e4, 1e9, 1e12, 1e300)
+_INTEGERS = (-1, 0, 1, 2, 7, 10**6, 2**31 - 1, 2**62)
+
+
+class Liar:
+    def __init__(self, seed: int, stage: Stage) -> None:
+        self._chance, self._stage = random.Random(seed), stage
+        self._boldness = self._chance.choice((1, 3, 10))
+        names = self._chance.sample(stage.world.fleet.names, 3)
+        self._words = ("", "nobody", GROUND, "a", "b", "cap", "mask", "ortho", "join", "out", *names)
+
+    def changed(self, value: Any) -> Any:
+        """Return `value` with one of its parts changed, to another of the same type."""
+        choose = self._chance.choice
+        match value:
+            case Struct():
+                fields = [
+                    name for name in value.__struct_fields__ if getattr(value, name) not in (None, (), {})
+                ]
+                name = choose(
+                    fields + 3 * [f for f in fields if isinstance(getattr(value, f), Struct | tuple)]
+                )
+                return replace(value, **{name: self.changed(getattr(value, name))})
+            case tuple() | list() if value:
+                i = self._chance.randrange(len(value))
+                return choose(
+                    [
+                        value[:i],
+                        value + value[i:],
+                        *6 * [(*value[:i], self.changed(value[i]), *value[i + 1 :])],
+                    ]
+                )
+            case dict() if value:
+                key = choose(list(value))
+                return choose(
+                    [{}, {choose(self._words): value[key]}, value | {key: self.changed(value[key])}]
+                )
+            case bool():
+                return not value
+            case int():
+                return choose(_INTEGERS)
+            case float():
+                return choose((*_FLOATS, value + 900, value - 900))
+            case str():
+                return choose(self._words)
+            case bytes():
+                return choose((b"", value[: len(value) // 2], self._chance.randbytes(40)))
+        return value
+
+    def lies(self, often: float) -> bool:
+        return self._stage.now_s < 2 * 3600 and self._chance.random() < often * self._boldness
+
+    def bundle(self, bundle: Bundle, sender: str, receiver: str) -> Bundle | None:
+        """Return a changed bundle as it comes out of the receiver's radio, if it does."""
+        if isinstance(bundle, DataBundle):
+            bundle = self.changed(bundle.loaded())
+            if self._chance.random() < 0.9:
+                bundle = replace(bundle, piece=replace(bundle.piece, crc32c=google_crc32c.value(bundle.data)))
+        elif isinstance(bundle, ControlBundle):
+            # A simulation has no signatures, by which a body that is changed or misdirected is found out.
+            bundle = replace(self.changed(bundle), body=bundle.body, destination=bundle.destination)
+        fleet = self._stage.world.fleet
+        with suppress(WireError, ValueError, OverflowError):
+            return Codec(fleet, receiver).decode(
+                Codec(fleet, sender).encode(bundle, receiver, self._stage.now_s)
+            )
+        return None
+
+
+def play(seed: int, folder: Path) -> None:
+    """Play two jobs among liars, with a fault that calls for a repair. Raise if any node meets an exception."""
+    jobs = chain("a"), diamond("b")
+    stage = Stage(folder, *jobs, shape=_SHAPES[seed % len(_SHAPES)], gap_s=600)
+    liar, hear, receive = Liar(seed, stage), StationCore.hear, Agent.receive
+
+    def hear_a_lie_too(core: StationCore, sender: str, encoded: bytes) -> None:
+        message = msg.decode(encoded)
+        if isinstance(message, msg.Downlinked) and liar.lies(0.3):
+            hear(
+                core, sender, msg.encode(msg.Downlinked(encode(liar.changed(decode_telemetry(message.body)))))
+            )
+        elif sender not in core.fleet.sites and not isinstance(message, msg.Downlinked) and liar.lies(0.1):
+            hear(core, sender, msg.encode(liar.changed(message)))
+        hear(core, sender, encoded)
+
+    def receive_a_lie_too(core: Agent, peer: str, bundle: Bundle) -> None:
+        if liar.lies(0.1) and (lie := liar.bundle(bundle, peer, core.host.name)):
+            receive(core, peer, lie)
+        receive(core, peer, bundle)
+
+    with patch.object(StationCore, "hear", hear_a_lie_too), patch.object(Agent, "receive", receive_a_lie_too):
+        maker = stage.until("captured")["node"]
+        stage.world.timeline.run_until(stage.now_s + 30 * (seed % 7))
+        stage.strike("reboot", maker, for_s=600)
+        stage.world.timeline.run_until(3 * 3600)
+        stage.strike("reboot", stage.leader(), for_s=600)
+        stage.world.timeline.run_until(4 * 3600)
+        stage.ask(stage.leader(), "submit", "c", chain("c"))
+    errors = stage.all("failure", kind="internal_error")
+    assert not errors, errors[0]["detail"]
+
+
+if __name__ == "__main__":
+    for number in range(int(sys.argv[1]), int(sys.argv[1]) + int(sys.argv[2])):
+        with TemporaryDirectory() as place:
+            print(number, flush=True)
+            play(number, Path(place))

@@ -14,5 +14,5 @@ for a clearer look whose holders have just gone down, or have not yet reported t
 `test_no_capture_is_deleted_in_favour_of_one_that_is_lost`, `test_looks_that_clearer_ones_have_overtaken_are_freed` and
 `test_a_new_leader_waits_for_word_of_the_clearest_capture_before_it_settles`. The test of the next best now erases both holders, as one is no longer enough.
 
-**Cost.** Link time for each look that is kept, and room for two looks of a tile on two satellites each. The wait can make a job late after a fault.
+**Cost.** Such a capture's room is reserved until its job ends, so a tight fleet admits fewer of these jobs. Link time for each look that is kept, and room for two looks of a tile on two satellites each. The wait can make a job late after a fault.
 A look in the records has a new field, `holders`. A spare that reaches only a station is safe, but cannot be masked there.

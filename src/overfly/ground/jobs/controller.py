@@ -404,7 +404,7 @@ class JobController:
             reruns=live.reruns + (is_rerun and cause != "cloudy"),
             looks=self._replanner.retakes.to_save(),
             revivable=self._attempts.revival.to_save(plan),
-            settled=live.settled | settle,
+            settled=live.settled | self._replanner.retakes.settled_by(plan, settle, self.record),
             revisions=live.revised(revision),
             replaced=live.replaced_by(plan, self.telemetry.runs(), self._fleet_state.fleet),
             runs=tuple(runs.values()),

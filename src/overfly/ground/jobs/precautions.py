@@ -60,7 +60,11 @@ class Precautions:
         The ledger does not know of other jobs' pieces that are stranded there on their way.
         """
         state, fleet = self._state, self._state.fleet
-        for task in (task for task in plan.tasks if task.output in self._telemetry.dropped):
+        dropped, cloudy = self._telemetry.dropped - self._telemetry.made, self._telemetry.cloudy.keys()
+        # A mask that has found too much cloud did not lack room, and its satellite may hold the look to settle for.
+        for task in (
+            t for t in plan.tasks if t.output in dropped and cloudy.isdisjoint((t.output, *t.inputs))
+        ):
             if not fleet.is_station(task.node) and state.detector.boot_s(task.node) <= task.issued_s:
                 self._full_mb[task.node] = fleet.capabilities[task.node].storage_mb - task.size_mb
         self._full_mb = {node: mb for node, mb in self._full_mb.items() if state.stores.used_mb(node) > mb}

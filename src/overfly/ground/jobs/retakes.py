@@ -131,6 +131,16 @@ class Retakes:
         captures |= {tile: look.capture for tile in (*settle, *lost) if (look := self._best(tile))}
         return self._attempts.revival.with_attempts(plan, captures) if captures else plan
 
+    def settled_by(self, plan: Plan, settle: frozenset[str], record: JobRecord) -> frozenset[str]:
+        """Return those of the tiles in `settle` whose limits `plan` may do without.
+
+        The planner captures a tile again if it cannot use the look that it was given. That capture may be cloudier, so
+        it keeps its limit for as long as the job is not late.
+        """
+        outputs = (task.output for task in plan.tasks if task.output.step in settle)
+        retaken = {o.step for o in outputs if o not in self._looks[o.step] and self._best(o.step)}
+        return settle if self._state.now_s > record.due_s else settle - retaken
+
     def reason(self, live: LiveJob, tiles: Collection[str]) -> str:
         """Return why the job fails, now that these cloudy tiles cannot be captured again."""
         tile = min(tiles)

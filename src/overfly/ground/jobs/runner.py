@@ -191,13 +191,15 @@ class JobRunner:
         self.handle(controller, events.Planned(too_large or plan))
 
     async def _plan(self, controller: JobController, asked: act.RequestPlan) -> None:
+        # The looks that a job may settle for stay where they are, and would only stay longer without a plan.
+        keeps_looks = controller.live.job.if_cloudy == "deliver_best" and bool(controller.telemetry.cloudy)
         try:
             outcome = await self._planners.plan(
                 Priority.DRY_RUN if asked.is_trial else Priority.REPAIR,
                 controller.live.job,
                 partial(controller.plan_request, asked),
                 asked.by_s,
-                may_overbook=controller.is_set_back,
+                may_overbook=controller.is_set_back or keeps_looks,
                 others=self.movable
                 if controller.record.priority == "urgent" and not asked.is_trial
                 else None,

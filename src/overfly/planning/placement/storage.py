@@ -4,6 +4,8 @@
   destination, from the start of its branch, since it may arrive early. Both stay until the job ends.
 - An *intermediate* output is one that only its own tile pipeline, or only the merge stage that made it, reads. If it
   is never sent, it is deleted once all that its satellite makes from it has a second holder.
+- A capture that its job may settle for is reserved until the job ends.
+  If it is cloudy, it is saved and cannot be evicted.
 """
 
 from overfly.planning.placement.draft import Draft, Mark
@@ -21,7 +23,10 @@ def reserve_storage(draft: Draft, mark: Mark) -> bool:
     saved_s = {flow.step: flow.saved_s for flow in flows if not flow.is_second}
     for step, node, start_s, _, _ in steps:
         end_s, purpose = None, HOLD
-        if step not in graph.exports and step not in saved_s:
+        may_stay = (
+            graph.job.if_cloudy == "deliver_best" and graph.job.step[step].max_cloud_percent is not None
+        )
+        if step not in graph.exports and step not in saved_s and not may_stay:
             made = [placed.step for placed in steps if placed.node == node]
             results_s = [
                 saved_s.get(name, NEVER) for name in made if name in saved_s or name in graph.exports

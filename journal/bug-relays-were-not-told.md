@@ -12,7 +12,8 @@ So does a relay that has missed the origin itself, or whose detour must wait ove
 
 **The tests** are `tests/ground/jobs/test_losses.py`, `test_of_a_product_whose_maker_is_lost_while_relays_wait_for_their_passes`, and
 `test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long`. That one is back with its 10 minutes. It now asks for a spare after a silence
-even if the wait is short.
+even if the wait is short. Its origin is now a satellite of the fleet, since a relay that starts drops a route that names an unknown node.
+The case that first showed the wait needs the same change.
 
 **The cost.** A telecommand has a new field, `lost`. Word names a node and not a piece, and most nodes that go down come back with their data,
 so many spares turn out not to have been needed. They take idle link time, and the share of a store that plans leave free.

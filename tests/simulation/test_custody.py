@@ -10,6 +10,9 @@ from overfly.model.messages import BELIEVE_S, Command, Holding, Telecommand, enc
 from overfly.model.plan import Hop, Output
 from tests.simulation.stage import Stage, chain, job
 
+FAR_ORIGIN = "s-013"
+"""A satellite of the tight fleet that has no contact with s-000 in its first hours."""
+
 
 def offer(folder: Path, pieces: int, *, spare: bool) -> tuple[list[CustodySignal], float]:
     """Pieces of 100 MB, to a store of 4000 MB. Gives the answers, and what it then holds."""
@@ -88,14 +91,14 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     relay, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
     ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
     route = (Hop("s-007", wait_s, wait_s, wait_s + 10),)
-    source_route = SourceRoute("anchor", "s-007", route, wait_s + 10, 90, detours=int(trouble == "detour"))
-    relay.store.take(piece, data, "anchor", source_route)
+    source_route = SourceRoute(FAR_ORIGIN, "s-007", route, wait_s + 10, 90, detours=int(trouble == "detour"))
+    relay.store.take(piece, data, FAR_ORIGIN, source_route)
     relay.custody.resume()
     stage.run(1)
     if trouble == "silence":
-        relay.links.missed_s["anchor"] = stage.now_s
+        relay.links.missed_s[FAR_ORIGIN] = stage.now_s
     elif trouble == "blame":
-        command = Command("y", 2, (), (), {}, "cap", 9000, {"anchor": stage.now_s})
+        command = Command("y", 2, (), (), {}, "cap", 9000, {FAR_ORIGIN: stage.now_s})
         relay.read_control_bundle(encode(Telecommand(command)))
     stage.run(600)
     is_in_doubt = trouble is not None and (trouble, wait_s) != ("detour", 900)
@@ -121,8 +124,8 @@ def test_a_relay_leaves_a_spare_of_what_has_waited_long_and_still_passes_it_on(t
     stage.until("booked")
     relay, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
     ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
-    source_route = SourceRoute("anchor", "s-007", (Hop("s-007", 9000, 9000, 9010),), 9010, 90)
-    held = relay.store.take(piece, data, "anchor", source_route)
+    source_route = SourceRoute(FAR_ORIGIN, "s-007", (Hop("s-007", 9000, 9000, 9010),), 9010, 90)
+    held = relay.store.take(piece, data, FAR_ORIGIN, source_route)
     relay.custody.resume()
     stage.run(BELIEVE_S - 200)
     assert stage.holders("a", "cap") == {"s-000"}

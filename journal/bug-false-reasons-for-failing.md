@@ -14,3 +14,5 @@ never stored. Such an event now counts if that step was dropped as `store_full` 
 **Tests.** `test_a_job_whose_clearest_capture_cannot_come_down_fails_for_cloud` and `test_a_job_that_fails_for_an_oversize_output_says_so_and_names_no_node`.
 
 **Cost.** None.
+
+The first case had a fleet with one control site, which is now refused. It is played with a second site beside the first.

@@ -13,3 +13,5 @@ nor in place of a late plan if a new capture could be cloudy.
 **Test.** `test_a_tile_is_captured_again_if_its_product_cannot_come_down_in_time`.
 
 **Cost.** A second search for each repair that is late or refused.
+
+The case had a fleet with one control site, which is now refused. It is played with two.

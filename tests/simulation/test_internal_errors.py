@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.jobs.controller import JobController
+from overfly.ground.jobs.vacating import Vacating
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import raise_internal_error
 
@@ -57,6 +58,14 @@ def test_a_job_whose_plan_still_works_is_delivered_by_it(tmp_path: Path, plant: 
     stage.run(3 * 3600)
     assert stage.all("failure", kind="internal_error")
     assert [record.status for record in stage.records()] == ["delivered", "delivered"]
+
+
+def test_a_job_that_cannot_be_closed_harms_no_other(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Vacating, "close", lambda *_: 1 / 0)
+    stage = Stage(tmp_path, chain("a"), chain("b"), gap_s=3600)
+    stage.listeners.remove(raise_internal_error)
+    stage.run(3 * 3600)
+    assert len(stage.all("failure", kind="internal_error")) == len(stage.all("delivered")) == 2
 
 
 def test_any_other_test_stops_at_such_an_error(tmp_path: Path, plant: Plant) -> None:

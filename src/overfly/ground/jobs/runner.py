@@ -264,7 +264,12 @@ class JobRunner:
 
     async def _close(self, key: str) -> None:
         controller = self.controllers[key]
-        await self.vacating.close(controller.live, controller.record.due_s + EXPIRY_S)
+        try:
+            await self.vacating.close(controller.live, controller.record.due_s + EXPIRY_S)
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            return self._log_error(controller, error)  # The job has ended, and only keeps its reservations.
         self._dependents.forget(key)
         self.passes.forget(key)
         self._cancelled_by.pop(key, None)

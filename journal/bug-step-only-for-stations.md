@@ -9,6 +9,9 @@ the step at a satellite's speed.
 **Fix.** The thorough tiers allow for the quickest node's time. They also offload from overflights that have no opportunity so
 far, and tiles that are too large for the quick tier to offload, if some node is quicker than the capturing satellite.
 
-**Test.** `test_a_step_that_only_a_station_can_run_in_time_is_admitted` in `tests/planning/test_ground.py`.
+If no node is quick enough, the refusal gives the time that the steps take.
+
+**Test.** `test_steps_that_outlast_the_deadline_are_blamed_themselves` in `tests/planning/test_refusals.py`, and
+`test_a_step_that_only_a_station_can_run_in_time_is_admitted` in `tests/planning/test_ground.py`.
 
 **Cost.** More search in the thorough tiers of a fleet whose nodes differ in speed. The quick tier is as it was.

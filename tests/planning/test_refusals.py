@@ -9,6 +9,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import parse_fleet
 from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning import refusals
+from tests.fleets import small
 from tests.planning.bench import Bench, tiled
 from tests.swarm.fleets import SHAPES
 
@@ -37,3 +38,10 @@ def test_a_job_that_would_just_fit_a_small_store_is_told_that_room_is_kept(
     fleet = parse_fleet(SHAPES["tight"]._replace(terminals=terminals).text(), Path())
     answer = Bench(fleet, ContactPlan(fleet)).submit(tiled("a", tiles, size_mb=size_mb, hours=12))
     assert isinstance(answer, Plan) or "is kept for" in answer.reason
+
+
+@pytest.mark.parametrize("size_mb", [600, 3000], ids=["hours", "days"])
+def test_steps_that_outlast_the_deadline_are_blamed_themselves(size_mb: float) -> None:
+    ops = small().ops | {"orthorectify": replace(small().ops["orthorectify"], mb_per_s=0.02)}
+    refusal = Bench(replace(small(), ops=ops)).submit(tiled("a", 1, size_mb=size_mb))
+    assert "even idle processors" in refusal.reason

@@ -176,6 +176,13 @@ def no_plan(shortages: Ints, *, is_queueing: bool = False) -> str:
     return _SHORTAGE[int(shortages.argmax())] if shortages.any() else FEW_OVERFLIGHTS
 
 
+def for_long_steps(reason: str, least_s: float, first_access_s: float, allowed_s: float) -> str:
+    """Return `reason`, unless the steps themselves, which take `least_s`, are what is too long for `allowed_s`."""
+    if least_s > allowed_s or (reason == FEW_OVERFLIGHTS and least_s > first_access_s):
+        return f"even idle processors would need {least_s:,.0f} s for its steps, which leaves too little time"
+    return reason
+
+
 def too_slow(parts: Breakdown, barred_s: float, first_access_s: float, shortages: Ints) -> str:
     """Return the reason why a plan is late, which is the cause of the longest delay in `parts`.
 

@@ -167,7 +167,7 @@ def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[
 def _only_elsewhere(tier: Tier, group: Group, tile: TilePipeline) -> list[Opportunity]:
     """Return the opportunities to offload a tile from the early overflights that have none so far.
 
-    Their satellites could not finish the tile in time, but a quicker node may. Without one, nothing is looked for.
+    Their satellites could not finish the tile in time, but a station or a quicker satellite may.
     """
     problem, used = tier.problem, {o.option.flight for o in group.captures}
     speedups = np.where(problem.stations.processors > 0, problem.stations.speedup, 0)
@@ -177,7 +177,8 @@ def _only_elsewhere(tier: Tier, group: Group, tile: TilePipeline) -> list[Opport
     limits_s = {
         Option(group.number, node, flight): tier.limit_s
         for flight, node in flights[:wanted]
-        if (is_large or flight not in used) and speedups[node] < speedups.max()
+        if (is_large or flight not in used)
+        and (problem.stations.can_process or speedups[node] < problem.greatest_speedup)
     }
     return _offloads(tier, group, tile, limits_s)
 
@@ -248,8 +249,7 @@ class _Offload:
         self._tier, self._batches_mb = tier, problem.batches_mb(graph.reads(steps))
         self.load = Load(graph.slots_s(steps), graph.size_mb([*graph.reads(steps), *steps]))
         self._buffer_s = graph.buffer_after_s(graph.reads(steps))
-        quickest = problem.stations.speedup[problem.stations.processors > 0].max(initial=1)
-        self._work_s = int(self.load.steps_s.sum() / (quickest if tier.is_thorough else 1))
+        self._work_s = int(self.load.steps_s.sum() / (problem.greatest_speedup if tier.is_thorough else 1))
         """The least time that the work takes. The quick tier saves effort by taking that to be the usual time."""
         self._net = tier.net._replace(max_nodes=_OFFLOAD_NODES)
         self._timelines = tier.timelines._replace(headroom=max(tier.timelines.headroom, _OFFLOAD_HEADROOM))

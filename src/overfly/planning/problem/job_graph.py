@@ -116,6 +116,13 @@ class JobGraph:
         reads_inputs = (s for s in merge if not rest_s.keys() >= set(self.job.step[s].inputs))
         return min((rest_s[step] for step in reads_inputs), default=0)
 
+    def longest_chain_s(self, steps: Set[str]) -> float:
+        """Return the longest time that processing steps among `steps` take one after another, at the usual speed."""
+        ends_s: dict[str, float] = {}
+        for step in (step for step in self.steps if step.inputs and step.id in steps):
+            ends_s[step.id] = self.duration_s[step.id] + max(ends_s.get(name, 0) for name in step.inputs)
+        return max(ends_s.values(), default=0)
+
     def largest_need(self) -> tuple[str, float]:
         """Return the part of the job that needs the most storage on one satellite, in words, and its need in MB."""
         needs_mb = {f"'{name}' and its steps": p.size_mb for name, p in self.pipelines.items()}

@@ -56,6 +56,8 @@ class Problem:
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
         self.stations = stations_for(fleet, ledger, self.usable, self.has_priority)
+        self.greatest_speedup = float(self.stations.speedup[self.stations.processors > 0].max(initial=0)) or 1
+        """That of the quickest node that the plan may run steps on."""
         arrival_s = np.concatenate(
             (reach.arrival_s[: self.satellites], [request.uplink_s] * len(fleet.stations))
         )

@@ -8,6 +8,9 @@
 request goes to another (`runtime/node/frozen.py`). A worker that is stuck in another way is a slow one, behind which a spare is
 started.
 
-**Test.** `test_frozen_workers_are_replaced_and_their_requests_answered` in `tests/runtime/node/test_planners.py`.
+If the fork server is frozen too, so that no worker starts, one is borrowed from any other site.
+
+**Test.** `test_a_leader_that_can_start_no_worker_borrows_one` in `tests/runtime/node/test_lending.py`, and
+`test_frozen_workers_are_replaced_and_their_requests_answered` in `tests/runtime/node/test_planners.py`.
 
 **Cost.** Four reads of `/proc` a second for each worker. A debugger can no longer hold a worker.

@@ -103,3 +103,16 @@ def test_only_a_control_site_may_borrow() -> None:
         assert sites.events == ["rejected"]
 
     with_sites(scenario)
+
+
+def test_a_leader_that_can_start_no_worker_borrows_one() -> None:
+    async def main() -> None:
+        sites = Sites(fork_server, held)
+        standing_by = asyncio.create_task(sites.borrower.stand_by(["svalbard"]))
+        sites.pool.apply([Reservations("a", b"a")])
+        assert await asyncio.wait_for(sites.replicas(), 60) == {Refusal("a")}
+        standing_by.cancel()
+
+    planner: Any = EchoPlanner()
+    with start_fork_server(planner) as fork_server, ExitStack() as held:
+        uvloop.run(main())

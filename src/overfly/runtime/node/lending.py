@@ -6,11 +6,13 @@
   connection, and the worker with it.
 - The leader checks and commits every proposed plan itself, and asks another worker if one is lost. So a lender that
   is dead, frozen, slow or cut off can cost only time.
-- Nothing is borrowed from a site on the same host, since that site shares the same cores.
+- Nothing is borrowed from a site on the same host, since that site shares the same cores. Only a leader that can
+  start no worker of its own borrows from any site.
 """
 
 import asyncio
 import contextlib
+import itertools
 import socket
 import time
 from collections import Counter
@@ -62,6 +64,16 @@ class Borrower:
                     for site in heard[: max_workers - self._loans.total()]:
                         self._loans[site] += 1
                         loans.create_task(self._borrow(site))
+
+    async def stand_by(self, sites: Sequence[str]) -> None:
+        """Borrow a worker from one of `sites` in turn, whenever the pool has been left without any."""
+        stranded = 0
+        for site in itertools.cycle(sites):
+            await asyncio.sleep(_SAMPLE_WALL_S)
+            stranded = stranded + 1 if self._pool.is_stranded else 0
+            if stranded >= _SAMPLES and self._hears(site):
+                self._loans[site] += 1
+                await self._borrow(site)
 
     async def _busy_share(self) -> float:
         saturated = 0

@@ -219,6 +219,11 @@ class PlannerPool:
     def saturated(self) -> bool:
         return all(worker.task is not None for worker in self._workers)
 
+    @property
+    def is_stranded(self) -> bool:
+        """Whether requests wait, and there is no worker at all."""
+        return bool(self._queue) and not self._workers
+
     def reset(self) -> None:
         self._held.clear()
         self._broadcast(_Reset())

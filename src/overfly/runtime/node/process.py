@@ -153,6 +153,7 @@ class NodeProcess:
             self._watch_backlog(core),
             metrics.watch_lag(),
             borrower.run(lenders(self._deployment, self._name), short),
+            borrower.stand_by([site for site in self._fleet.sites if site != self._name]),
         )
 
     async def _open_api(

@@ -10,7 +10,9 @@ long left its client to try again.
 is refused with that reason, and a repair makes new jobs wait for it. A refusal that follows from the longer lead says so. While
 slow requests hold every worker, up to four spares are started. A new job is refused after 60 s, and a repair gets 600 s.
 
-**Test.** The last five in `tests/simulation/test_slow_planners.py`, and the last two in `tests/runtime/node/test_planners.py`.
+A dry run that outlasts one try is not planned again: the next try gets its answer.
+
+**Test.** The last six in `tests/simulation/test_slow_planners.py`, and the last two in `tests/runtime/node/test_planners.py`.
 
 **Cost.** A slow job is planned twice, and starts one and a half times its planning time later. Admission stops while a slow
 repair that has had three conflicts is planned. A spare worker takes a process's memory.

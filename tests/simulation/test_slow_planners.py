@@ -10,14 +10,17 @@ from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
+from overfly.model.job import Quote
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.policy import QueuePolicy
+from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning import refusals
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.workloads.workload import Submission
 from tests.planning.bench import tiled
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
+from tests.simulation.test_outages import answer
 from tests.swarm.fleets import contacts_of, fleet_of
 from tests.swarm.trial import Trial
 
@@ -188,3 +191,17 @@ def test_new_jobs_wait_for_a_slow_repair_that_they_keep_overtaking(
     stage.strike("dropout", stage.plan("a").tasks[0].node)
     stage.until("replanned", job="a")
     assert not stage.all("admitted", job="j59"), "it had to wait until no more jobs came"
+
+
+@pytest.mark.parametrize("pause_wall_s", [0.2, 5])
+def test_a_dry_run_that_is_slow_to_plan_is_answered_on_a_later_try(
+    tmp_path: Path, monkeypatch: Patch, pause_wall_s: float
+) -> None:
+    stage = Stage(tmp_path, chain("other"))
+    stage.until("booked")
+    plan_for_seven_seconds(stage, monkeypatch)
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    service = stage.world.machines[site].core.service
+    assert answer(stage, service.quote(chain(), FIRST_OPERATOR)).code == 503
+    stage.run(pause_wall_s * stage.world.timeline.speed)
+    assert isinstance(answer(stage, service.quote(chain(), FIRST_OPERATOR)), Quote)

@@ -13,6 +13,7 @@ from statistics import median_high
 
 from msgspec.structs import replace
 
+from overfly.ground.admission.dry_runs import DryRuns
 from overfly.ground.admission.fair_share import FairShare
 from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
 from overfly.ground.admission.submissions import Submissions
@@ -54,10 +55,15 @@ class Admissions:
         self.submissions = Submissions(host, state, writer, self._decide)
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
-        self._dry_runs = 0
+        self._dry_runs, self._tries = 0, DryRuns(host, state)
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         """Answer with what the job would get if it were submitted now."""
+        return await self._tries.answer(
+            job, received_s, who.name, partial(self._dry_run, job, received_s, who)
+        )
+
+    async def _dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         try:
             self._check_open()
             return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))

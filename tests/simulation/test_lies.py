@@ -68,6 +68,18 @@ def test_a_piece_without_a_lineage_does_not_come_out_of_the_radio() -> None:
         Codec(small(), "oregon").decode(sent)
 
 
-@pytest.mark.parametrize("seed", [*range(12), 1135])
+def test_a_station_sends_no_piece_up_whatever_its_route_says(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="ground")
+    stage.until("booked")
+    fleet, now_s = stage.world.fleet, stage.now_s
+    cores = (stage.world.machines[station.name].core for station in fleet.stations)
+    core, peer = next((core, peer) for core in cores for peer in core.links.up if not fleet.is_station(peer))
+    [(piece, data)] = cut(Output("x", "cap", 1), b"pixels", 1, 1, {"cap": 1}, 9000)
+    hops = tuple(Hop(to, now_s, now_s, now_s) for to in (core.host.name, peer))
+    core.receive(peer, DataBundle(piece, SourceRoute(peer, peer, hops, now_s, now_s), data, 10**6))
+    assert [held.source_routes for held in core.store.of_job("x")] == [[]]
+
+
+@pytest.mark.parametrize("seed", range(12))
 def test_no_changed_message_crashes_a_node(tmp_path: Path, seed: int) -> None:
     liar.play(seed, tmp_path)

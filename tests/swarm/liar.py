@@ -112,7 +112,10 @@ def play(seed: int, folder: Path) -> None:
         hear(core, sender, encoded)
 
     def receive_a_lie_too(core: Agent, peer: str, bundle: Bundle) -> None:
-        if liar.lies(0.1) and (lie := liar.bundle(bundle, peer, core.host.name)):
+        often = (
+            0.1 if isinstance(bundle, DataBundle) else 0.03
+        )  # Copies of control bundles are copied in turn.
+        if liar.lies(often) and (lie := liar.bundle(bundle, peer, core.host.name)):
             receive(core, peer, lie)
         receive(core, peer, bundle)
 

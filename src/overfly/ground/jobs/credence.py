@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.model.fleet import Fleet
-from overfly.model.job import DOWNLINK
 from overfly.model.messages import Holding, Report
 from overfly.model.plan import Output
 
@@ -20,6 +19,7 @@ class Credence:
     def __init__(self, fleet: Fleet, live: LiveJob) -> None:
         self._fleet, self._live = fleet, live
         self._tasks = {task.output: task for task in live.plan.tasks}
+        self._sizes_mb = {task.output.step: task.size_mb for task in live.plan.tasks}
 
     def of_report(self, node: str, report: Report) -> Report:
         """Return what is believed of a report from `node`."""
@@ -44,7 +44,7 @@ class Credence:
             oversize_mb={
                 step: size_mb
                 for step, size_mb in report.oversize_mb.items()
-                if has_had_work and self._is_step(step)
+                if has_had_work and step in self._sizes_mb
             },
         )
 
@@ -52,7 +52,8 @@ class Credence:
         arrivals = (
             arrival
             for arrival in report.arrivals
-            if self._is_of_job(arrival.output) and arrival.output.step == self._live.job.product
+            if arrival.output.step == self._live.job.product
+            and self._is_piece(arrival.output, max((*arrival.pieces, arrival.count - 1)))
         )
         return replace(report, arrivals=tuple(arrivals), spares=self._holdings(report.spares))
 
@@ -60,15 +61,13 @@ class Credence:
         return tuple(h for h in holdings if self._is_piece(h.output, max(h.pieces, default=0)))
 
     def _is_piece(self, output: Output, index: int) -> bool:
-        if task := self._tasks.get(output):
-            return index < self._fleet.artifact(task.size_mb).piece_count
-        return self._is_of_job(output)
+        """Every attempt at a step has the same number of pieces."""
+        return (
+            self._is_of_job(output) and index < self._fleet.artifact(self._sizes_mb[output.step]).piece_count
+        )
 
     def _has_limit(self, output: Output) -> bool:
         return self._is_of_job(output) and self._live.job.step[output.step].max_cloud_percent is not None
 
     def _is_of_job(self, output: Output) -> bool:
-        return output.job == self._live.job.key and self._is_step(output.step)
-
-    def _is_step(self, name: str) -> bool:
-        return name in self._live.job.step and self._live.job.step[name].op != DOWNLINK
+        return output.job == self._live.job.key and output.step in self._sizes_mb

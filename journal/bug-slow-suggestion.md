@@ -5,7 +5,7 @@
 **Cause.** `suggestion` ran `difflib` on every step id. A comparison takes up to the cube of the names' length, and the client chose both.
 
 **Fix.** Only a word of up to 32 characters gets a suggestion, and it is compared in full only with the twelve choices that share the most
-letters with it. The rest of a job's validation is linear in a body of at most 20,000 values.
+letters with it. The rest of a job's validation is linear in a body of at most 20,000 values. The costliest of five jobs that were made to be slow took 19 ms.
 
 **Test.** `test_a_suggestion_compares_only_a_few_short_names`.
 

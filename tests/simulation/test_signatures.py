@@ -91,3 +91,13 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
     stage.world.timeline.run_until(stage.now_s + LIFETIME_S)
     assert why_rejected(command.body, victim) == "it is too old"
     stage.keeps_every_promise()
+
+
+def test_a_control_bundle_that_nests_without_end_is_rejected(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    machine = stage.world.machines[stage.world.fleet.names[0]]
+    machine.signing_key = GROUND_KEY
+    signer = Signer(machine, on_ground=False)
+    signed = signer.sign(machine.name, Telemetry(machine.name, 0, 0, (), ()))
+    one_field_more = signed[:16] + bytes([signed[16] + 1]) + signed[17:] + b"\x91" * 100_000 + b"\0"
+    assert signer.open_telecommand(one_field_more) is None

@@ -18,8 +18,9 @@ from collections.abc import Callable
 from itertools import count
 from typing import TypeVar
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import Struct, msgpack
 
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.messages import Telecommand, Telemetry, decode_telecommand, decode_telemetry, encode
 from overfly.model.ports import Host
 
@@ -90,7 +91,7 @@ class Signer:
                 return None
             if isinstance(message := decode(signed.body), Telemetry) and message.node != signed.satellite:
                 raise _Rejected(f"{signed.satellite} writes in another's name")
-        except (_Rejected, DecodeError, UnicodeDecodeError) as error:
+        except (_Rejected, *UNDECODABLE) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return None
         self._host.witness.hear(signed.satellite, signed.marks)

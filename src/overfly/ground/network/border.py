@@ -8,10 +8,9 @@ The sender is whom its certificate names, and what it may send follows from its 
 - An answer counts only from the station that was asked. `StationCore.awaits` says who that was.
 """
 
-from msgspec import DecodeError
-
 from overfly.ground.network import messages as msg
 from overfly.model import vetting
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.fields import is_name
 from overfly.model.fleet import Fleet
 from overfly.model.messages import Holding
@@ -39,7 +38,7 @@ def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Messa
     """Decode a message from `sender`. Raise `Implausible` if it may not send that, or if it cannot be true."""
     try:
         message: msg.Message = msg.decode(encoded)
-    except (DecodeError, UnicodeDecodeError, RecursionError):
+    except UNDECODABLE:
         raise Implausible("its message cannot be read") from None
     require(_stated_sender(message, sender) == sender, "it writes in another's name")
     if sender not in fleet.sites:
